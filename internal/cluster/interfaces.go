@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// Errors of the control tables. Any other error leaves the outcome of a change unknown.
+var (
+	ErrExtentNotFound   = errors.New("extent does not exist")
+	ErrRevisionMismatch = errors.New("extent row has another revision")
+	ErrNoWritableGroup  = errors.New("no placement group can accept writes")
+	ErrBucketExists     = errors.New("bucket name is in use")
+	ErrBucketNotFound   = errors.New("bucket does not exist")
+	ErrTooManyBuckets   = errors.New("bucket count limit reached")
+)
+
+// Source provides a node's cached cluster map.
+type Source interface {
+	// Map returns the cached map, never nil, with the cost of an atomic load.
+	Map() *Map
+	// RefreshMap returns a map that includes every change committed before the call.
+	// Concurrent calls share requests.
+	RefreshMap(ctx context.Context) (*Map, error)
+	// MapChanged returns a channel that is closed when the cached map is next replaced.
+	MapChanged() <-chan struct{}
+}
+
+// AllocationRequest asks for open extents.
+type AllocationRequest struct {
+	WriterID uint64
+	Count    int
+	// PreferredGroups are used if they are still good choices.
+	PreferredGroups []uint32
+	// AvoidedGroups are used only if no other group is writable.
+	AvoidedGroups []uint32
+}
+
+// Seal is the final shape of an extent.
+type Seal struct {
+	ExtentID     uint64
+	Geometry     uint32
+	BlockCount   uint32
+	MissingSlots uint64
+}
+
+// ExtentFilter selects extent rows.
+type ExtentFilter int
+
+// Every filter but AllExtents costs control time in proportion to the result.
+const (
+	AllExtents ExtentFilter = iota
+	// AbandonedExtents are open, and their writer is dead or their group generation is old.
+	AbandonedExtents
+	// DegradedExtents are sealed and have missing slots.
+	DegradedExtents
+	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
+	// never judged, last judged before the audit period, at the compaction threshold or in a
+	// two-site geometry, or are quarantined for longer than the quarantine period.
+	CollectableExtents
+	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
+	UnscrubbedExtents
+)
+
+// ExtentQuery selects a page of extent rows in ID order.
+type ExtentQuery struct {
+	GroupIDs []uint32
+	Filter   ExtentFilter
+	AfterID  uint64
+	Limit    int
+}
+
+// ExtentTable is control's table of extents. Reads are linearizable. Calls retry across control
+// elections until ctx ends. When a call returns rows, Source.Map knows their groups and generations.
+type ExtentTable interface {
+	// AllocateExtents returns between one and request.Count new open extents.
+	AllocateExtents(ctx context.Context, request AllocationRequest) ([]*clusterpb.Extent, error)
+	// SealExtent records seal unless the extent is already sealed, and returns the resulting row.
+	// Slots replaced since the allocation stay missing.
+	SealExtent(ctx context.Context, seal Seal) (*clusterpb.Extent, error)
+	// GetExtent returns ErrExtentNotFound for an extent that was deleted or never allocated.
+	GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
+	// ListExtents returns fewer than query.Limit rows only at the end of the selection.
+	ListExtents(ctx context.Context, query ExtentQuery) ([]*clusterpb.Extent, error)
+	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and
+	// returns the new row. The epoch, geometry and block count cannot change.
+	UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error)
+	// DeleteExtent removes a quarantined row. An absent row is not an error.
+	DeleteExtent(ctx context.Context, extentID uint64) error
+	// ReportDamage queues repair of those slots. It does not block, and a report may be lost.
+	ReportDamage(extentID uint64, slots uint64)
+	// ReportGarbage adds to Extent.GarbageBytes. It does not block, and a report may be lost.
+	ReportGarbage(released []*clusterpb.ExtentBytes)
+}
+
+// BucketTable changes buckets. When a call returns, Source.Map includes the change.
+type BucketTable interface {
+	// CreateBucket returns ErrBucketExists if the name is in use, whatever the owner.
+	CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error)
+	// MarkBucketDeleted frees the name. The caller has finalized the deletion in the index.
+	MarkBucketDeleted(ctx context.Context, bucketID uint64) error
+	// SetBucketCORS replaces the bucket's CORS document; an empty one removes it.
+	SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error
+}
+
+// ModifyExtent applies modify to a copy of row and stores it, starting again from the current row
+// after a concurrent change. If modify returns false, nothing is stored and that row is returned.
+func ModifyExtent(ctx context.Context, table ExtentTable, row *clusterpb.Extent, modify func(*clusterpb.Extent) bool) (*clusterpb.Extent, error) {
+	for {
+		modified := row.CloneVT()
+		if !modify(modified) {
+			return row, nil
+		}
+		stored, err := table.UpdateExtent(ctx, modified)
+		if !errors.Is(err, ErrRevisionMismatch) {
+			return stored, err
+		}
+		if row, err = table.GetExtent(ctx, row.Id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// VisitExtents calls visit for every row that query selects, and stops at the first error.
+func VisitExtents(ctx context.Context, table ExtentTable, query ExtentQuery, visit func(*clusterpb.Extent) error) error {
+	const pageSize = 1000
+	query.Limit = pageSize
+	for {
+		rows, err := table.ListExtents(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+		if len(rows) < pageSize {
+			return nil
+		}
+		query.AfterID = rows[len(rows)-1].Id
+	}
+}

@@ -1,0 +1,33 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() *clusterpb.Settings {
+	const day = 24 * time.Hour
+	return &clusterpb.Settings{
+		RangeMaxBytes:            512 << 20,
+		ExtentMaxBytes:           1 << 30,
+		ExtentMaxAgeMs:           (10 * time.Minute).Milliseconds(),
+		EpochIntervalMs:          (30 * time.Second).Milliseconds(),
+		NodeDownTimeoutMs:        (5 * time.Second).Milliseconds(),
+		WriterLeaseMs:            (20 * time.Second).Milliseconds(),
+		RebuildDelayMs:           (15 * time.Minute).Milliseconds(),
+		ScrubBytesPerSecond:      8 << 20,
+		ScrubPeriodMs:            (14 * day).Milliseconds(),
+		AuditPeriodMs:            (30 * day).Milliseconds(),
+		CollectionIntervalMs:     time.Minute.Milliseconds(),
+		QuarantinePeriodMs:       day.Milliseconds(),
+		AbandonedUploadAgeMs:     (7 * day).Milliseconds(),
+		CompactionGarbagePercent: 30,
+	}
+}
+
+// Duration converts a setting in milliseconds.
+func Duration(milliseconds int64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}
