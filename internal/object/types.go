@@ -1,0 +1,146 @@
+package object
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/tristore/tristore/internal/checksum"
+)
+
+// Size limits, in bytes.
+const (
+	MaxObjectSize = 256 << 30
+	MaxPutSize    = 5 << 30
+	MinPartSize   = 5 << 20
+)
+
+// Errors that leave the object unchanged. Errors of a Body are returned wrapped, and also change
+// nothing. Any other error of a mutation leaves its outcome unknown.
+var (
+	ErrNoSuchBucket       = errors.New("bucket does not exist")
+	ErrBucketNotEmpty     = errors.New("bucket is not empty")
+	ErrNoSuchKey          = errors.New("object does not exist")
+	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
+	ErrPreconditionFailed = errors.New("write condition is false")
+	ErrConflict           = errors.New("object changed during the request")
+	ErrBadDigest          = errors.New("body does not match Content-MD5")
+	ErrBadChecksum        = errors.New("parts do not match the declared checksum")
+	ErrIncompleteBody     = errors.New("body is shorter than its declared size")
+	ErrTooLarge           = errors.New("object exceeds the size limit")
+	ErrInvalidPart        = errors.New("part is absent or has another ETag or checksum")
+	ErrPartTooSmall       = errors.New("part other than the last is smaller than 5 MiB")
+	ErrSizeMismatch       = errors.New("parts do not add up to the declared object size")
+	// ErrSlowDown means overload, full drives, or too few reachable drives or voters.
+	ErrSlowDown = errors.New("request cannot be served now")
+)
+
+// Address names an object. BucketID is a clusterpb.Bucket ID.
+type Address struct {
+	BucketID uint64
+	Key      string
+}
+
+// Header is a stored HTTP header, such as Cache-Control or user metadata.
+type Header struct {
+	Name  string
+	Value string
+}
+
+// Metadata is stored with an object and not interpreted.
+type Metadata struct {
+	ContentType string
+	Headers     []Header
+}
+
+// Conditions are evaluated atomically with a write. The zero value always holds.
+type Conditions struct {
+	IfAbsent bool
+	// IfMatch is an unquoted ETag, or "*" for any existing object. An absent object gives ErrNoSuchKey.
+	IfMatch string
+}
+
+// Body is the content of a PUT or of a part.
+type Body interface {
+	io.Reader
+	// Finish is called after the declared size has been read, and before the commit. It verifies
+	// the remaining framing, signatures and checksums, and returns the checksum to store, if any.
+	Finish() (checksum.Value, error)
+}
+
+// Content is a Body with its declared properties.
+type Content struct {
+	Body Body
+	// Size is -1 if the body ends at io.EOF.
+	Size int64
+	// MD5 is the expected digest, or nil.
+	MD5 []byte
+}
+
+// Info describes one version of an object.
+type Info struct {
+	Size     int64
+	ETag     string // Unquoted.
+	Modified time.Time
+	Checksum checksum.Value
+	Metadata Metadata
+	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
+	Parts []Part
+}
+
+// Part describes one part of a multipart upload or object.
+type Part struct {
+	Number   int
+	Size     int64
+	ETag     string
+	Modified time.Time
+	Checksum checksum.Value
+}
+
+// ListQuery selects one page of keys and common prefixes.
+type ListQuery struct {
+	BucketID  uint64
+	Prefix    string
+	Delimiter string
+	// StartAfter is exclusive. If it lies within a common prefix, that whole prefix is skipped.
+	StartAfter string
+	// UploadIDAfter continues within the uploads of the key StartAfter. Only ListUploads uses it.
+	UploadIDAfter string
+	Limit         int
+}
+
+// ListEntry is an object, an upload or a common prefix.
+type ListEntry struct {
+	Key            string
+	IsCommonPrefix bool
+	Size           int64
+	ETag           string
+	UploadID       string
+	// Modified is the initiation time for an upload.
+	Modified time.Time
+}
+
+// ListPage holds entries in key order. The last entry is the cursor of the next page.
+type ListPage struct {
+	Entries     []ListEntry
+	IsTruncated bool
+}
+
+// Upload describes a multipart upload in progress.
+type Upload struct {
+	Initiated time.Time
+	Metadata  Metadata
+	// Checksum has the algorithm and type that the upload declared, and no digest.
+	Checksum checksum.Value
+}
+
+// Completion is the content of CompleteMultipartUpload.
+type Completion struct {
+	// Parts are in ascending order of Number, with the ETag and optionally the checksum to expect.
+	Parts      []Part
+	Conditions Conditions
+	// Checksum is the expected checksum of the object, if its digest is not empty.
+	Checksum checksum.Value
+	// Size is the expected object size, or -1.
+	Size int64
+}
