@@ -1,0 +1,34 @@
+package index
+
+import "errors"
+
+// A mutation that fails with an error other than ErrOutcomeUnknown had no effect and never will,
+// so the caller may issue a new one. No error matches two of these values.
+var (
+	// ErrOutcomeUnknown means that the mutation may have taken effect, or may take effect later.
+	// The caller neither issues it again nor deletes the data that it refers to.
+	ErrOutcomeUnknown = errors.New("index mutation has an unknown outcome")
+	// ErrUnavailable means that the context ended, or the client closed, before a leader answered.
+	ErrUnavailable = errors.New("index range is unavailable")
+	// ErrOverloaded means that the context ended while the range refused load.
+	ErrOverloaded = errors.New("index range is overloaded")
+	// ErrBelowEpochFloor means that the mutation's epoch is below the range's epoch floor.
+	ErrBelowEpochFloor = errors.New("epoch is below the range's epoch floor")
+	// ErrConditionFailed means that the current row does not meet the mutation's condition.
+	ErrConditionFailed = errors.New("index condition failed")
+	// ErrNotFound means that the key has no object.
+	ErrNotFound = errors.New("object does not exist")
+	// ErrNoSuchUpload means that the key has no incomplete upload with that ID.
+	ErrNoSuchUpload = errors.New("multipart upload does not exist")
+	// ErrPartChanged means that a listed part is absent or has another version ID.
+	ErrPartChanged = errors.New("part is absent or was replaced")
+	// ErrAlreadyCompleted means that another completion of the upload produced the current object.
+	ErrAlreadyCompleted = errors.New("multipart upload is already completed")
+	// ErrBucketDeleted means that the bucket's deletion is final in the index. Control may not know
+	// yet: the caller can call Client.DeleteBucket to finish the deletion, and then tell control.
+	ErrBucketDeleted = errors.New("bucket is deleted")
+	// ErrBucketNotEmpty means that DeleteBucket found an object.
+	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrInvalidRequest means that the index could not decode or does not support the request.
+	ErrInvalidRequest = errors.New("invalid index request")
+)
