@@ -1,0 +1,239 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// Drive describes one data drive.
+type Drive struct {
+	ID            uint64
+	Node          uint32
+	Site          int
+	Rack          string
+	CapacityBytes uint64
+	// Eligible is true if the drive may receive slots. Other drives only constrain the spread of
+	// the groups that they are in.
+	Eligible bool
+}
+
+// Group describes one placement group.
+type Group struct {
+	ID        uint32
+	Drives    []uint64 // by slot
+	SlotBytes uint64   // bytes stored in each slot
+}
+
+// failureDomain is a machine or a rack.
+type failureDomain struct {
+	eligibleBytes float64
+	slotCount     int // slots of the group under consideration; zero between calls
+}
+
+type driveState struct {
+	Drive
+	machine, rack *failureDomain
+	groups        []*Group
+	storedBytes   float64
+	// jitter, in [0, 1), orders drives that have equal slot counts. It is redrawn after every
+	// assignment, so that two drives do not share all of their groups.
+	jitter  float64
+	inGroup bool // member of the group under consideration; false between calls
+}
+
+type siteState struct {
+	eligibleDrives []*driveState
+	eligibleBytes  float64
+	machineCount   int // machines with an eligible drive
+}
+
+// Layout is a mutable model of the assignment of group slots to drives. Every choice updates the
+// model, so consecutive choices account for each other. It is not safe for concurrent use.
+type Layout struct {
+	random *rand.Rand
+	drives map[uint64]*driveState
+	groups map[uint32]*Group
+	sites  [SiteCount]siteState
+}
+
+// NewLayout returns the model of groups on drives. Groups may name drives that are not listed.
+func NewLayout(drives []Drive, groups []Group, random *rand.Rand) *Layout {
+	type rackKey struct {
+		site int
+		name string
+	}
+	layout := &Layout{
+		random: random,
+		drives: make(map[uint64]*driveState, len(drives)),
+		groups: make(map[uint32]*Group, len(groups)),
+	}
+	machines, racks := map[uint32]*failureDomain{}, map[rackKey]*failureDomain{}
+	for _, drive := range drives {
+		state := &driveState{
+			Drive:   drive,
+			machine: getOrCreateDomain(machines, drive.Node),
+			rack:    getOrCreateDomain(racks, rackKey{drive.Site, drive.Rack}),
+			jitter:  random.Float64(),
+		}
+		layout.drives[drive.ID] = state
+		if !drive.Eligible || drive.CapacityBytes == 0 {
+			continue
+		}
+		site, capacity := &layout.sites[drive.Site], float64(drive.CapacityBytes)
+		if state.machine.eligibleBytes == 0 {
+			site.machineCount++
+		}
+		site.eligibleDrives = append(site.eligibleDrives, state)
+		site.eligibleBytes += capacity
+		state.machine.eligibleBytes += capacity
+		state.rack.eligibleBytes += capacity
+	}
+	for _, group := range groups {
+		layout.addGroup(group)
+	}
+	return layout
+}
+
+func getOrCreateDomain[Key comparable](domains map[Key]*failureDomain, key Key) *failureDomain {
+	if domains[key] == nil {
+		domains[key] = &failureDomain{}
+	}
+	return domains[key]
+}
+
+func (l *Layout) addGroup(group Group) {
+	added := &Group{ID: group.ID, Drives: make([]uint64, len(group.Drives)), SlotBytes: group.SlotBytes}
+	l.groups[group.ID] = added
+	for slot, driveID := range group.Drives {
+		l.assignSlot(added, slot, driveID)
+	}
+}
+
+// assignSlot moves the slot from its current drive, if any, to driveID.
+func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
+	if previous := l.drives[group.Drives[slot]]; previous != nil {
+		previous.groups = slices.DeleteFunc(previous.groups, func(other *Group) bool { return other == group })
+		previous.storedBytes -= float64(group.SlotBytes)
+	}
+	group.Drives[slot] = driveID
+	if drive := l.drives[driveID]; drive != nil {
+		drive.groups = append(drive.groups, group)
+		drive.storedBytes += float64(group.SlotBytes)
+		drive.jitter = l.random.Float64()
+	}
+}
+
+// TargetGroupCount returns the number of groups of the given width at which the mean eligible
+// drive is in GroupsPerDrive groups.
+func (l *Layout) TargetGroupCount(width int) int {
+	driveCount := 0
+	for _, site := range l.sites {
+		driveCount += len(site.eligibleDrives)
+	}
+	return max(1, driveCount*GroupsPerDrive/width)
+}
+
+// CreateGroup adds a group and returns its drives. It prefers the drives with the fewest slots per
+// byte of capacity. The error wraps ErrNoCandidate if a site has too few eligible drives.
+func (l *Layout) CreateGroup(id uint32, width int) ([]uint64, error) {
+	group := Group{ID: id, Drives: make([]uint64, width)}
+	for slot := range width {
+		drive, _ := l.chooseDrive(&group, slot, func(drive *driveState) float64 {
+			return (float64(len(drive.groups)) + drive.jitter) / float64(drive.CapacityBytes)
+		})
+		if drive == nil {
+			return nil, fmt.Errorf("create group %d of width %d: slot %d in site %d: %w", id, width, slot, slot%SiteCount, ErrNoCandidate)
+		}
+		group.Drives[slot] = drive.ID
+	}
+	l.addGroup(group)
+	return group.Drives, nil
+}
+
+// ReplaceSlot assigns a slot of an existing group to another drive and returns that drive. It
+// prefers the drives with the lowest load. The error wraps ErrNoCandidate if no eligible drive in
+// the slot's site is outside the group and has room for the slot.
+func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
+	group := l.groups[groupID]
+	drive, _ := l.chooseDestination(group, slot)
+	if drive == nil {
+		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
+	}
+	l.assignSlot(group, slot, drive.ID)
+	return drive.ID, nil
+}
+
+// chooseDestination returns the drive that has the lowest load after it receives the slot.
+func (l *Layout) chooseDestination(group *Group, slot int) (*driveState, spreadPenalty) {
+	site := &l.sites[slot%SiteCount]
+	reservedBytes := site.computeSlotReservation()
+	return l.chooseDrive(group, slot, func(drive *driveState) float64 {
+		return drive.computeLoad(reservedBytes, float64(group.SlotBytes)+reservedBytes*(1+drive.jitter/2))
+	})
+}
+
+// spreadPenalty ranks how much a drive exceeds the share of slots that its machine and its rack
+// should hold in one group. An excess on a machine outweighs any excess in a rack.
+type spreadPenalty int
+
+// computePenalty requires that markMembers has marked the group's other slots.
+func (s *siteState) computePenalty(drive *driveState, slotsPerSite int) spreadPenalty {
+	// rackShareTolerance keeps racks of nearly equal capacity at the same limit.
+	const rackShareTolerance = 0.1
+	penalty := 0
+	if drive.machine.slotCount > 0 {
+		machineLimit := (slotsPerSite + s.machineCount - 1) / s.machineCount
+		penalty += max(0, drive.machine.slotCount+1-machineLimit) * slotsPerSite
+	}
+	if drive.rack.slotCount > 0 {
+		// The limit follows capacity: an equal limit would overfill a small rack.
+		rackLimit := int(math.Ceil(float64(slotsPerSite)*drive.rack.eligibleBytes/s.eligibleBytes - rackShareTolerance))
+		penalty += max(0, drive.rack.slotCount+1-max(1, rackLimit))
+	}
+	return spreadPenalty(penalty)
+}
+
+// markMembers marks the group's drives in the site of slot and counts all of them, except the one
+// in slot, toward their failure domains. The returned function reverts this.
+func (l *Layout) markMembers(group *Group, slot int) (unmark func()) {
+	update := func(inGroup bool, increment int) {
+		for other := slot % SiteCount; other < len(group.Drives); other += SiteCount {
+			drive := l.drives[group.Drives[other]]
+			if drive == nil {
+				continue
+			}
+			drive.inGroup = inGroup
+			if other != slot {
+				drive.machine.slotCount += increment
+				drive.rack.slotCount += increment
+			}
+		}
+	}
+	update(true, 1)
+	return func() { update(false, -1) }
+}
+
+// chooseDrive returns, among the eligible drives outside the group that have room for the slot,
+// the one with the lowest spread penalty and then the lowest cost. It returns nil if there is none.
+func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
+	defer l.markMembers(group, slot)()
+	site := &l.sites[slot%SiteCount]
+	var best *driveState
+	bestPenalty, bestCost := spreadPenalty(math.MaxInt), math.Inf(1)
+	for _, drive := range site.eligibleDrives {
+		cost := computeCost(drive)
+		if bestPenalty == 0 && cost >= bestCost {
+			continue
+		}
+		if drive.inGroup || drive.storedBytes+float64(group.SlotBytes) > float64(drive.CapacityBytes) {
+			continue
+		}
+		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)
+		if penalty < bestPenalty || penalty == bestPenalty && cost < bestCost {
+			best, bestPenalty, bestCost = drive, penalty, cost
+		}
+	}
+	return best, bestPenalty
+}
