@@ -1,0 +1,139 @@
+// Package erasure defines the erasure codes of extents and the durability rule. It performs no I/O.
+//
+// Invariants:
+//  1. Geometry.IsDurable is the only implementation of the durability rule: for every site, at least
+//     k+1 shards are synced outside that site.
+//  2. The byte in slot i of a code word is P(i), where P is the polynomial over GF(2^8) of degree
+//     below k through the data slots. Any k slots therefore determine all others.
+//  3. A column that holds the same byte in every slot is a code word (a constant polynomial), so
+//     reconstruction also reproduces replicated fields such as unit headers.
+package erasure
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrInvalidGeometry reports a malformed geometry, or one that cannot satisfy the durability rule.
+var ErrInvalidGeometry = errors.New("invalid erasure geometry")
+
+// Geometry is the erasure code of one extent, in the form that locators, extent rows and unit headers
+// store: bits 0-7 hold the data shard count k, bits 8-15 the width of the placement group, and bits
+// 16-17 the excluded site plus one (0 if all sites are used). Other bits are reserved for other codes.
+// Call Validate on a value that was read from a disk or the network. The zero value is invalid.
+type Geometry uint32
+
+// NewGeometry returns the three-site geometry with dataShards data shards on a group of width slots.
+func NewGeometry(dataShards, width int) (Geometry, error) {
+	if dataShards < 1 || dataShards > MaxWidth || width < 1 || width > MaxWidth {
+		return 0, fmt.Errorf("%w: data shard count %d and width %d must be in 1..%d", ErrInvalidGeometry, dataShards, width, MaxWidth)
+	}
+	geometry := Geometry(dataShards | width<<8)
+	return geometry, geometry.Validate()
+}
+
+// DefaultWidth returns the group width for a cluster whose smallest site has the given numbers of
+// drives and machines: 12 (6+6) below 48 drives, 24 (12+12) below 120, otherwise 36 (18+18), reduced
+// so that no machine holds two slots of a group.
+func DefaultWidth(drivesPerSite, machinesPerSite int) int {
+	slotsPerSite := 12
+	switch {
+	case drivesPerSite < 48:
+		slotsPerSite = 4
+	case drivesPerSite < 120:
+		slotsPerSite = 8
+	}
+	return SiteCount * min(slotsPerSite, machinesPerSite, drivesPerSite)
+}
+
+// DefaultGeometry returns the three-site geometry of a group of width slots: half of them hold data.
+// The result is valid if width is a positive multiple of SiteCount, at most MaxWidth.
+func DefaultGeometry(width int) Geometry { return Geometry(width/2 | width<<8) }
+
+// TwoSiteGeometry returns the geometry for writes to a group of width slots while excludedSite is
+// unreachable: k is 9 for width 36, 6 for width 24 and 2 for width 12, which leaves room to skip
+// drives. It fails for width 3, where two sites cannot satisfy the durability rule.
+func TwoSiteGeometry(width, excludedSite int) (Geometry, error) {
+	if excludedSite < 0 || excludedSite >= SiteCount {
+		return 0, fmt.Errorf("%w: excluded site %d must be in 0..%d", ErrInvalidGeometry, excludedSite, SiteCount-1)
+	}
+	slotsPerSite := width / SiteCount
+	geometry, err := NewGeometry(max(1, min(slotsPerSite*3/4, slotsPerSite-2)), width)
+	if err != nil {
+		return 0, err
+	}
+	geometry |= Geometry(excludedSite+1) << 16
+	return geometry, geometry.Validate()
+}
+
+// GroupGeometries returns every geometry that writers use on a group of width slots.
+func GroupGeometries(width int) []Geometry {
+	geometries := []Geometry{DefaultGeometry(width)}
+	for site := range SiteCount {
+		if geometry, err := TwoSiteGeometry(width, site); err == nil {
+			geometries = append(geometries, geometry)
+		}
+	}
+	return geometries
+}
+
+// Validate returns ErrInvalidGeometry unless g is well formed and a fully written stripe is durable.
+func (g Geometry) Validate() error {
+	switch {
+	case g>>18 != 0 || g.DataShards() == 0:
+		return fmt.Errorf("%w: unknown encoding %#x", ErrInvalidGeometry, uint32(g))
+	case g.Width() == 0 || g.Width() > MaxWidth || g.Width()%SiteCount != 0:
+		return fmt.Errorf("%w: width %d must be a multiple of %d in %d..%d", ErrInvalidGeometry, g.Width(), SiteCount, SiteCount, MaxWidth)
+	case !g.IsDurable(g.Slots()):
+		return fmt.Errorf("%w: %v does not survive the loss of one site and one more drive", ErrInvalidGeometry, g)
+	}
+	return nil
+}
+
+// DataShards returns k, the number of shards that suffice to decode a stripe.
+func (g Geometry) DataShards() int { return int(g & 0xff) }
+
+// Width returns the number of slots in the placement group, including those of an excluded site.
+func (g Geometry) Width() int { return int(g >> 8 & 0xff) }
+
+// ExcludedSite returns the site that a two-site geometry does not use.
+func (g Geometry) ExcludedSite() (site int, excluded bool) {
+	encoded := int(g >> 16 & 3)
+	return encoded - 1, encoded != 0
+}
+
+// Slots returns the slots that hold shards.
+func (g Geometry) Slots() SlotSet {
+	if site, excluded := g.ExcludedSite(); excluded {
+		return AllSlots(g.Width()).OutsideSite(site)
+	}
+	return AllSlots(g.Width())
+}
+
+// DataSlots returns the slots that hold data shards: the k lowest of Slots.
+func (g Geometry) DataSlots() SlotSet { return g.Slots().Lowest(g.DataShards()) }
+
+// ParitySlots returns the slots that hold parity shards.
+func (g Geometry) ParitySlots() SlotSet { return g.Slots() &^ g.DataSlots() }
+
+// DataSlot returns the slot of the data shard with the given index, which is in 0..k-1.
+func (g Geometry) DataSlot(index int) int {
+	site, excluded := g.ExcludedSite()
+	if !excluded {
+		return index
+	}
+	slot := index/2*SiteCount + index%2
+	if index%2 >= site {
+		slot++
+	}
+	return slot
+}
+
+// String formats the geometry as "18+18" or "9+15 without site 2".
+func (g Geometry) String() string {
+	name := fmt.Sprintf("%d+%d", g.DataShards(), g.Slots().Count()-g.DataShards())
+	if site, excluded := g.ExcludedSite(); excluded {
+		name += fmt.Sprintf(" without site %d", site)
+	}
+	return name
+}

@@ -1,0 +1,94 @@
+package erasure
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestDefaultGeometries(t *testing.T) {
+	for _, test := range []struct {
+		drives, machines int
+		expected         string // the three-site geometry and the one without site 0
+	}{
+		{1, 1, "[1+2]"},
+		{6, 2, "[3+3 1+3 without site 0]"},
+		{9, 3, "[4+5 1+5 without site 0]"},
+		{47, 47, "[6+6 2+6 without site 0]"},
+		{48, 16, "[12+12 6+10 without site 0]"},
+		{120, 12, "[18+18 9+15 without site 0]"},
+		{3000, 4, "[6+6 2+6 without site 0]"},
+	} {
+		geometries := GroupGeometries(DefaultWidth(test.drives, test.machines))
+		if actual := fmt.Sprint(geometries[:min(2, len(geometries))]); actual != test.expected {
+			t.Errorf("%d drives on %d machines: %s, expected %s", test.drives, test.machines, actual, test.expected)
+		}
+		for _, geometry := range geometries {
+			for index, slot := range slices.Collect(geometry.DataSlots().All()) {
+				if geometry.DataSlot(index) != slot {
+					t.Errorf("geometry %v: DataSlot(%d) = %d, expected %d", geometry, index, geometry.DataSlot(index), slot)
+				}
+			}
+		}
+	}
+}
+
+func TestInvalidGeometriesAreRejected(t *testing.T) {
+	for _, shape := range [][2]int{{6, 9}, {8, 12}, {0, 12}, {2, 10}, {30, 66}, {262, 12}} {
+		if _, err := NewGeometry(shape[0], shape[1]); !errors.Is(err, ErrInvalidGeometry) {
+			t.Errorf("NewGeometry(%d, %d): error %v, expected ErrInvalidGeometry", shape[0], shape[1], err)
+		}
+	}
+	if err := (DefaultGeometry(12) | 1<<20).Validate(); !errors.Is(err, ErrInvalidGeometry) {
+		t.Errorf("reserved bit: error %v, expected ErrInvalidGeometry", err)
+	}
+}
+
+func TestDurableMeansSurvivingAnySitePlusAnyDrive(t *testing.T) {
+	for _, geometry := range GroupGeometries(12) {
+		for synced := range AllSlots(12) + 1 {
+			survives := true
+			for site := range SiteCount {
+				for lostSlot := range 12 {
+					survivorCount := 0
+					for slot := range (synced & geometry.Slots()).All() {
+						if slot%3 != site && slot != lostSlot {
+							survivorCount++
+						}
+					}
+					survives = survives && survivorCount >= geometry.DataShards()
+				}
+			}
+			if geometry.IsDurable(synced) != survives {
+				t.Fatalf("geometry %v: IsDurable(%v) = %t, expected %t", geometry, synced, !survives, survives)
+			}
+		}
+	}
+}
+
+func TestMargins(t *testing.T) {
+	geometry := DefaultGeometry(36)
+	available := geometry.Slots().OutsideSite(2).Without(0)
+	if margin, siteMargin := geometry.Margin(available), geometry.SiteMargin(available); margin != 5 || siteMargin != -7 {
+		t.Errorf("margin %d and site margin %d, expected 5 and -7", margin, siteMargin)
+	}
+}
+
+func TestFenceToleratesOneRolledBackDrive(t *testing.T) {
+	geometry := DefaultGeometry(12)
+	if geometry.IsFenced(SlotSetOf(0, 3)) {
+		t.Error("two fenced slots count as a fence, although a rollback of one permits an acknowledgment")
+	}
+	if !geometry.IsFenced(SlotSetOf(0, 3, 6)) {
+		t.Error("three fenced slots of one site do not count as a fence")
+	}
+	if IsGroupFenced(12, AllSlots(12).InSite(0)) {
+		t.Error("one fenced site counts as a group fence, although a two-site writer avoids it")
+	}
+	for _, width := range []int{6, 9, 12, 24, 36} {
+		if !IsGroupFenced(width, AllSlots(width).OutsideSite(1)) {
+			t.Errorf("width %d: two fenced sites do not count as a group fence", width)
+		}
+	}
+}
