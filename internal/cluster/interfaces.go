@@ -62,6 +62,8 @@ const (
 	CollectableExtents
 	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
 	UnscrubbedExtents
+	// UncopiedExtents are sealed, not empty, and in a group with a move that they have not completed.
+	UncopiedExtents
 )
 
 // ExtentQuery selects a page of extent rows in ID order.

@@ -214,7 +214,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Extent_State int32
@@ -263,7 +263,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1147,8 +1147,10 @@ type Group struct {
 	Generation      uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	DriveIds        []uint64               `protobuf:"fixed64,4,rep,packed,name=drive_ids,json=driveIds,proto3" json:"drive_ids,omitempty"`
 	State           Group_State            `protobuf:"varint,5,opt,name=state,proto3,enum=tristore.cluster.Group_State" json:"state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while a slot is copied to another drive. No extent is allocated meanwhile.
+	Move          *SlotMove `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1216,6 +1218,75 @@ func (x *Group) GetState() Group_State {
 	return Group_ACTIVE
 }
 
+func (x *Group) GetMove() *SlotMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// SlotMove is a slot change that keeps the old drive in the group until the destination holds a
+// complete shard file of every extent, so that redundancy never drops.
+type SlotMove struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // The group's generation when the move began. It is never zero.
+	Slot               uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	DestinationDriveId uint64                 `protobuf:"fixed64,3,opt,name=destination_drive_id,json=destinationDriveId,proto3" json:"destination_drive_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SlotMove) Reset() {
+	*x = SlotMove{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotMove) ProtoMessage() {}
+
+func (x *SlotMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
+func (*SlotMove) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SlotMove) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SlotMove) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SlotMove) GetDestinationDriveId() uint64 {
+	if x != nil {
+		return x.DestinationDriveId
+	}
+	return 0
+}
+
 // Cell is nine index nodes, three per site.
 type Cell struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1228,7 +1299,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1311,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1324,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -1292,7 +1363,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1375,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1388,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -1386,7 +1457,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1469,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1482,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -1482,7 +1553,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1565,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1578,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Scope) GetBucket() string {
@@ -1556,14 +1627,15 @@ type Extent struct {
 	ScrubbedMs      int64                  `protobuf:"varint,13,opt,name=scrubbed_ms,json=scrubbedMs,proto3" json:"scrubbed_ms,omitempty"`
 	JudgedMs        int64                  `protobuf:"varint,14,opt,name=judged_ms,json=judgedMs,proto3" json:"judged_ms,omitempty"` // When the collector last compared the extent with the index.
 	QuarantinedMs   int64                  `protobuf:"varint,15,opt,name=quarantined_ms,json=quarantinedMs,proto3" json:"quarantined_ms,omitempty"`
-	Unrecoverable   bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"` // Repair found a stripe that it cannot decode.
+	Unrecoverable   bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                     // Repair found a stripe that it cannot decode.
+	CopiedMoveId    uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"` // The SlotMove whose destination holds a complete, synced shard file.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1647,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1660,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -1703,6 +1775,13 @@ func (x *Extent) GetUnrecoverable() bool {
 	return false
 }
 
+func (x *Extent) GetCopiedMoveId() uint64 {
+	if x != nil {
+		return x.CopiedMoveId
+	}
+	return 0
+}
+
 // Locator addresses one record: a contiguous piece of an object inside one stripe.
 type Locator struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1719,7 +1798,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1810,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1823,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -1807,7 +1886,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1898,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1911,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -1953,7 +2032,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1f\n" +
 	"\vmount_point\x18\t \x01(\bR\n" +
-	"mountPoint\"\xe2\x01\n" +
+	"mountPoint\"\x92\x02\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -1961,13 +2040,18 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x123\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\",\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\x12.\n" +
+	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\",\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aFENCING\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\"\\\n" +
+	"\x06CLOSED\x10\x02\"`\n" +
+	"\bSlotMove\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x120\n" +
+	"\x14destination_drive_id\x18\x03 \x01(\x06R\x12destinationDriveId\"\\\n" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
@@ -1999,7 +2083,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
-	"\x05write\x18\x04 \x01(\bR\x05write\"\xca\x04\n" +
+	"\x05write\x18\x04 \x01(\bR\x05write\"\xf0\x04\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -2019,7 +2103,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"scrubbedMs\x12\x1b\n" +
 	"\tjudged_ms\x18\x0e \x01(\x03R\bjudgedMs\x12%\n" +
 	"\x0equarantined_ms\x18\x0f \x01(\x03R\rquarantinedMs\x12$\n" +
-	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\".\n" +
+	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\x12$\n" +
+	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -2050,7 +2135,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Node_State)(0),     // 0: tristore.cluster.Node.State
 	(Drive_State)(0),    // 1: tristore.cluster.Drive.State
@@ -2066,36 +2151,38 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Drive)(nil),       // 11: tristore.cluster.Drive
 	(*DriveReport)(nil), // 12: tristore.cluster.DriveReport
 	(*Group)(nil),       // 13: tristore.cluster.Group
-	(*Cell)(nil),        // 14: tristore.cluster.Cell
-	(*Bucket)(nil),      // 15: tristore.cluster.Bucket
-	(*AccessKey)(nil),   // 16: tristore.cluster.AccessKey
-	(*Scope)(nil),       // 17: tristore.cluster.Scope
-	(*Extent)(nil),      // 18: tristore.cluster.Extent
-	(*Locator)(nil),     // 19: tristore.cluster.Locator
-	(*ExtentBytes)(nil), // 20: tristore.cluster.ExtentBytes
+	(*SlotMove)(nil),    // 14: tristore.cluster.SlotMove
+	(*Cell)(nil),        // 15: tristore.cluster.Cell
+	(*Bucket)(nil),      // 16: tristore.cluster.Bucket
+	(*AccessKey)(nil),   // 17: tristore.cluster.AccessKey
+	(*Scope)(nil),       // 18: tristore.cluster.Scope
+	(*Extent)(nil),      // 19: tristore.cluster.Extent
+	(*Locator)(nil),     // 20: tristore.cluster.Locator
+	(*ExtentBytes)(nil), // 21: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
 	9,  // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
 	11, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
 	13, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	14, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	15, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	16, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	15, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	16, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	17, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	7,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
 	8,  // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	10, // 9: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	0,  // 10: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	1,  // 11: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
 	2,  // 12: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	3,  // 13: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	17, // 14: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	4,  // 15: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 13: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	3,  // 14: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	18, // 15: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	4,  // 16: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2109,7 +2196,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
