@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Batch is the atomic set of writes of consecutive commands of one group. Reads see its earlier
+// writes. Keys and values are copied.
+//
+// Rows are keys of the shared Pebble store inside Application.RowSpans; a split divides them.
+// Group-local rows have a key space per group; a split copies them to every child.
+type Batch struct {
+	database   *pebble.DB
+	writes     *pebble.Batch
+	descriptor *Descriptor
+	index      uint64
+	isProposer bool
+	// writeError is the first failed write; it fails the commit.
+	writeError error
+}
+
+func newBatch(database *pebble.DB, descriptor *Descriptor) *Batch {
+	return &Batch{database: database, writes: database.NewBatch(), descriptor: descriptor}
+}
+
+// Descriptor returns the group's descriptor at the current command.
+func (b *Batch) Descriptor() *Descriptor { return b.descriptor }
+
+// Index returns the log index of the current command. Several commands can share one index.
+func (b *Batch) Index() uint64 { return b.index }
+
+// IsProposer reports whether the result of the current command is delivered to a local proposer.
+// It may influence the result, but not the rows.
+func (b *Batch) IsProposer() bool { return b.isProposer }
+
+// Set writes a row.
+func (b *Batch) Set(key, value []byte) { b.recordError(b.writes.Set(key, value, nil)) }
+
+// Delete removes a row.
+func (b *Batch) Delete(key []byte) { b.recordError(b.writes.Delete(key, nil)) }
+
+// DeleteSpan removes all rows in span. It slows down reads until the next flush, so prefer Delete
+// for a few rows.
+func (b *Batch) DeleteSpan(span Span) { b.recordError(b.writes.DeleteRange(span.Start, span.End, nil)) }
+
+// SetLocal writes a group-local row.
+func (b *Batch) SetLocal(key, value []byte) { b.Set(makeLocalRowKey(b.descriptor.GroupId, key), value) }
+
+// DeleteLocal removes a group-local row.
+func (b *Batch) DeleteLocal(key []byte) { b.Delete(makeLocalRowKey(b.descriptor.GroupId, key)) }
+
+// Get returns a copy of the row at key.
+func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
+	b.buildIndex()
+	value, closer, err := b.writes.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	value = bytes.Clone(value)
+	return value, true, closer.Close()
+}
+
+// GetLocal is Get for a group-local row.
+func (b *Batch) GetLocal(key []byte) (value []byte, found bool, err error) {
+	return b.Get(makeLocalRowKey(b.descriptor.GroupId, key))
+}
+
+// NewIterator returns an iterator over the rows in span. It does not see later writes, and must be
+// closed before Apply returns.
+func (b *Batch) NewIterator(span Span) (*pebble.Iterator, error) {
+	b.buildIndex()
+	return b.writes.NewIter(span.makeIterOptions())
+}
+
+// Scan is View.Scan over the batch; visit may write to the batch.
+func (b *Batch) Scan(span Span, visit func(key, value []byte) error) error {
+	return scanSpan(b.NewIterator, span, visit)
+}
+
+// ScanLocal is View.ScanLocal over the batch; visit may write to the batch.
+func (b *Batch) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
+	return scanLocalRows(b.NewIterator, b.descriptor.GroupId, prefix, visit)
+}
+
+// buildIndex makes the batch readable. A batch that is only written never pays for the index.
+func (b *Batch) buildIndex() {
+	if b.writes.Indexed() {
+		return
+	}
+	indexed := b.database.NewIndexedBatch()
+	b.recordError(indexed.Apply(b.writes, nil))
+	b.recordError(b.writes.Close())
+	b.writes = indexed
+}
+
+func (b *Batch) recordError(err error) {
+	if b.writeError == nil {
+		b.writeError = err
+	}
+}

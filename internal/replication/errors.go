@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrOutcomeUnknown is the only error of a proposal that may have been, or may still be, applied.
+// After any other error the command is certain never to be applied.
+var ErrOutcomeUnknown = errors.New("proposal outcome unknown")
+
+var (
+	// ErrGroupNotFound reports that this store has no replica of the group.
+	ErrGroupNotFound = errors.New("no local replica of the group")
+	// ErrOverloaded reports that the group's queue of proposals or reads is full.
+	ErrOverloaded = errors.New("group is overloaded")
+	// ErrDescriptorChanged reports that the group was split or reconfigured after a request was made.
+	ErrDescriptorChanged = errors.New("descriptor changed")
+	// ErrClosed reports that the host was closed or that its store has failed.
+	ErrClosed = errors.New("replication host is closed")
+)
+
+// NotLeaderError reports that the local replica does not lead the group.
+type NotLeaderError struct {
+	GroupID uint64
+	// LeaderNodeID is the presumed leader, or 0 during an election.
+	LeaderNodeID uint32
+}
+
+func (e *NotLeaderError) Error() string {
+	return fmt.Sprintf("not the leader of group %d (leader node %d)", e.GroupID, e.LeaderNodeID)
+}

@@ -1,0 +1,52 @@
+package replication
+
+import "encoding/binary"
+
+// The first byte of each kind of host key; see docs/formats/replication.md.
+const (
+	prefixStore     = 0x01
+	prefixTombstone = 0x02
+	prefixState     = 0x03
+	prefixLocalRow  = 0x04
+	prefixLog       = 0x05
+)
+
+// The last byte of the keys under prefixState.
+const (
+	suffixApplied    = 'a'
+	suffixDescriptor = 'd'
+	suffixHardState  = 'h'
+	suffixTruncated  = 't'
+)
+
+const groupPrefixLength = 9
+
+func makeGroupPrefix(prefix byte, groupID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), groupID)
+}
+
+func makeStateKey(groupID uint64, suffix byte) []byte {
+	return append(makeGroupPrefix(prefixState, groupID), suffix)
+}
+
+func makeLocalRowKey(groupID uint64, key []byte) []byte {
+	return append(makeGroupPrefix(prefixLocalRow, groupID), key...)
+}
+
+func makeLogKey(groupID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeGroupPrefix(prefixLog, groupID), index)
+}
+
+// makePrefixSpan returns the keys that start with prefix, whose first byte is below 0xff.
+func makePrefixSpan(prefix []byte) Span {
+	end := append([]byte(nil), prefix...)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return Span{Start: prefix, End: end}
+}
+
+func makeGroupSpan(prefix byte, groupID uint64) Span {
+	return makePrefixSpan(makeGroupPrefix(prefix, groupID))
+}

@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// View is a point-in-time state of one replica: its descriptor and the rows that belong to that
+// descriptor. Only rows inside the descriptor's span may be read. A View is not safe for concurrent
+// use, and must be closed promptly, because it pins memtables and delays Host.Close.
+type View struct {
+	descriptor   *Descriptor
+	stateMachine StateMachine
+	// iterator pins the state. Unlike a Pebble snapshot, it takes no store-wide mutex.
+	iterator *pebble.Iterator
+	release  func()
+}
+
+// Descriptor returns the descriptor that was current when the view was created.
+func (v *View) Descriptor() *Descriptor { return v.descriptor }
+
+// StateMachine returns the replica's state machine, which continues to apply commands concurrently.
+// It is nil inside Application.NewStateMachine.
+func (v *View) StateMachine() StateMachine { return v.stateMachine }
+
+// Get returns the row at key. The value is valid until the next Get, GetLocal or Close.
+func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	if !v.iterator.SeekPrefixGE(key) || !bytes.Equal(v.iterator.Key(), key) {
+		return nil, false, v.iterator.Error()
+	}
+	value, err = v.iterator.ValueAndErr()
+	return value, err == nil, err
+}
+
+// GetLocal is Get for a group-local row.
+func (v *View) GetLocal(key []byte) (value []byte, found bool, err error) {
+	return v.Get(makeLocalRowKey(v.descriptor.GroupId, key))
+}
+
+// NewIterator returns an iterator over the rows in span, which must be closed before the view.
+func (v *View) NewIterator(span Span) (*pebble.Iterator, error) {
+	return v.iterator.Clone(pebble.CloneOptions{IterOptions: span.makeIterOptions()})
+}
+
+// Scan calls visit, in key order, for each row in span, until visit returns an error.
+// The arguments of visit are valid during the call only.
+func (v *View) Scan(span Span, visit func(key, value []byte) error) error {
+	return scanSpan(v.NewIterator, span, visit)
+}
+
+// ScanLocal is Scan for the group-local rows whose keys start with prefix.
+func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
+	return scanLocalRows(v.NewIterator, v.descriptor.GroupId, prefix, visit)
+}
+
+// Close releases the view.
+func (v *View) Close() {
+	// Close only repeats a read error, which the failed read has returned.
+	_ = v.iterator.Close()
+	if v.release != nil {
+		v.release()
+	}
+}
+
+func (s Span) makeIterOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}
+}
+
+type iteratorFactory func(Span) (*pebble.Iterator, error)
+
+func scanSpan(newIterator iteratorFactory, span Span, visit func(key, value []byte) error) error {
+	iterator, err := newIterator(span)
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if err := visit(iterator.Key(), value); err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}
+
+func scanLocalRows(newIterator iteratorFactory, groupID uint64, prefix []byte, visit func(key, value []byte) error) error {
+	return scanSpan(newIterator, makePrefixSpan(makeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
+		return visit(key[groupPrefixLength:], value)
+	})
+}
