@@ -1,0 +1,247 @@
+// Package simnet is an in-memory network with injected faults, for tests under testing/synctest.
+//
+// Connections are ordered byte streams, as with TCP. A partition or a pause holds bytes back and
+// delivers them when it ends, unless the connection was reset. Create a Network inside the bubble.
+package simnet
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	defaultLatency = 200 * time.Microsecond
+	defaultJitter  = 200 * time.Microsecond
+	// dialRetryInterval is how often a dial checks whether a partition has ended.
+	dialRetryInterval = 200 * time.Millisecond
+)
+
+type direction struct{ from, to uint32 }
+
+// Network connects hosts, which are identified by node ID. Its methods are safe for concurrent use.
+type Network struct {
+	// mutex guards the network and all of its pipes and listeners.
+	mutex      sync.Mutex
+	random     *rand.Rand
+	latency    func(from, to uint32) time.Duration
+	jitter     time.Duration
+	partitions map[direction]bool
+	isolated   map[uint32]bool
+	paused     map[uint32]bool
+	listeners  map[string]*listener
+	pipes      map[*pipe]struct{}
+}
+
+// New returns a network whose one-way latency is 200 to 400 microseconds, drawn from seed.
+func New(seed uint64) *Network {
+	return &Network{
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		latency:    func(_, _ uint32) time.Duration { return defaultLatency },
+		jitter:     defaultJitter,
+		partitions: make(map[direction]bool),
+		isolated:   make(map[uint32]bool),
+		paused:     make(map[uint32]bool),
+		listeners:  make(map[string]*listener),
+		pipes:      make(map[*pipe]struct{}),
+	}
+}
+
+// NewTransports returns a network and a transport for each node, which are closed when t ends.
+func NewTransports(t testing.TB, seed uint64, nodes ...uint32) (*Network, map[uint32]*rpc.Transport) {
+	network := New(seed)
+	transports := make(map[uint32]*rpc.Transport, len(nodes))
+	for _, node := range nodes {
+		transports[node] = network.NewTransport(t, node)
+	}
+	return network, transports
+}
+
+// NewTransport returns a transport without TLS for node, which is closed when t ends. To restart a
+// node, close its transport and call NewTransport again.
+func (n *Network) NewTransport(t testing.TB, node uint32) *rpc.Transport {
+	formatAddress := func(node uint32) (string, bool) { return fmt.Sprintf("node-%d:7000", node), true }
+	address, _ := formatAddress(node)
+	listener, err := n.Listen(node, address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	transport := rpc.New(rpc.Config{
+		NodeID:   node,
+		Listener: listener,
+		Resolve:  formatAddress,
+		Dial:     func(ctx context.Context, address string) (net.Conn, error) { return n.Dial(ctx, node, address) },
+	})
+	t.Cleanup(transport.Close)
+	return transport
+}
+
+// SetLatency sets the one-way latency of later writes: base plus a uniform value below jitter.
+// base must not call the network.
+func (n *Network) SetLatency(base func(from, to uint32) time.Duration, jitter time.Duration) {
+	n.update(func() { n.latency, n.jitter = base, jitter })
+}
+
+// Partition blocks the traffic between the two sets, in both directions, until Heal.
+func (n *Network) Partition(first, second []uint32) {
+	n.PartitionOneWay(first, second)
+	n.PartitionOneWay(second, first)
+}
+
+// PartitionOneWay blocks the traffic from sources to destinations until Heal. Established
+// connections still carry the other direction; a dial succeeds in neither.
+func (n *Network) PartitionOneWay(sources, destinations []uint32) {
+	n.update(func() {
+		for _, from := range sources {
+			for _, to := range destinations {
+				n.partitions[direction{from, to}] = true
+			}
+		}
+	})
+}
+
+// Isolate blocks the traffic between each of nodes and every other host, until Heal.
+func (n *Network) Isolate(nodes ...uint32) {
+	n.update(func() {
+		for _, node := range nodes {
+			n.isolated[node] = true
+		}
+	})
+}
+
+// Heal ends all partitions and isolations.
+func (n *Network) Heal() {
+	n.update(func() {
+		clear(n.partitions)
+		clear(n.isolated)
+	})
+}
+
+// Pause makes node look like a stopped process until Resume: it neither receives nor sends. Its
+// goroutines keep running.
+func (n *Network) Pause(node uint32) { n.update(func() { n.paused[node] = true }) }
+
+// Resume ends Pause.
+func (n *Network) Resume(node uint32) { n.update(func() { delete(n.paused, node) }) }
+
+// ResetConnections fails every connection of node at both ends, and discards the bytes in flight.
+func (n *Network) ResetConnections(node uint32) {
+	n.update(func() {
+		for p := range n.pipes {
+			if p.from == node || p.to == node {
+				p.isReset = true
+			}
+		}
+	})
+}
+
+// update applies change, and wakes every blocked read and write.
+func (n *Network) update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	for p := range n.pipes {
+		p.changed.Broadcast()
+	}
+}
+
+func (n *Network) isBlockedLocked(from, to uint32) bool {
+	return from != to && (n.partitions[direction{from, to}] || n.isolated[from] || n.isolated[to] || n.paused[from] || n.paused[to])
+}
+
+func (n *Network) drawLatencyLocked(from, to uint32) time.Duration {
+	return n.latency(from, to) + time.Duration(n.random.Float64()*float64(n.jitter))
+}
+
+// Listen accepts connections to address on the host node.
+func (n *Network) Listen(node uint32, address string) (net.Listener, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if existing := n.listeners[address]; existing != nil && !existing.isClosed {
+		return nil, fmt.Errorf("listen on %s: %w", address, syscall.EADDRINUSE)
+	}
+	l := &listener{network: n, node: node, address: simulatedAddress(address)}
+	l.changed.L = &n.mutex
+	n.listeners[address] = l
+	return l, nil
+}
+
+// Dial connects the host from to address. It waits for the end of a partition, or of ctx.
+func (n *Network) Dial(ctx context.Context, from uint32, address string) (net.Conn, error) {
+	for delay := defaultLatency; ; delay = dialRetryInterval {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("dial %s: %w", address, ctx.Err())
+		}
+		if client, err := n.tryDial(from, address); client != nil || err != nil {
+			return client, err
+		}
+	}
+}
+
+// tryDial returns nil and no error if a partition blocks the dial.
+func (n *Network) tryDial(from uint32, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	l := n.listeners[address]
+	if l != nil && (n.isBlockedLocked(from, l.node) || n.isBlockedLocked(l.node, from)) {
+		return nil, nil
+	}
+	if l == nil || l.isClosed {
+		return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
+	}
+	requests, replies := n.newPipeLocked(from, l.node), n.newPipeLocked(l.node, from)
+	clientAddress := simulatedAddress(fmt.Sprintf("node-%d:0", from))
+	l.backlog = append(l.backlog, &conn{input: requests, output: replies, local: l.address, remote: clientAddress})
+	l.changed.Broadcast()
+	return &conn{input: replies, output: requests, local: clientAddress, remote: l.address}, nil
+}
+
+type simulatedAddress string
+
+func (simulatedAddress) Network() string  { return "simnet" }
+func (a simulatedAddress) String() string { return string(a) }
+
+type listener struct {
+	network  *Network
+	node     uint32
+	address  simulatedAddress
+	changed  sync.Cond
+	backlog  []*conn
+	isClosed bool
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	l.network.mutex.Lock()
+	defer l.network.mutex.Unlock()
+	for len(l.backlog) == 0 {
+		if l.isClosed {
+			return nil, net.ErrClosed
+		}
+		l.changed.Wait()
+	}
+	accepted := l.backlog[0]
+	l.backlog = l.backlog[1:]
+	return accepted, nil
+}
+
+func (l *listener) Close() error {
+	l.network.mutex.Lock()
+	defer l.network.mutex.Unlock()
+	for _, pending := range l.backlog {
+		pending.closeLocked()
+	}
+	l.backlog, l.isClosed = nil, true
+	l.changed.Broadcast()
+	return nil
+}
+
+func (l *listener) Addr() net.Addr { return l.address }

@@ -1,0 +1,145 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/tristore/tristore/internal/pki"
+)
+
+const (
+	protocolMagic   = 0x43505254 // "TRPC"
+	protocolVersion = 1
+	helloSize       = 16
+	// tlsRecordSize is the largest plaintext of a TLS record. Small frames share records.
+	tlsRecordSize = 16 << 10
+)
+
+// hello is the first message in each direction.
+type hello struct {
+	lane        Lane
+	source      uint32
+	destination uint32
+}
+
+func writeHello(writer io.Writer, message hello) error {
+	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, helloSize), protocolMagic)
+	encoded = binary.LittleEndian.AppendUint16(encoded, protocolVersion)
+	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(message.lane))
+	encoded = binary.LittleEndian.AppendUint32(encoded, message.source)
+	encoded = binary.LittleEndian.AppendUint32(encoded, message.destination)
+	_, err := writer.Write(encoded)
+	return err
+}
+
+func readHello(reader io.Reader, localNode uint32) (hello, error) {
+	var encoded [helloSize]byte
+	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	magic, version := binary.LittleEndian.Uint32(encoded[0:]), binary.LittleEndian.Uint16(encoded[4:])
+	if magic != protocolMagic || version != protocolVersion {
+		return hello{}, fmt.Errorf("hello has magic %08x and protocol version %d, expected %08x and %d",
+			magic, version, protocolMagic, protocolVersion)
+	}
+	message := hello{
+		lane:        Lane(binary.LittleEndian.Uint16(encoded[6:])),
+		source:      binary.LittleEndian.Uint32(encoded[8:]),
+		destination: binary.LittleEndian.Uint32(encoded[12:]),
+	}
+	if message.lane >= laneCount || message.destination != localNode {
+		return hello{}, fmt.Errorf("hello is for node %d on lane %d, expected node %d and a lane below %d",
+			message.destination, message.lane, localNode, laneCount)
+	}
+	return message, nil
+}
+
+// stream carries frames over one socket, for one reading and one writing goroutine.
+type stream struct {
+	socket      *bufferedSocket
+	plaintext   io.ReadWriter // the TLS connection, or socket if there are no credentials
+	records     writeBuffer
+	readHeader  [frameHeaderSize]byte
+	writeHeader [frameHeaderSize]byte
+}
+
+// connectStream performs the client's side of the handshake.
+func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (*stream, error) {
+	s := &stream{socket: newBufferedSocket(conn)}
+	s.plaintext = s.socket
+	if credentials != nil {
+		s.plaintext = tls.Client(s.socket, credentials.ClientConfig(request.destination))
+	}
+	if err := writeHello(s.plaintext, request); err != nil {
+		return nil, err
+	}
+	if _, err := readHello(s.plaintext, request.source); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// acceptStream authenticates a client. The caller completes the handshake with writeHello.
+func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32) (*stream, hello, error) {
+	s := &stream{socket: newBufferedSocket(conn)}
+	if credentials == nil {
+		s.plaintext = s.socket
+		request, err := readHello(s.plaintext, localNode)
+		return s, request, err
+	}
+	tlsConn := tls.Server(s.socket, credentials.ServerConfig())
+	s.plaintext = tlsConn
+	request, err := readHello(tlsConn, localNode)
+	if err != nil {
+		return nil, hello{}, err
+	}
+	if err := pki.VerifyPeer(tlsConn.ConnectionState(), request.source); err != nil {
+		return nil, hello{}, err
+	}
+	return s, request, nil
+}
+
+// run writes the frames of queue and passes received frames to handle, until either fails or ctx
+// ends. It reports the failure to abort, which must close the socket and end ctx.
+func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) error, abort func(error)) {
+	s.socket.enableWriteBuffer()
+	s.records = writeBuffer{destination: s.plaintext, capacity: tlsRecordSize}
+	var writer sync.WaitGroup
+	writer.Go(func() { abort(queue.drain(ctx, s.writeFrames)) })
+	defer writer.Wait()
+	for {
+		received, err := readFrame(s.plaintext, &s.readHeader)
+		if err == nil {
+			err = handle(received)
+		}
+		if err != nil {
+			abort(err)
+			return
+		}
+	}
+}
+
+func (s *stream) writeFrames(batch []frame) error {
+	var err error
+	for i := range batch {
+		batch[i].encodeHeader(&s.writeHeader)
+		for _, part := range [...][]byte{s.writeHeader[:], batch[i].message.Bytes, batch[i].payload.Bytes} {
+			if err == nil {
+				_, err = s.records.Write(part)
+			}
+		}
+		batch[i].release()
+	}
+	if err == nil {
+		err = s.records.flush()
+	}
+	if err == nil {
+		err = s.socket.flush()
+	}
+	return err
+}
