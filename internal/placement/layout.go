@@ -135,21 +135,32 @@ func (l *Layout) TargetGroupCount(width int) int {
 	return max(1, driveCount*GroupsPerDrive/width)
 }
 
-// CreateGroup adds a group and returns its drives. It prefers the drives with the fewest slots per
-// byte of capacity. The error wraps ErrNoCandidate if a site has too few eligible drives.
-func (l *Layout) CreateGroup(id uint32, width int) ([]uint64, error) {
-	group := Group{ID: id, Drives: make([]uint64, width)}
-	for slot := range width {
-		drive, _ := l.chooseDrive(&group, slot, func(drive *driveState) float64 {
-			return (float64(len(drive.groups)) + drive.jitter) / float64(drive.CapacityBytes)
-		})
-		if drive == nil {
-			return nil, fmt.Errorf("create group %d of width %d: slot %d in site %d: %w", id, width, slot, slot%SiteCount, ErrNoCandidate)
+// CreateGroups adds count groups with consecutive IDs from firstID and returns them. It prefers the
+// drives with the fewest slots per byte of capacity. The error wraps ErrNoCandidate if a site has
+// too few eligible drives.
+func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error) {
+	for index := range count {
+		group := Group{ID: firstID + uint32(index), Drives: make([]uint64, width)}
+		for slot := range width {
+			drive, _ := l.chooseDrive(&group, slot, func(drive *driveState) float64 {
+				return (float64(len(drive.groups)) + drive.jitter) / float64(drive.CapacityBytes)
+			})
+			if drive == nil {
+				return nil, fmt.Errorf("create group %d of width %d: slot %d in site %d: %w", group.ID, width, slot, slot%SiteCount, ErrNoCandidate)
+			}
+			group.Drives[slot] = drive.ID
 		}
-		group.Drives[slot] = drive.ID
+		l.addGroup(group)
 	}
-	l.addGroup(group)
-	return group.Drives, nil
+	// The spread constraints leave the last groups few choices. Moving empty slots corrects that.
+	for len(l.PlanMoves(count, func(groupID uint32) bool { return groupID >= firstID })) > 0 {
+	}
+	groups := make([]Group, count)
+	for index := range groups {
+		id := firstID + uint32(index)
+		groups[index] = Group{ID: id, Drives: slices.Clone(l.groups[id].Drives)}
+	}
+	return groups, nil
 }
 
 // ReplaceSlot assigns a slot of an existing group to another drive and returns that drive. It
