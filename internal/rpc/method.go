@@ -40,11 +40,7 @@ type Payload struct {
 }
 
 // Release drops one reference to the payload's buffer, if it has one.
-func (p Payload) Release() {
-	if p.Buffer != nil {
-		p.Buffer.Release()
-	}
-}
+func (p Payload) Release() { p.Buffer.Release() }
 
 func (p Payload) retain() Payload {
 	if p.Buffer != nil {
