@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/config"
+)
+
+const defaultConfigPath = "/etc/tristore/cluster.toml"
+
+func newInitCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Validate a cluster file and generate its certificates and root access key",
+		Long: `Validate a cluster file and generate its certificates and root access key.
+
+Nothing that exists is replaced. Run it again after adding nodes to the file, to issue their
+certificates.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			issuedNames, err := cluster.InitializeSecurity()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), `%[1]s is valid: %[2]d nodes in sites %[3]q.
+Issued %[4]d certificates in %[5]s.
+The root access key is in %[6]s.
+
+Copy to each node: the cluster file, ca.crt, NAME.crt and NAME.key; to nodes with the control role,
+root-key.json too. Keep ca.key and admin.key private. Then run on each node:
+
+  tristore server --config %[1]s --node NAME
+`, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath())
+			return nil
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", defaultConfigPath, "cluster file")
+	return command
+}

@@ -1,0 +1,248 @@
+// Package config reads and validates the cluster file, which is the same on every node.
+//
+// A Cluster returned by Load or Parse has absolute paths, has its defaults filled in, and describes
+// a topology that survives the loss of one site plus one drive.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+// Defaults of the cluster file.
+const (
+	DefaultRegion            = "us-east-1"
+	DefaultSecurityDirectory = "security"
+	DefaultMemoryLimit       = Size(1 << 30)
+)
+
+// Role is one of the four jobs of a node.
+type Role string
+
+// The roles.
+const (
+	RoleGateway Role = "gateway"
+	RoleIndex   Role = "index"
+	RoleStorage Role = "storage"
+	RoleControl Role = "control"
+)
+
+// AllRoles returns the roles of a node that lists none.
+func AllRoles() []Role { return []Role{RoleGateway, RoleIndex, RoleStorage, RoleControl} }
+
+// Cluster is the contents of a cluster file; docs/configuration.md describes each key.
+type Cluster struct {
+	Region            string `toml:"region,omitempty"`
+	SecurityDirectory string `toml:"security_directory,omitempty"`
+	MemoryLimit       Size   `toml:"memory_limit,omitempty"`
+	ListenHost        string `toml:"listen_host,omitempty"`
+	S3                S3     `toml:"s3,omitempty"`
+	// SettingValues are the initial run-time settings, by name.
+	SettingValues map[string]any `toml:"settings,omitempty"`
+	// Development is nil unless fault injection is allowed.
+	Development *Development `toml:"development,omitempty"`
+	Nodes       []Node       `toml:"nodes"`
+}
+
+// S3 configures the S3 listener of every gateway.
+type S3 struct {
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+	Domain          string `toml:"domain,omitempty"`
+}
+
+// Scheme returns the URL scheme of the S3 and admin listeners.
+func (s S3) Scheme() string {
+	if s.CertificateFile != "" {
+		return "https"
+	}
+	return "http"
+}
+
+// Development holds what only a development cluster may use.
+type Development struct {
+	SiteRTT Duration `toml:"site_rtt"`
+}
+
+// Node describes one process.
+type Node struct {
+	Name           string   `toml:"name"`
+	Site           string   `toml:"site"`
+	Rack           string   `toml:"rack,omitempty"`
+	Machine        string   `toml:"machine,omitempty"`
+	Address        string   `toml:"address"`
+	S3Address      string   `toml:"s3_address,omitempty"`
+	AdminAddress   string   `toml:"admin_address,omitempty"`
+	Roles          []Role   `toml:"roles,omitempty"`
+	Drives         []string `toml:"drives,omitempty"`
+	IndexDirectory string   `toml:"index_directory,omitempty"`
+	MemoryLimit    Size     `toml:"memory_limit,omitempty"`
+}
+
+// ID returns the node's ID.
+func (n *Node) ID() uint32 { return cluster.NodeID(n.Name) }
+
+// HasRole reports whether the node runs role.
+func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// Load reads the cluster file at path.
+func Load(path string) (*Cluster, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := Parse(contents, directory)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes and validates a cluster file whose relative paths start at baseDirectory.
+func Parse(contents []byte, baseDirectory string) (*Cluster, error) {
+	parsed, err := Decode(contents)
+	if err != nil {
+		return nil, err
+	}
+	if err := parsed.Complete(baseDirectory); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+// Decode returns a cluster file as it is written, without Complete.
+func Decode(contents []byte) (*Cluster, error) {
+	decoded := new(Cluster)
+	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(contents, []byte("\ufeff"))))
+	if err := decoder.DisallowUnknownFields().Decode(decoded); err != nil {
+		return nil, describeDecodeError(err)
+	}
+	return decoded, nil
+}
+
+func describeDecodeError(err error) error {
+	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var unknownKeys []error
+		for _, unknown := range strict.Errors {
+			line, _ := unknown.Position()
+			unknownKeys = append(unknownKeys, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Key(), ".")))
+		}
+		return errors.Join(unknownKeys...)
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
+	}
+	return err
+}
+
+// Encode returns the cluster file that describes c.
+func (c *Cluster) Encode() ([]byte, error) { return toml.Marshal(c) }
+
+// Complete fills in defaults, resolves relative paths against baseDirectory, and validates c.
+func (c *Cluster) Complete(baseDirectory string) error {
+	resolvePath := func(path *string) {
+		if filepath.IsAbs(*path) {
+			*path = filepath.Clean(*path)
+		} else if *path != "" {
+			*path = filepath.Join(baseDirectory, *path)
+		}
+	}
+	setDefault(&c.Region, DefaultRegion)
+	setDefault(&c.SecurityDirectory, DefaultSecurityDirectory)
+	setDefault(&c.MemoryLimit, DefaultMemoryLimit)
+	resolvePath(&c.SecurityDirectory)
+	resolvePath(&c.S3.CertificateFile)
+	resolvePath(&c.S3.KeyFile)
+	c.S3.Domain = strings.ToLower(c.S3.Domain)
+	for i := range c.Nodes {
+		node := &c.Nodes[i]
+		setDefault(&node.Machine, node.Name)
+		setDefault(&node.MemoryLimit, c.MemoryLimit)
+		if node.Roles == nil {
+			node.Roles = AllRoles()
+		}
+		for j, role := range node.Roles {
+			node.Roles[j] = Role(strings.ToLower(string(role)))
+		}
+		for j := range node.Drives {
+			resolvePath(&node.Drives[j])
+		}
+		resolvePath(&node.IndexDirectory)
+	}
+	return c.validate()
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+// FindNode returns the node with the given name.
+func (c *Cluster) FindNode(name string) (*Node, error) {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return nil, fmt.Errorf("the cluster file has no node named %q", name)
+	}
+	return &c.Nodes[index], nil
+}
+
+// SiteNames returns the sites by index. They are sorted, so the order of the nodes is irrelevant.
+func (c *Cluster) SiteNames() []string {
+	var names []string
+	for _, node := range c.Nodes {
+		if !slices.Contains(names, node.Site) {
+			names = append(names, node.Site)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// BuildTopology returns the nodes as the placement package models them.
+func (c *Cluster) BuildTopology() placement.Topology {
+	siteNames := c.SiteNames()
+	topology := placement.Topology{SiteNames: [placement.SiteCount]string(siteNames)}
+	for _, node := range c.Nodes {
+		topology.Nodes = append(topology.Nodes, placement.Node{
+			ID: node.ID(), Name: node.Name, Site: slices.Index(siteNames, node.Site), Rack: node.Rack,
+			Gateway: node.HasRole(RoleGateway), Index: node.HasRole(RoleIndex), Control: node.HasRole(RoleControl),
+			DriveCount: len(node.Drives),
+		})
+	}
+	return topology
+}
+
+// BuildMapNodes returns the nodes as the cluster map records them.
+func (c *Cluster) BuildMapNodes() []*clusterpb.Node {
+	siteNames := c.SiteNames()
+	nodes := make([]*clusterpb.Node, len(c.Nodes))
+	for i, node := range c.Nodes {
+		nodes[i] = &clusterpb.Node{
+			Id: node.ID(), Name: node.Name, Site: uint32(slices.Index(siteNames, node.Site)), Rack: node.Rack, Machine: node.Machine,
+			Address: node.Address, S3Address: node.S3Address, AdminAddress: node.AdminAddress,
+			Roles: &clusterpb.Roles{
+				Gateway: node.HasRole(RoleGateway), Index: node.HasRole(RoleIndex),
+				Storage: node.HasRole(RoleStorage), Control: node.HasRole(RoleControl),
+			},
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,151 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/pki"
+)
+
+func buildValidFile() string {
+	file := "region = \"eu\"\nmemory_limit = \"2GiB\"\n\n[settings]\nrange_write_limit = 4000\nscrub_period = \"7d\"\n"
+	for _, site := range []string{"west", "east", "north"} {
+		for i := range 3 {
+			file += strings.NewReplacer("NAME", fmt.Sprint(site, i), "SITE", site).Replace(`
+[[nodes]]
+name = "NAME"
+site = "SITE"
+address = "NAME:7000"
+s3_address = "NAME:9000"
+drives = ["/data/1", "/data/2"]
+index_directory = "index"
+`)
+		}
+	}
+	return file
+}
+
+func mustParse(t *testing.T, file, directory string) *Cluster {
+	t.Helper()
+	parsed, err := Parse([]byte(file), directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed
+}
+
+func TestParseAppliesDefaultsAndSettings(t *testing.T) {
+	parsed := mustParse(t, buildValidFile(), "/etc/tristore")
+	node := parsed.Nodes[0]
+	if node.IndexDirectory != "/etc/tristore/index" || node.MemoryLimit != 2<<30 || len(node.Roles) != 4 || parsed.Development != nil {
+		t.Fatalf("node %+v lacks its defaults", node)
+	}
+	if site := parsed.BuildMapNodes()[0].Site; site != 2 {
+		t.Fatalf("site west has index %d, expected 2", site)
+	}
+	expected := cluster.DefaultSettings()
+	expected.RangeWriteLimit, expected.ScrubPeriodMs = 4000, 7*24*3600*1000
+	if actual, err := parsed.BuildSettings(); err != nil || !actual.EqualVT(expected) {
+		t.Fatalf("settings %v, error %v, expected %v", actual, err, expected)
+	}
+}
+
+func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
+	expected := mustParse(t, buildValidFile(), "/")
+	encoded, err := expected.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, file := range map[string]string{
+		"BOM and CRLF":    "\ufeff" + strings.ReplaceAll(buildValidFile(), "\n", "\r\n"),
+		"letter case":     strings.NewReplacer("region", "Region", "2GiB", "2 gib", "drives", "DRIVES").Replace(buildValidFile()),
+		"trailing slash":  strings.ReplaceAll(buildValidFile(), "/data/1", "/data/1/"),
+		"size as integer": strings.ReplaceAll(buildValidFile(), `"2GiB"`, "2147483648"),
+		"encoded":         string(encoded),
+	} {
+		if actual := mustParse(t, file, "/"); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: parsed %+v, expected %+v", name, actual, expected)
+		}
+	}
+}
+
+func TestInvalidFilesAreRefusedByName(t *testing.T) {
+	for _, test := range []struct{ original, replacement, expected string }{
+		{"region", "regoin", `line 1: unknown key "regoin"`},
+		{"drives", "drive", `unknown key "nodes.drive"`},
+		{`"eu"`, "7", "region"},
+		{"range_write_limit", "range_write_limt", `unknown setting "range_write_limt"`},
+		{"4000", "-1", "setting range_write_limit"},
+		{`"7d"`, "7", "setting scrub_period: invalid duration"},
+		{`"7d"`, `"0s"`, "setting scrub_period must be at least 1ms"},
+		{"[settings]", "[settings]\nScrub_Period = \"1d\"", "both use setting scrub_period"},
+		{"[settings]", "[settings]\nwriter_lease = \"1s\"", "writer_lease (1s) is shorter than node_down_timeout (5s)"},
+		{"[settings]", "[settings]\ngroup_width = 36", `site "east" has 6 data drives`},
+		{"[settings]", "[s3]\nkey_file = \"key\"\n[settings]", "s3.certificate_file and s3.key_file"},
+		{"[settings]", "[development]\nsite_rtt = 20\n[settings]", "invalid duration"},
+		{"2GiB", "2G", "memory_limit"},
+		{"2GiB", "2MiB", "memory_limit is 2MiB"},
+		{`name = "west0"`, `name = "West1"`, `both use the name "west1"`},
+		{`name = "west0"`, `name = "../x"`, `nodes[0].name is "../x"`},
+		{`name = "west0"`, `name = "ca"`, "reserved"},
+		{`site = "west"`, `site = "West"`, "4 sites"},
+		{`site = "west"`, `site = "east"`, `site "west" has 2 nodes with the index role`},
+		{`site = "west"`, "site = \"west\"\nmachine = \"east0\"", `machine "east0" is in both`},
+		{`site = "west"`, "site = \"west\"\nroles = [\"gateway\", \"index\"]", "drives is set, but roles lacks the storage role"},
+		{`site = "west"`, "site = \"west\"\nroles = [\"gatway\"]", `roles contains "gatway"`},
+		{`s3_address = "west0:9000"`, "", "s3_address is required by the gateway role"},
+		{"west0:7000", "west0", `node "west0" address is "west0", expected HOST:PORT`},
+		{"west0:7000", "0.0.0.0:7000", "other nodes cannot dial"},
+		{"west0:7000", "west1:9000", "both use west1:9000"},
+		{"/data/2", "/data/1/", "both use /data/1"},
+		{`"index"`, `"/data/1/index"`, "is inside drive /data/1"},
+	} {
+		_, err := Parse([]byte(strings.Replace(buildValidFile(), test.original, test.replacement, 1)), "/")
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q in place of %q: error %v, expected %q", test.replacement, test.original, err, test.expected)
+		}
+	}
+}
+
+func TestListedSettingsParseBack(t *testing.T) {
+	expected := cluster.DefaultSettings()
+	actual := expected.CloneVT()
+	actual.Reset()
+	for _, setting := range ListSettings(expected) {
+		if err := SetSetting(actual, setting.Name, setting.Value); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !actual.EqualVT(expected) {
+		t.Fatalf("settings %v, expected %v", actual, expected)
+	}
+}
+
+func TestInitializeSecurityOnlyAddsWhatIsMissing(t *testing.T) {
+	parsed := mustParse(t, buildValidFile(), t.TempDir())
+	if issued, err := parsed.InitializeSecurity(); err != nil || len(issued) != 10 {
+		t.Fatalf("issued %v, error %v, expected 10 certificates", issued, err)
+	}
+	expectedKey, _ := parsed.LoadRootKey()
+	parsed.Nodes = append(parsed.Nodes, Node{Name: "added"})
+	if issued, err := parsed.InitializeSecurity(); err != nil || !slices.Equal(issued, []string{"added"}) {
+		t.Fatalf("issued %v, error %v, expected only the added node", issued, err)
+	}
+	if actualKey, err := parsed.LoadRootKey(); err != nil || actualKey != expectedKey {
+		t.Fatalf("root key changed, error %v", err)
+	}
+	for _, node := range parsed.Nodes {
+		if _, err := pki.LoadCredentials(parsed.SecurityDirectory, node.Name, node.ID()); err != nil {
+			t.Error(err)
+		}
+	}
+	if info, err := os.Stat(filepath.Join(parsed.SecurityDirectory, "ca.key")); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("ca.key: %v, error %v, expected mode 0600", info, err)
+	}
+}

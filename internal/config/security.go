@@ -1,0 +1,73 @@
+package config
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tristore/tristore/internal/pki"
+)
+
+// RootKey is the first access key of a cluster. It is an administrator's key.
+type RootKey struct {
+	AccessKey string `json:"access_key"`
+	SecretKey string `json:"secret_key"`
+}
+
+// GenerateRootKey returns a random key with the lengths of an AWS key.
+func GenerateRootKey() RootKey {
+	return RootKey{AccessKey: "TS" + rand.Text()[:18], SecretKey: (rand.Text() + rand.Text())[:40]}
+}
+
+// RootKeyPath returns the file that holds the root key.
+func (c *Cluster) RootKeyPath() string { return filepath.Join(c.SecurityDirectory, "root-key.json") }
+
+// LoadRootKey reads the root key, which the control nodes need to create the cluster.
+func (c *Cluster) LoadRootKey() (RootKey, error) {
+	contents, err := os.ReadFile(c.RootKeyPath())
+	if err != nil {
+		return RootKey{}, fmt.Errorf("load root key: %w", err)
+	}
+	var key RootKey
+	if err := json.Unmarshal(contents, &key); err != nil {
+		return RootKey{}, fmt.Errorf("decode %s: %w", c.RootKeyPath(), err)
+	}
+	if key.AccessKey == "" || key.SecretKey == "" {
+		return RootKey{}, fmt.Errorf("%s lacks access_key or secret_key", c.RootKeyPath())
+	}
+	return key, nil
+}
+
+// InitializeSecurity creates whatever the security directory lacks: the certificate authority, the
+// root key, and the certificates of the nodes and of the command-line tools. It replaces nothing,
+// and returns the names of the identities that received a certificate.
+func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
+	authority, err := pki.OpenAuthority(c.SecurityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
+		var encoded []byte
+		if encoded, err = json.Marshal(GenerateRootKey()); err == nil {
+			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
+		}
+	}
+	issue := func(name string, nodeID uint32) {
+		if err != nil {
+			return
+		}
+		var created bool
+		if created, err = authority.IssueCertificate(name, nodeID); created {
+			issuedNames = append(issuedNames, name)
+		}
+	}
+	issue(pki.AdminName, pki.AdminNodeID)
+	for _, node := range c.Nodes {
+		issue(node.Name, node.ID())
+	}
+	return issuedNames, err
+}
