@@ -1,0 +1,179 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+// permission is a set of the rights of a scope.
+type permission uint8
+
+const (
+	permissionRead permission = 1 << iota
+	permissionWrite
+	permissionAny = permissionRead | permissionWrite
+)
+
+// target is the set of keys on which an operation requires its permission.
+type target uint8
+
+const (
+	// targetKey is the key of the request.
+	targetKey target = iota
+	// targetPrefix is every key that starts with the prefix parameter.
+	targetPrefix
+	// targetBucket is every key of the bucket.
+	targetBucket
+	// targetAnyKey is at least one key of the bucket.
+	targetAnyKey
+	// targetForm is the key of a POST form. The operation authenticates the form and authorizes it.
+	targetForm
+	// targetService is no existing bucket. The operation applies the scopes.
+	targetService
+	// targetUnauthenticated requires no signature.
+	targetUnauthenticated
+)
+
+// admit authenticates and authorizes the request.
+func (r *request) admit() error {
+	if r.operation.target == targetUnauthenticated || r.operation.target == targetForm {
+		return nil
+	}
+	var err error
+	if r.authorization, err = sigv4.Parse(r.http, r.query, r.now()); err != nil {
+		return err
+	}
+	err = r.checkAccess(func(secretKey string) error {
+		return r.verifier.Verify(&r.authorization, r.http, r.query, secretKey)
+	})
+	if err != nil {
+		return err
+	}
+	r.moveQueryToHeaders()
+	if owner := r.getHeader("X-Amz-Expected-Bucket-Owner"); owner != "" && owner != r.accessKey.Owner {
+		return errAccessDenied.withMessage("The bucket's owner is not %.64q.", owner)
+	}
+	if err := validateVersionID(r.query.Get("versionId")); err != nil {
+		return err
+	}
+	return rejectUnsupportedHeaders(r.http.Header)
+}
+
+// checkAccess sets r.accessKey and r.bucket if verifySignature accepts the secret of the
+// request's access key, and that key may perform the operation.
+func (r *request) checkAccess(verifySignature func(secretKey string) error) error {
+	return r.checkWithFreshMap(func() error {
+		r.accessKey = r.clusterMap.AccessKeys[r.authorization.AccessKeyID]
+		if r.accessKey == nil || r.accessKey.Revoked {
+			return errInvalidAccessKeyID
+		}
+		if err := verifySignature(r.accessKey.Secret); err != nil {
+			return err
+		}
+		return r.authorize()
+	})
+}
+
+// authorize sets r.bucket if the authenticated key may perform the operation.
+func (r *request) authorize() (err error) {
+	keyPrefix := r.key
+	switch r.operation.target {
+	case targetService:
+		return nil
+	case targetPrefix:
+		keyPrefix = r.query.Get("prefix")
+	}
+	if r.bucket, err = r.findOwnedBucket(r.bucketName); err != nil {
+		return err
+	}
+	if r.operation.target == targetAnyKey && allowsAnyKey(r.accessKey, r.bucketName, r.operation.permissions) ||
+		allowsPrefix(r.accessKey, r.bucketName, keyPrefix, r.operation.permissions) {
+		return nil
+	}
+	return errOutOfScope
+}
+
+func (r *request) findOwnedBucket(name string) (*clusterpb.Bucket, error) {
+	bucket := r.clusterMap.FindBucket(name)
+	switch {
+	case bucket == nil:
+		return nil, errNoSuchBucket
+	case bucket.Owner != r.accessKey.Owner:
+		return nil, errAccessDenied
+	}
+	return bucket, nil
+}
+
+// allowsPrefix reports whether accessKey has one of permissions on every key that starts with keyPrefix.
+func allowsPrefix(accessKey *clusterpb.AccessKey, bucketName, keyPrefix string, permissions permission) bool {
+	for _, scope := range accessKey.Scopes {
+		if coversBucket(scope, bucketName, permissions) && strings.HasPrefix(keyPrefix, scope.Prefix) {
+			return true
+		}
+	}
+	return len(accessKey.Scopes) == 0
+}
+
+// allowsAnyKey reports whether accessKey has one of permissions on some key of the bucket.
+func allowsAnyKey(accessKey *clusterpb.AccessKey, bucketName string, permissions permission) bool {
+	for _, scope := range accessKey.Scopes {
+		if coversBucket(scope, bucketName, permissions) {
+			return true
+		}
+	}
+	return len(accessKey.Scopes) == 0
+}
+
+func coversBucket(scope *clusterpb.Scope, bucketName string, permissions permission) bool {
+	return (scope.Bucket == "" || scope.Bucket == bucketName) &&
+		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0)
+}
+
+// moveQueryToHeaders turns the x-amz-* parameters of a verified query back into the headers
+// that a presigner moved there. Parameters of the signature have no meaning as headers.
+func (r *request) moveQueryToHeaders() {
+	for _, parameter := range r.query {
+		if !hasPrefixFold(parameter.Name, "x-amz-") {
+			continue
+		}
+		name := http.CanonicalHeaderKey(parameter.Name)
+		if _, exists := r.http.Header[name]; !exists && !isEmptyBodyChecksum(name, parameter.Value) {
+			r.http.Header[name] = []string{parameter.Value}
+		}
+	}
+}
+
+// rejectUnsupportedHeaders refuses headers whose feature a client would otherwise assume to be in effect.
+func rejectUnsupportedHeaders(header http.Header) error {
+	for name, values := range header {
+		feature, isAmzHeader := strings.CutPrefix(name, "X-Amz-")
+		if !isAmzHeader || values[0] == "" {
+			continue
+		}
+		value := values[0]
+		var isUnsupported bool
+		switch feature {
+		case "Acl":
+			// These grant nothing here. Every request requires a signature of the bucket's owner.
+			isUnsupported = value != "private" && value != "public-read" && !strings.HasPrefix(value, "bucket-owner-")
+		case "Storage-Class":
+			if value != storageClass {
+				return errInvalidStorageClass.withMessage("The storage class is %.64q; only %s is supported.", value, storageClass)
+			}
+		case "Bucket-Object-Lock-Enabled":
+			isUnsupported = !strings.EqualFold(value, "false")
+		case "Tagging", "Write-Offset-Bytes", "Rename-Source", "If-Match-Size", "If-Match-Last-Modified-Time", "If-Match-Initiated-Time":
+			isUnsupported = true
+		default:
+			isUnsupported = strings.HasPrefix(feature, "Server-Side-Encryption") || strings.HasPrefix(feature, "Copy-Source-Server-Side-") ||
+				strings.HasPrefix(feature, "Object-Lock-") || strings.HasPrefix(feature, "Grant-")
+		}
+		if isUnsupported {
+			return errNotImplemented.withMessage("The header %s is not supported with this value.", strings.ToLower(name))
+		}
+	}
+	return nil
+}

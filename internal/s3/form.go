@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+// postObject stores the file of a browser form that carries a signed policy.
+func (r *request) postObject() error {
+	fields, file, err := r.readForm()
+	if err != nil {
+		return err
+	}
+	policy, err := r.admitForm(fields)
+	if err != nil {
+		return err
+	}
+	header := make(http.Header, len(fields))
+	for name, value := range fields {
+		header.Set(name, value)
+	}
+	header.Set("X-Amz-Acl", fields["acl"])
+	header.Set("X-Amz-Tagging", fields["tagging"])
+	if err := rejectUnsupportedHeaders(header); err != nil {
+		return err
+	}
+	metadata, err := parseMetadata(header)
+	if err != nil {
+		return err
+	}
+	expected, err := parseChecksumRequest(header, checksum.None)
+	if err != nil {
+		return err
+	}
+	content, err := r.openPayload(file, header, expected)
+	if err != nil {
+		return err
+	}
+	r.payload.minBytes, r.payload.maxBytes = policy.minBytes, policy.maxBytes
+	r.payload.errTooLarge = errEntityTooLarge.withMessage("The file exceeds the policy's limit of %d bytes.", policy.maxBytes)
+	info, err := r.storeObject(content, metadata)
+	if err != nil {
+		return err
+	}
+	return r.writeFormResponse(fields, &info)
+}
+
+// readForm returns the fields before the file, by lower-case name, and the unread file.
+// As in S3, fields after the file are ignored.
+func (r *request) readForm() (fields map[string]string, file io.Reader, err error) {
+	mediaType, parameters, err := mime.ParseMediaType(r.getHeader("Content-Type"))
+	if err != nil || mediaType != "multipart/form-data" {
+		return nil, nil, errMalformedForm.withMessage("A POST to a bucket requires the content type multipart/form-data.")
+	}
+	// The limit applies to the bytes before the file, and to what the parser reads ahead.
+	body := &io.LimitedReader{R: r.http.Body, N: maxFormFieldBytes}
+	reader := multipart.NewReader(body, parameters["boundary"])
+	fields = make(map[string]string)
+	for {
+		part, err := reader.NextRawPart()
+		var value []byte
+		if err == nil && !strings.EqualFold(part.FormName(), "file") {
+			value, err = io.ReadAll(part)
+		}
+		switch {
+		case err != nil && body.N == 0:
+			return nil, nil, errFormFieldsTooLarge.withMessage("The fields before the file exceed %d bytes.", maxFormFieldBytes)
+		case errors.Is(err, io.EOF):
+			return nil, nil, errInvalidArgument.withMessage("The form has no file field.")
+		case err != nil:
+			return nil, nil, errMalformedForm.withMessage("The form is not valid: %.200s.", err.Error())
+		}
+		name := strings.ToLower(part.FormName())
+		if name == "file" {
+			body.N = math.MaxInt64
+			fields["key"] = strings.ReplaceAll(fields["key"], "${filename}", part.FileName())
+			return fields, part, nil
+		}
+		if _, isRepeated := fields[name]; isRepeated {
+			return nil, nil, errInvalidArgument.withMessage("The form has the field %.64q twice.", name)
+		}
+		fields[name] = string(value)
+	}
+}
+
+// admitForm authenticates and authorizes a form, and returns its policy.
+func (r *request) admitForm(fields map[string]string) (policy *formPolicy, err error) {
+	if r.authorization, err = sigv4.ParseForm(fields); err != nil {
+		return nil, err
+	}
+	if err := validateKey(fields["key"]); err != nil {
+		return nil, err
+	}
+	r.key, fields["bucket"] = fields["key"], r.bucketName
+	err = r.checkAccess(func(secretKey string) error {
+		return r.verifier.VerifyPolicy(&r.authorization, fields["policy"], secretKey)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if policy, err = parseFormPolicy(fields["policy"]); err != nil {
+		return nil, err
+	}
+	return policy, policy.check(fields, r.now())
+}
+
+func (r *request) writeFormResponse(fields map[string]string, info *object.Info) error {
+	r.setStoredObjectHeaders(info)
+	if redirect, err := url.Parse(cmp.Or(fields["success_action_redirect"], fields["redirect"])); err == nil && redirect.Host != "" {
+		result := url.Values{"bucket": {r.bucketName}, "key": {r.key}, "etag": {`"` + info.ETag + `"`}}.Encode()
+		redirect.RawQuery = strings.TrimPrefix(redirect.RawQuery+"&"+result, "&")
+		r.setHeader("Location", redirect.String())
+		return r.writeEmpty(http.StatusSeeOther)
+	}
+	location := r.buildURL(strings.TrimSuffix(r.http.URL.Path, "/") + "/" + r.key)
+	r.setHeader("Location", location)
+	switch fields["success_action_status"] {
+	case "200":
+		return r.writeEmpty(http.StatusOK)
+	case "201":
+		document := r.newUploadDocument("PostResponse", 0)
+		document.addText("Location", location)
+		document.addETag(info.ETag)
+		return r.writeXML(http.StatusCreated, document)
+	}
+	return r.writeEmpty(http.StatusNoContent)
+}

@@ -1,0 +1,143 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/object"
+)
+
+// objectResponse is the response to GetObject or HeadObject. It sends its headers at the first
+// Write, so that a storage failure before the first verified byte still becomes an S3 error.
+type objectResponse struct {
+	request   *request
+	info      *object.Info
+	overrides []object.Header
+	selected  byteRange
+	isPartial bool
+	// checksum covers exactly the selected bytes, or is the zero Value.
+	checksum  checksum.Value
+	partCount int
+}
+
+func (r *request) getObject() error {
+	overrides, err := r.parseHeaderOverrides()
+	if err != nil {
+		return err
+	}
+	current, isAnswered, err := r.getConditionally()
+	if err != nil || isAnswered {
+		return err
+	}
+	response := &objectResponse{request: r, info: &current.Info, overrides: overrides}
+	if err := response.selectBytes(); err != nil {
+		return err
+	}
+	if r.http.Method == http.MethodHead || response.selected.length == 0 {
+		response.writeHeaders()
+		return nil
+	}
+	return r.store.WriteRange(r.ctx, response, current, response.selected.offset, response.selected.length)
+}
+
+// getConditionally returns the object if the request's preconditions hold. isAnswered means that it sent a 304.
+func (r *request) getConditionally() (current *object.Object, isAnswered bool, err error) {
+	if current, err = r.store.Get(r.ctx, r.address()); err != nil {
+		return nil, false, err
+	}
+	switch r.getReadConditions().evaluate(&current.Info) {
+	case http.StatusPreconditionFailed:
+		return nil, false, errPreconditionFailed
+	case http.StatusNotModified:
+		r.setETag(current.ETag)
+		r.setLastModified(&current.Info)
+		for _, header := range current.Metadata.Headers {
+			if header.Name == "Cache-Control" || header.Name == "Expires" {
+				r.setHeader(header.Name, header.Value)
+			}
+		}
+		return nil, true, r.writeEmpty(http.StatusNotModified)
+	}
+	return current, false, nil
+}
+
+func (r *request) setLastModified(info *object.Info) {
+	r.setHeader("Last-Modified", info.Modified.UTC().Format(http.TimeFormat))
+}
+
+func (o *objectResponse) selectBytes() (err error) {
+	r, size := o.request, o.info.Size
+	rangeHeader := r.getHeader("Range")
+	if r.query.Has("partNumber") {
+		if rangeHeader != "" {
+			return errInvalidRequest.withMessage("A request cannot have both Range and partNumber.")
+		}
+		return o.selectPart()
+	}
+	if !matchesIfRange(r.getHeader("If-Range"), o.info) {
+		rangeHeader = ""
+	}
+	if o.selected, o.isPartial, err = parseRange(rangeHeader, size); err != nil {
+		r.setHeader("Content-Range", "bytes */"+strconv.FormatInt(size, 10))
+		return err
+	}
+	if !o.isPartial {
+		o.checksum = o.info.Checksum
+	}
+	return nil
+}
+
+// selectPart selects a part by its position, since a downloader requests 1 to x-amz-mp-parts-count
+// even if the uploader left gaps between its part numbers.
+func (o *objectResponse) selectPart() error {
+	position, err := o.request.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	parts := o.info.Parts
+	if o.partCount = len(parts); o.partCount == 0 {
+		parts = []object.Part{{Size: o.info.Size, Checksum: o.info.Checksum}}
+	}
+	if position > len(parts) {
+		return errInvalidPart.withMessage("partNumber is %d; the object has %d parts.", position, len(parts))
+	}
+	for _, part := range parts[:position-1] {
+		o.selected.offset += part.Size
+	}
+	o.selected.length, o.checksum = parts[position-1].Size, parts[position-1].Checksum
+	o.checksum.Type = checksum.FullObject
+	o.isPartial = o.selected.length > 0
+	return nil
+}
+
+func (o *objectResponse) writeHeaders() {
+	r := o.request
+	r.setETag(o.info.ETag)
+	r.setLastModified(o.info)
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setHeader("Content-Length", strconv.FormatInt(o.selected.length, 10))
+	r.setMetadataHeaders(o.info.Metadata, o.overrides)
+	if o.partCount > 0 {
+		r.setHeader("x-amz-mp-parts-count", strconv.Itoa(o.partCount))
+	}
+	if len(o.checksum.Digest) > 0 && strings.EqualFold(r.getHeader("X-Amz-Checksum-Mode"), "ENABLED") {
+		r.setChecksumHeader(o.checksum, len(o.info.Parts))
+		r.setChecksumTypeHeader(o.info.Checksum)
+	}
+	status := http.StatusOK
+	if o.isPartial {
+		status = http.StatusPartialContent
+		r.setHeader("Content-Range", o.selected.formatContentRange(o.info.Size))
+	}
+	r.writeStatus(status)
+}
+
+// Write implements io.Writer.
+func (o *objectResponse) Write(data []byte) (int, error) {
+	if o.request.status == 0 {
+		o.writeHeaders()
+	}
+	return o.request.writeBody(data)
+}

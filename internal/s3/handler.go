@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+// handler holds what all requests of a server share.
+type handler struct {
+	store   *object.Store
+	source  cluster.Source
+	buckets cluster.BucketTable
+	region  string
+	domains []string
+	now     func() time.Time
+	logger  *slog.Logger
+	metrics *metrics
+
+	verifier      sigv4.Verifier
+	corsCache     corsCache
+	xmlBudget     *semaphore.Weighted
+	lastRequestID atomic.Uint64
+}
+
+func newHandler(options Options) *handler {
+	h := &handler{
+		store:     options.Store,
+		source:    options.Source,
+		buckets:   options.Buckets,
+		region:    cmp.Or(options.Region, defaultRegion),
+		domains:   options.Domains,
+		now:       options.Now,
+		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics:   newMetrics(options.Registerer),
+		xmlBudget: semaphore.NewWeighted(xmlBudgetBytes),
+	}
+	if h.now == nil {
+		h.now = time.Now
+	}
+	h.lastRequestID.Store(rand.Uint64())
+	return h
+}
+
+// ServeHTTP implements http.Handler.
+func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	startTime := time.Now()
+	r := newRequest(h, writer, httpRequest)
+	h.metrics.activeRequests.Inc()
+	defer h.metrics.activeRequests.Dec()
+	err := r.execute()
+	isAborted := err != nil && r.status != 0
+	if err != nil && !isAborted {
+		r.writeError(translateError(err))
+	}
+	r.record(err, isAborted, time.Since(startTime))
+	if isAborted {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (r *request) execute() error {
+	if err := r.route(); err != nil {
+		return err
+	}
+	if err := r.admit(); err != nil {
+		return err
+	}
+	err := r.operation.handle(r)
+	if !errors.Is(err, object.ErrNoSuchBucket) || r.status != 0 {
+		return err
+	}
+	// The index rejected a bucket ID of the cached map; the name may have a new ID.
+	staleBucketID := r.bucket.GetId()
+	if err := r.refreshMap(); err != nil {
+		return err
+	}
+	if err := r.authorize(); err != nil {
+		return err
+	}
+	switch {
+	case !r.isBodyOpened:
+		return r.operation.handle(r)
+	case r.bucket.GetId() != staleBucketID:
+		return errSlowDown.withMessage("The bucket was created again during the request. Send the request again.")
+	}
+	return err
+}
+
+// refreshMap replaces r.clusterMap with one that has every committed change.
+func (r *request) refreshMap() error {
+	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
+	defer cancel()
+	clusterMap, err := r.source.RefreshMap(ctx)
+	if err != nil {
+		return fmt.Errorf("refresh cluster map: %w: %w", object.ErrSlowDown, err)
+	}
+	r.clusterMap, r.isMapFresh = clusterMap, true
+	return nil
+}
+
+// checkWithFreshMap runs check, and again on a refreshed map if it fails on the cached one.
+func (r *request) checkWithFreshMap(check func() error) error {
+	err := check()
+	if err == nil || r.isMapFresh {
+		return err
+	}
+	if err := r.refreshMap(); err != nil {
+		return err
+	}
+	return check()
+}
+
+// record updates the metrics and logs the request: server faults as warnings, all others at debug level.
+func (r *request) record(err error, isAborted bool, duration time.Duration) {
+	r.metrics.observeRequest(r, isAborted, duration)
+	level := slog.LevelDebug
+	if r.status == http.StatusInternalServerError || isAborted && !errors.Is(err, errClientWrite) {
+		level = slog.LevelWarn
+	}
+	if r.logger.Enabled(r.ctx, level) {
+		r.logger.Log(r.ctx, level, "S3 request", "request_id", r.id, "operation", r.operation.name,
+			"bucket", r.bucketName, "key", r.key, "access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr,
+			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
+	}
+}

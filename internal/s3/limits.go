@@ -1,0 +1,27 @@
+package s3
+
+import "time"
+
+// The limits of the S3 API. docs/s3-compatibility.md states each one; object sizes are in package object.
+const (
+	maxKeyBytes          = 1024
+	maxUserMetadataBytes = 2 << 10
+	maxStoredHeaderBytes = 8 << 10
+	maxRequestHeadBytes  = 32 << 10
+	maxFormFieldBytes    = 32 << 10
+	maxPartNumber        = 10000
+	maxPageEntries       = 1000
+	maxBucketPageEntries = 10000
+	maxDeleteKeys        = 1000
+	maxCORSRules         = 100
+
+	maxXMLBytes           = 4 << 20
+	maxConfigurationBytes = 64 << 10
+	// XML bodies above unmeteredXMLBytes share xmlBudgetBytes, and wait for it for at most xmlBudgetTimeout.
+	unmeteredXMLBytes = 16 << 10
+	xmlBudgetBytes    = 64 << 20
+	xmlBudgetTimeout  = 5 * time.Second
+
+	// controlTimeout bounds a request's wait for the control group.
+	controlTimeout = 10 * time.Second
+)

@@ -1,0 +1,213 @@
+package s3
+
+import (
+	"context"
+	"encoding/base64"
+	"net/http"
+	"strings"
+
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+// listEntryBytes estimates the size of a listing entry without its key.
+const listEntryBytes = 288
+
+// listing is one page of any of the four key listings, and its response in progress.
+type listing struct {
+	object.ListPage
+	*xmlDocument
+	query object.ListQuery
+}
+
+// startListing reads a page with list, and starts the response with the elements that all listings
+// share. query has the cursor. limitParameter names the page size in the request.
+func (r *request) startListing(root, limitParameter string, query object.ListQuery,
+	list func(context.Context, object.ListQuery) (object.ListPage, error)) (l listing, err error) {
+	encoding := r.query.Get("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return l, errInvalidArgument.withMessage("encoding-type is %.32q, expected url.", encoding)
+	}
+	query.BucketID, query.Prefix, query.Delimiter = r.bucket.Id, r.query.Get("prefix"), r.query.Get("delimiter")
+	if query.Limit, err = parsePageLimit(limitParameter, r.query.Get(limitParameter)); err != nil {
+		return l, err
+	}
+	if l.query = query; query.Limit > 0 {
+		if l.ListPage, err = list(r.ctx, query); err != nil {
+			return l, err
+		}
+	}
+	estimatedBytes := len(l.Entries) * listEntryBytes
+	for index := range l.Entries {
+		estimatedBytes += len(l.Entries[index].Key)
+	}
+	l.xmlDocument = newXMLDocument(root, estimatedBytes)
+	l.encodesKeys = encoding != ""
+	l.addOptionalText("EncodingType", encoding)
+	if query.Delimiter != "" {
+		l.addKey("Delimiter", query.Delimiter)
+	}
+	l.addBool("IsTruncated", l.IsTruncated)
+	return l, nil
+}
+
+func (r *request) startObjectListing(root, startAfter string) (listing, error) {
+	l, err := r.startListing(root, "max-keys", object.ListQuery{StartAfter: startAfter}, r.store.List)
+	if err == nil {
+		l.addText("Name", r.bucketName)
+		l.addInteger("MaxKeys", int64(l.query.Limit))
+	}
+	return l, err
+}
+
+func (l *listing) getLastEntry() *object.ListEntry { return &l.Entries[len(l.Entries)-1] }
+
+// addEntries adds an element called name for each key, with the content of addFields, and then the common prefixes.
+func (l *listing) addEntries(name string, addFields func(*object.ListEntry)) {
+	for index := range l.Entries {
+		if entry := &l.Entries[index]; !entry.IsCommonPrefix {
+			l.open(name)
+			l.addKey("Key", entry.Key)
+			addFields(entry)
+			l.close(name)
+		}
+	}
+	for index := range l.Entries {
+		if entry := &l.Entries[index]; entry.IsCommonPrefix {
+			l.open("CommonPrefixes")
+			l.addKey("Prefix", entry.Key)
+			l.close("CommonPrefixes")
+		}
+	}
+}
+
+// addObjectFields omits the owner if it is empty.
+func (l *listing) addObjectFields(entry *object.ListEntry, owner string) {
+	l.addTime("LastModified", entry.Modified)
+	l.addETag(entry.ETag)
+	l.addInteger("Size", entry.Size)
+	l.bytes = append(l.bytes, "<StorageClass>"+storageClass+"</StorageClass>"...)
+	if owner != "" {
+		l.addOwner("Owner", owner)
+	}
+}
+
+func (r *request) listObjectsV1() error {
+	l, err := r.startObjectListing("ListBucketResult", r.query.Get("marker"))
+	if err != nil {
+		return err
+	}
+	// botocore asks for URL encoding and does not decode this one element. A line feed is
+	// valid XML and unchanged by decoding, so it stays literal, which suits every client.
+	prefix := l.query.Prefix
+	if l.encodesKeys {
+		prefix = strings.ReplaceAll(string(sigv4.AppendEscapedPath(nil, prefix)), "%0A", "\n")
+	}
+	l.addText("Prefix", prefix)
+	l.addKey("Marker", l.query.StartAfter)
+	if l.IsTruncated {
+		l.addKey("NextMarker", l.getLastEntry().Key)
+	}
+	l.addEntries("Contents", func(entry *object.ListEntry) { l.addObjectFields(entry, r.bucket.Owner) })
+	return r.writeXML(http.StatusOK, l.xmlDocument)
+}
+
+func (r *request) listObjectsV2() error {
+	startAfter := r.query.Get("start-after")
+	cursor := startAfter
+	token, hasToken := r.query.Lookup("continuation-token")
+	if token != "" {
+		var err error
+		if cursor, err = decodeContinuationToken(token); err != nil {
+			return err
+		}
+	}
+	l, err := r.startObjectListing("ListBucketResult", cursor)
+	if err != nil {
+		return err
+	}
+	l.addKey("Prefix", l.query.Prefix)
+	l.addInteger("KeyCount", int64(len(l.Entries)))
+	if startAfter != "" {
+		l.addKey("StartAfter", startAfter)
+	}
+	if hasToken {
+		l.addText("ContinuationToken", token)
+	}
+	if l.IsTruncated {
+		l.addText("NextContinuationToken", encodeContinuationToken(l.getLastEntry().Key))
+	}
+	owner := ""
+	if r.query.Get("fetch-owner") == "true" {
+		owner = r.bucket.Owner
+	}
+	l.addEntries("Contents", func(entry *object.ListEntry) { l.addObjectFields(entry, owner) })
+	return r.writeXML(http.StatusOK, l.xmlDocument)
+}
+
+// listObjectVersions lists each object as the single version "null".
+func (r *request) listObjectVersions() error {
+	versionMarker := r.query.Get("version-id-marker")
+	if err := validateVersionID(versionMarker); err != nil {
+		return err
+	}
+	l, err := r.startObjectListing("ListVersionsResult", r.query.Get("key-marker"))
+	if err != nil {
+		return err
+	}
+	l.addKey("Prefix", l.query.Prefix)
+	l.addKey("KeyMarker", l.query.StartAfter)
+	l.addText("VersionIdMarker", versionMarker)
+	if l.IsTruncated {
+		l.addKey("NextKeyMarker", l.getLastEntry().Key)
+		l.addText("NextVersionIdMarker", "null")
+	}
+	l.addEntries("Version", func(entry *object.ListEntry) {
+		l.addText("VersionId", "null")
+		l.addBool("IsLatest", true)
+		l.addObjectFields(entry, r.bucket.Owner)
+	})
+	return r.writeXML(http.StatusOK, l.xmlDocument)
+}
+
+func (r *request) listUploads() error {
+	cursor := object.ListQuery{StartAfter: r.query.Get("key-marker")}
+	if cursor.StartAfter != "" {
+		cursor.UploadIDAfter = r.query.Get("upload-id-marker")
+	}
+	l, err := r.startListing("ListMultipartUploadsResult", "max-uploads", cursor, r.store.ListUploads)
+	if err != nil {
+		return err
+	}
+	l.addText("Bucket", r.bucketName)
+	l.addInteger("MaxUploads", int64(l.query.Limit))
+	l.addKey("Prefix", l.query.Prefix)
+	l.addKey("KeyMarker", cursor.StartAfter)
+	l.addText("UploadIdMarker", cursor.UploadIDAfter)
+	if l.IsTruncated {
+		l.addKey("NextKeyMarker", l.getLastEntry().Key)
+		l.addText("NextUploadIdMarker", l.getLastEntry().UploadID)
+	}
+	l.addEntries("Upload", func(entry *object.ListEntry) {
+		l.addText("UploadId", entry.UploadID)
+		l.addTime("Initiated", entry.Modified)
+		l.addUploadOwnership(r.bucket.Owner)
+	})
+	return r.writeXML(http.StatusOK, l.xmlDocument)
+}
+
+// A continuation token is a format version followed by the last name returned, so it works on any gateway.
+const continuationTokenVersion = "1"
+
+func encodeContinuationToken(lastName string) string {
+	return continuationTokenVersion + base64.RawURLEncoding.EncodeToString([]byte(lastName))
+}
+
+func decodeContinuationToken(token string) (lastName string, err error) {
+	encoded, hasVersion := strings.CutPrefix(token, continuationTokenVersion)
+	name, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !hasVersion || err != nil {
+		return "", errInvalidArgument.withMessage("The continuation token %.64q is not valid.", token)
+	}
+	return string(name), nil
+}

@@ -1,0 +1,98 @@
+package s3
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/tristore/tristore/internal/object"
+)
+
+const (
+	userMetadataPrefix = "X-Amz-Meta-"
+	defaultContentType = "binary/octet-stream"
+	storageClass       = "STANDARD"
+)
+
+// parseMetadata selects the headers that are stored with an object. Names and values are
+// validated, because those of a form or a presigned URL did not pass an HTTP parser.
+func parseMetadata(header http.Header) (object.Metadata, error) {
+	var metadata object.Metadata
+	var userBytes, totalBytes int
+	for name, values := range header {
+		isUserMetadata := hasPrefixFold(name, userMetadataPrefix)
+		if !isUserMetadata && !isStoredHeader(name) {
+			continue
+		}
+		value := strings.Join(values, ",")
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return metadata, errInvalidArgument.withMessage("The metadata entry %.64q has a character that is not valid in an HTTP header.", name)
+		}
+		if name == "Content-Encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		totalBytes += len(name) + len(value)
+		switch {
+		case isUserMetadata:
+			userBytes += len(name) - len(userMetadataPrefix) + len(value)
+			metadata.Headers = append(metadata.Headers, object.Header{Name: strings.ToLower(name), Value: value})
+		case name == "Content-Type":
+			metadata.ContentType = value
+		case value != "":
+			metadata.Headers = append(metadata.Headers, object.Header{Name: name, Value: value})
+		}
+	}
+	if userBytes > maxUserMetadataBytes {
+		return metadata, errMetadataTooLarge.withMessage("User metadata has %d bytes; the limit is %d.", userBytes, maxUserMetadataBytes)
+	}
+	if totalBytes > maxStoredHeaderBytes {
+		return metadata, errMetadataTooLarge.withMessage("The stored headers have %d bytes; the limit is %d.", totalBytes, maxStoredHeaderBytes)
+	}
+	slices.SortFunc(metadata.Headers, func(left, right object.Header) int { return strings.Compare(left.Name, right.Name) })
+	return metadata, nil
+}
+
+func isStoredHeader(canonicalName string) bool {
+	switch canonicalName {
+	case "Content-Type", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires",
+		"X-Amz-Website-Redirect-Location":
+		return true
+	}
+	return false
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(contentEncoding string) string {
+	codings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(coding string) bool {
+		return strings.EqualFold(strings.TrimSpace(coding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(codings, ","))
+}
+
+// parseHeaderOverrides returns the headers that the response-* parameters of a GET replace.
+func (r *request) parseHeaderOverrides() ([]object.Header, error) {
+	var overrides []object.Header
+	for _, parameter := range r.query {
+		name, isOverride := strings.CutPrefix(parameter.Name, "response-")
+		if name = http.CanonicalHeaderKey(name); !isOverride || !isStoredHeader(name) || parameter.Value == "" {
+			continue
+		}
+		if !httpguts.ValidHeaderFieldValue(parameter.Value) {
+			return nil, errInvalidArgument.withMessage("%s has a character that is not valid in an HTTP header.", parameter.Name)
+		}
+		overrides = append(overrides, object.Header{Name: name, Value: parameter.Value})
+	}
+	return overrides, nil
+}
+
+func (r *request) setMetadataHeaders(metadata object.Metadata, overrides []object.Header) {
+	r.setHeader("Content-Type", cmp.Or(metadata.ContentType, defaultContentType))
+	for _, headers := range [...][]object.Header{metadata.Headers, overrides} {
+		for _, header := range headers {
+			r.setHeader(header.Name, header.Value)
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+func (r *request) createUpload() error {
+	metadata, err := parseMetadata(r.http.Header)
+	if err != nil {
+		return err
+	}
+	declared, err := r.parseUploadChecksum()
+	if err != nil {
+		return err
+	}
+	uploadID, err := r.store.CreateUpload(r.ctx, r.address(), object.Upload{Metadata: metadata, Checksum: declared})
+	if err != nil {
+		return err
+	}
+	if declared.Algorithm != checksum.None {
+		r.setHeader("x-amz-checksum-algorithm", declared.Algorithm.String())
+		r.setChecksumTypeHeader(declared)
+	}
+	document := r.newUploadDocument("InitiateMultipartUploadResult", 0)
+	document.addText("UploadId", uploadID)
+	return r.writeXML(http.StatusOK, document)
+}
+
+func (r *request) parseUploadChecksum() (checksum.Value, error) {
+	requested, err := parseChecksumRequest(r.http.Header, checksum.None)
+	if err != nil {
+		return checksum.Value{}, err
+	}
+	declared := checksum.Value{Algorithm: requested.algorithm, Type: requested.algorithm.DefaultMultipartType()}
+	if typeName := r.getHeader("X-Amz-Checksum-Type"); typeName != "" {
+		var isKnown bool
+		if declared.Type, isKnown = checksum.ParseType(typeName); !isKnown || !declared.Algorithm.Supports(declared.Type) {
+			return declared, errInvalidRequest.withMessage("The checksum algorithm %s has no type %.32q.", declared.Algorithm, typeName)
+		}
+	}
+	return declared, nil
+}
+
+func (r *request) newUploadDocument(root string, extraBytes int) *xmlDocument {
+	document := newXMLDocument(root, extraBytes)
+	document.addText("Bucket", r.bucketName)
+	document.addText("Key", r.key)
+	return document
+}
+
+func (r *request) parsePartNumber() (int, error) {
+	text := r.query.Get("partNumber")
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 1 || number > maxPartNumber {
+		return 0, errInvalidArgument.withMessage("partNumber is %.32q, expected an integer from 1 to %d.", text, maxPartNumber)
+	}
+	return number, nil
+}
+
+// getPartTarget returns the part number and the upload of a request that writes a part.
+func (r *request) getPartTarget() (number int, upload object.Upload, err error) {
+	if number, err = r.parsePartNumber(); err == nil {
+		upload, _, _, err = r.store.GetUpload(r.ctx, r.address(), r.query.Get("uploadId"), 0, 0)
+	}
+	return number, upload, err
+}
+
+func (r *request) uploadPart() error {
+	number, upload, err := r.getPartTarget()
+	if err != nil {
+		return err
+	}
+	expected, err := parseChecksumRequest(r.http.Header, upload.Checksum.Algorithm)
+	if err != nil {
+		return err
+	}
+	content, err := r.openBody(expected)
+	if err != nil {
+		return err
+	}
+	part, err := r.store.PutPart(r.ctx, r.address(), r.query.Get("uploadId"), number, content)
+	if err != nil {
+		return err
+	}
+	r.setETag(part.ETag)
+	r.setChecksumHeader(part.Checksum, 0)
+	return r.writeEmpty(http.StatusOK)
+}
+
+func (r *request) abortUpload() error {
+	if err := r.store.AbortUpload(r.ctx, r.address(), r.query.Get("uploadId")); err != nil {
+		return err
+	}
+	return r.writeEmpty(http.StatusNoContent)
+}
+
+func (r *request) completeUpload() (err error) {
+	var completion object.Completion
+	if completion.Size, err = r.parseSizeHeader("X-Amz-Mp-Object-Size"); err != nil {
+		return err
+	}
+	// Here the checksum headers describe the object, and not the XML body.
+	declared, err := parseChecksumRequest(r.http.Header, checksum.None)
+	if err == nil && declared.encodedDigest != "" {
+		completion.Checksum, err = decodeChecksum(declared.algorithm, declared.encodedDigest)
+	}
+	if err != nil {
+		return err
+	}
+	var info object.Info
+	err = r.readXML(maxXMLBytes, checksumRequest{}, func(body []byte) (err error) {
+		if completion.Parts, err = parseCompletedParts(body); err != nil {
+			return err
+		}
+		return r.writeConditionally(func(conditions object.Conditions) (err error) {
+			completion.Conditions = conditions
+			info, err = r.store.CompleteUpload(r.ctx, r.address(), r.query.Get("uploadId"), completion)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	document := r.newUploadDocument("CompleteMultipartUploadResult", 0)
+	document.addText("Location", r.buildURL(r.http.URL.Path))
+	document.addETag(info.ETag)
+	document.addObjectChecksum(info.Checksum, len(info.Parts))
+	return r.writeXML(http.StatusOK, document)
+}
+
+// buildURL returns the URL of path on the host of the request.
+func (r *request) buildURL(path string) string {
+	scheme := "http://"
+	if r.http.TLS != nil {
+		scheme = "https://"
+	}
+	return scheme + r.http.Host + string(sigv4.AppendEscapedPath(nil, path))
+}
+
+// completedPart is a Part element of CompleteMultipartUpload.
+type completedPart struct {
+	PartNumber                                                                     int
+	ETag                                                                           string
+	ChecksumCRC32, ChecksumCRC32C, ChecksumCRC64NVME, ChecksumSHA1, ChecksumSHA256 string
+}
+
+func (c *completedPart) convert() (object.Part, error) {
+	part := object.Part{Number: c.PartNumber, ETag: unquoteETag(c.ETag)}
+	if part.Number < 1 || part.Number > maxPartNumber {
+		return part, errInvalidPart.withMessage("PartNumber is %d, expected 1 to %d.", part.Number, maxPartNumber)
+	}
+	// The order is that of checksum.Algorithms.
+	for index, encoded := range [...]string{c.ChecksumCRC32, c.ChecksumCRC32C, c.ChecksumCRC64NVME, c.ChecksumSHA1, c.ChecksumSHA256} {
+		if encoded != "" {
+			var err error
+			part.Checksum, err = decodeChecksum(checksum.Algorithms()[index], encoded)
+			return part, err
+		}
+	}
+	return part, nil
+}
+
+// parseCompletedParts returns the listed parts in ascending order of number. A client that sent
+// a part again with other bytes may list both attempts in sequence; the last one counts.
+func parseCompletedParts(document []byte) (parts []object.Part, err error) {
+	err = visitXMLChildren(document, "CompleteMultipartUpload", func(name string, decode func(any) error) error {
+		if name != "Part" {
+			return nil
+		}
+		var element completedPart
+		if err := decode(&element); err != nil {
+			return err
+		}
+		part, err := element.convert()
+		if err != nil {
+			return err
+		}
+		if len(parts) > 0 {
+			switch previous := &parts[len(parts)-1]; {
+			case part.Number == previous.Number && part.ETag != previous.ETag:
+				*previous = part
+				return nil
+			case part.Number <= previous.Number:
+				return errInvalidPartOrder
+			}
+		}
+		parts = append(parts, part)
+		return nil
+	})
+	if err == nil && len(parts) == 0 {
+		err = errMalformedXML.withMessage("The request has no Part element.")
+	}
+	return parts, err
+}

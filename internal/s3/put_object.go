@@ -1,0 +1,44 @@
+package s3
+
+import (
+	"net/http"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/object"
+)
+
+func (r *request) putObject() error {
+	metadata, err := parseMetadata(r.http.Header)
+	if err != nil {
+		return err
+	}
+	expected, err := parseChecksumRequest(r.http.Header, checksum.None)
+	if err != nil {
+		return err
+	}
+	content, err := r.openBody(expected)
+	if err != nil {
+		return err
+	}
+	info, err := r.storeObject(content, metadata)
+	if err != nil {
+		return err
+	}
+	r.setStoredObjectHeaders(&info)
+	return r.writeEmpty(http.StatusOK)
+}
+
+// storeObject writes the request's key under the request's conditions.
+func (r *request) storeObject(content object.Content, metadata object.Metadata) (info object.Info, err error) {
+	err = r.writeConditionally(func(conditions object.Conditions) error {
+		info, err = r.store.Put(r.ctx, r.address(), content, metadata, conditions)
+		return err
+	})
+	return info, err
+}
+
+func (r *request) setStoredObjectHeaders(info *object.Info) {
+	r.setETag(info.ETag)
+	r.setChecksumHeader(info.Checksum, 0)
+	r.setChecksumTypeHeader(info.Checksum)
+}

@@ -1,0 +1,229 @@
+package s3
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+// operation is an S3 action and the access that it requires.
+type operation struct {
+	name   string
+	handle func(*request) error
+	target target
+	// permissions is the set of which a scope must grant at least one.
+	permissions permission
+}
+
+// route sets the bucket name, key, query and operation of the request.
+func (r *request) route() error {
+	var err error
+	if r.query, err = sigv4.ParseQuery(r.http.URL.RawQuery); err != nil {
+		return errInvalidURI.withMessage("%v.", err)
+	}
+	r.bucketName, r.key = parseAddress(r.http.Host, r.http.URL.Path, r.domains)
+	if r.bucketName == "" && r.key != "" {
+		return errInvalidURI.withMessage("The path has a key and no bucket.")
+	}
+	if r.key != "" {
+		if err := validateKey(r.key); err != nil {
+			return err
+		}
+	}
+	if r.http.Method == http.MethodOptions {
+		r.operation = operation{"Preflight", (*request).answerPreflight, targetUnauthenticated, 0}
+		return nil
+	}
+	subresource := findSubresource(r.http.Method, r.query)
+	var selected operation
+	switch {
+	case r.bucketName == "":
+		if r.http.Method != http.MethodGet || subresource != "" {
+			return errMethodNotAllowed
+		}
+		selected = operation{"ListBuckets", (*request).listBuckets, targetService, 0}
+	case r.key == "":
+		selected = r.selectBucketOperation(subresource)
+	default:
+		selected = r.selectObjectOperation(subresource)
+	}
+	switch {
+	case selected.handle != nil:
+		r.operation = selected
+		return nil
+	case subresource != "":
+		return errNotImplemented.withMessage("%s with the sub-resource %.64q is not supported.", r.http.Method, subresource)
+	}
+	return errMethodNotAllowed
+}
+
+// parseAddress splits a request into bucket and key. The path is never normalized.
+func parseAddress(host, path string, domains []string) (bucketName, key string) {
+	path = strings.TrimPrefix(path, "/")
+	if len(domains) > 0 {
+		if hostname, _, err := net.SplitHostPort(host); err == nil {
+			host = hostname
+		}
+		host = strings.ToLower(host)
+		// The longest domain decides, so that s3.example.com is not a bucket of example.com.
+		matchedDomain := ""
+		for _, domain := range domains {
+			name, found := strings.CutSuffix(host, strings.ToLower(domain))
+			if found && len(domain) > len(matchedDomain) && (name == "" || strings.HasSuffix(name, ".")) {
+				matchedDomain, bucketName = domain, strings.TrimSuffix(name, ".")
+			}
+		}
+		if bucketName != "" {
+			return bucketName, path
+		}
+	}
+	bucketName, key, _ = strings.Cut(path, "/")
+	return bucketName, key
+}
+
+func validateKey(key string) error {
+	switch {
+	case len(key) > maxKeyBytes:
+		return errKeyTooLong.withMessage("The key has %d bytes; the limit is %d.", len(key), maxKeyBytes)
+	case key == "":
+		return errInvalidArgument.withMessage("The key is empty.")
+	case !utf8.ValidString(key) || strings.IndexByte(key, 0) >= 0:
+		return errInvalidURI.withMessage("The key is not valid UTF-8 or contains a NUL byte.")
+	}
+	return nil
+}
+
+func validateVersionID(versionID string) error {
+	if versionID != "" && versionID != "null" {
+		return errInvalidArgument.withMessage("The version ID is %.64q; buckets are not versioned, so only \"null\" is valid.", versionID)
+	}
+	return nil
+}
+
+// findSubresource returns the names of the query's sub-resources, joined by "&". Any unknown
+// parameter is one, except that a read may carry unknown parameters that have a value.
+func findSubresource(method string, query sigv4.Query) string {
+	isRead := method == http.MethodGet || method == http.MethodHead
+	var names []string
+	for _, parameter := range query {
+		switch name := parameter.Name; name {
+		case "x-id", "versionId", "partNumber", "uploadId":
+		case "list-type", "prefix", "delimiter", "marker", "start-after", "continuation-token", "encoding-type", "fetch-owner",
+			"key-marker", "version-id-marker", "upload-id-marker", "part-number-marker", "bucket-region",
+			"max-keys", "max-uploads", "max-parts", "max-buckets":
+			if !isRead {
+				names = append(names, name)
+			}
+		case "attributes", "cors", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy":
+			names = append(names, name)
+		default:
+			if !hasPrefixFold(name, "x-amz-") && (!isRead || parameter.Value == "" && !strings.HasPrefix(name, "response-")) {
+				names = append(names, name)
+			}
+		}
+	}
+	return strings.Join(names, "&")
+}
+
+func hasPrefixFold(name, prefix string) bool {
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+}
+
+type routeKey struct{ method, subresource string }
+
+func (r *request) selectBucketOperation(subresource string) operation {
+	if r.query.Has("uploadId") || r.query.Has("partNumber") {
+		return operation{}
+	}
+	switch (routeKey{r.http.Method, subresource}) {
+	case routeKey{http.MethodGet, ""}:
+		if r.query.Get("list-type") == "2" {
+			return operation{"ListObjectsV2", (*request).listObjectsV2, targetPrefix, permissionRead}
+		}
+		return operation{"ListObjects", (*request).listObjectsV1, targetPrefix, permissionRead}
+	case routeKey{http.MethodGet, "versions"}:
+		return operation{"ListObjectVersions", (*request).listObjectVersions, targetPrefix, permissionRead}
+	case routeKey{http.MethodGet, "uploads"}:
+		return operation{"ListMultipartUploads", (*request).listUploads, targetPrefix, permissionAny}
+	case routeKey{http.MethodGet, "location"}:
+		return operation{"GetBucketLocation", (*request).getBucketLocation, targetAnyKey, permissionAny}
+	case routeKey{http.MethodGet, "versioning"}:
+		return operation{"GetBucketVersioning", (*request).getBucketVersioning, targetAnyKey, permissionAny}
+	case routeKey{http.MethodHead, ""}:
+		return operation{"HeadBucket", (*request).headBucket, targetAnyKey, permissionAny}
+	case routeKey{http.MethodPut, ""}:
+		return operation{"CreateBucket", (*request).createBucket, targetService, 0}
+	case routeKey{http.MethodDelete, ""}:
+		return operation{"DeleteBucket", (*request).deleteBucket, targetBucket, permissionWrite}
+	case routeKey{http.MethodGet, "cors"}:
+		return operation{"GetBucketCors", (*request).getBucketCORS, targetBucket, permissionAny}
+	case routeKey{http.MethodPut, "cors"}:
+		return operation{"PutBucketCors", (*request).putBucketCORS, targetBucket, permissionWrite}
+	case routeKey{http.MethodDelete, "cors"}:
+		return operation{"DeleteBucketCors", (*request).deleteBucketCORS, targetBucket, permissionWrite}
+	case routeKey{http.MethodPost, "delete"}:
+		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite}
+	case routeKey{http.MethodPost, ""}:
+		return operation{"PostObject", (*request).postObject, targetForm, permissionWrite}
+	}
+	return operation{}
+}
+
+func (r *request) selectObjectOperation(subresource string) operation {
+	if r.query.Has("uploadId") {
+		return r.selectUploadOperation(subresource)
+	}
+	switch (routeKey{r.http.Method, subresource}) {
+	case routeKey{http.MethodGet, ""}:
+		return operation{"GetObject", (*request).getObject, targetKey, permissionRead}
+	case routeKey{http.MethodHead, ""}:
+		return operation{"HeadObject", (*request).getObject, targetKey, permissionRead}
+	case routeKey{http.MethodGet, "attributes"}:
+		return operation{"GetObjectAttributes", (*request).getObjectAttributes, targetKey, permissionRead}
+	case routeKey{http.MethodGet, "tagging"}:
+		return operation{"GetObjectTagging", (*request).getObjectTagging, targetKey, permissionRead}
+	}
+	if r.query.Has("partNumber") {
+		return operation{}
+	}
+	switch (routeKey{r.http.Method, subresource}) {
+	case routeKey{http.MethodPut, ""}:
+		if r.isCopy() {
+			return operation{"CopyObject", (*request).copyObject, targetKey, permissionWrite}
+		}
+		return operation{"PutObject", (*request).putObject, targetKey, permissionWrite}
+	case routeKey{http.MethodDelete, ""}:
+		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite}
+	case routeKey{http.MethodPost, "uploads"}:
+		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionWrite}
+	}
+	return operation{}
+}
+
+func (r *request) selectUploadOperation(subresource string) operation {
+	switch (routeKey{r.http.Method, subresource}) {
+	case routeKey{http.MethodPut, ""}:
+		if r.isCopy() {
+			return operation{"UploadPartCopy", (*request).copyPart, targetKey, permissionWrite}
+		}
+		return operation{"UploadPart", (*request).uploadPart, targetKey, permissionWrite}
+	case routeKey{http.MethodPost, ""}:
+		return operation{"CompleteMultipartUpload", (*request).completeUpload, targetKey, permissionWrite}
+	case routeKey{http.MethodDelete, ""}:
+		return operation{"AbortMultipartUpload", (*request).abortUpload, targetKey, permissionWrite}
+	case routeKey{http.MethodGet, ""}:
+		return operation{"ListParts", (*request).listParts, targetKey, permissionAny}
+	}
+	return operation{}
+}
+
+func (r *request) isCopy() bool {
+	_, hasHeader := r.http.Header["X-Amz-Copy-Source"]
+	for _, parameter := range r.query {
+		hasHeader = hasHeader || strings.EqualFold(parameter.Name, "x-amz-copy-source")
+	}
+	return hasHeader
+}

@@ -1,0 +1,103 @@
+package s3
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/xml"
+	"errors"
+	"io"
+
+	"github.com/tristore/tristore/internal/checksum"
+)
+
+// readXML reads and verifies a body of at most maxBytes, and calls parse with it. expected is the
+// checksum that the body must have.
+func (r *request) readXML(maxBytes int64, expected checksumRequest, parse func(document []byte) error) error {
+	content, err := r.openBody(expected)
+	if err != nil {
+		return err
+	}
+	r.payload.maxBytes = maxBytes
+	r.payload.errTooLarge = errMessageTooLong.withMessage("The XML body exceeds %d bytes.", maxBytes)
+	if content.Size > maxBytes {
+		return r.payload.errTooLarge
+	}
+	reservedBytes := content.Size
+	if reservedBytes < 0 {
+		reservedBytes = maxBytes
+	}
+	if reservedBytes > unmeteredXMLBytes {
+		ctx, cancel := context.WithTimeout(r.ctx, xmlBudgetTimeout)
+		defer cancel()
+		if r.xmlBudget.Acquire(ctx, reservedBytes) != nil {
+			return errSlowDown
+		}
+		defer r.xmlBudget.Release(reservedBytes)
+	}
+	document, err := io.ReadAll(content.Body)
+	if err != nil {
+		return err
+	}
+	if _, err := content.Body.Finish(); err != nil {
+		return err
+	}
+	if content.MD5 != nil && md5.Sum(document) != [md5.Size]byte(content.MD5) {
+		return errBadDigest
+	}
+	return parse(document)
+}
+
+// readCheckedXML is readXML for an operation whose checksum headers describe the XML body.
+func (r *request) readCheckedXML(maxBytes int64, parse func(document []byte) error) error {
+	expected, err := parseChecksumRequest(r.http.Header, checksum.None)
+	if err != nil {
+		return err
+	}
+	return r.readXML(maxBytes, expected, parse)
+}
+
+// visitXMLChildren calls visit for each child of the root element, so that a caller can stop at
+// its limit on their number. decode reads the child's content; a child that is not decoded is skipped.
+func visitXMLChildren(document []byte, root string, visit func(name string, decode func(target any) error) error) error {
+	decoder := xml.NewDecoder(bytes.NewReader(document))
+	isInRoot := false
+	for {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			return errMalformedXML.withMessage("The body has no %s element.", root)
+		}
+		if err != nil {
+			return newMalformedXMLError(err)
+		}
+		switch element := token.(type) {
+		case xml.EndElement:
+			return nil
+		case xml.StartElement:
+			if !isInRoot {
+				if isInRoot = true; element.Name.Local != root {
+					return errMalformedXML.withMessage("The root element is %.64q, expected %s.", element.Name.Local, root)
+				}
+				continue
+			}
+			isDecoded := false
+			err := visit(element.Name.Local, func(target any) error {
+				isDecoded = true
+				return newMalformedXMLError(decoder.DecodeElement(target, &element))
+			})
+			if err == nil && !isDecoded {
+				err = newMalformedXMLError(decoder.Skip())
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func newMalformedXMLError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return errMalformedXML.withMessage("The XML is not valid: %.200s.", cause.Error())
+}
