@@ -1,0 +1,133 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// MaxPartCount is the largest part number.
+const MaxPartCount = 10000
+
+// CompleteUpload commits the object. Repeating it returns the same Info.
+func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
+	info, err := s.commitUpload(ctx, address, uploadID, completion)
+	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, index.ErrAlreadyCompleted) {
+		return info, err
+	}
+	current, err := s.Get(ctx, address)
+	switch {
+	case errors.Is(err, ErrNoSuchKey):
+		return Info{}, ErrNoSuchUpload
+	case err != nil:
+		return Info{}, err
+	case !bytes.Equal(current.row.UploadId, parseUploadID(uploadID)) || current.ETag != computeCompletionETag(completion.Parts):
+		return Info{}, ErrNoSuchUpload
+	}
+	return current.Info, nil
+}
+
+func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
+	upload, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
+	if err != nil {
+		return Info{}, err
+	}
+	parts, err := selectParts(storedParts, completion.Parts)
+	if err != nil {
+		return Info{}, err
+	}
+	row, err := buildMultipartRow(upload, parts, completion)
+	if err != nil {
+		return Info{}, err
+	}
+	row.ModifiedMs = s.config.Now().UnixMilli()
+	versions := make([]*indexpb.PartVersion, len(parts))
+	for i, part := range parts {
+		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}
+	}
+	return decodeInfo(row), s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		return s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
+	})
+}
+
+// selectParts returns the stored row of each listed part. Both lists are in ascending order.
+func selectParts(stored []*indexpb.Part, listed []Part) ([]*indexpb.Part, error) {
+	selected := make([]*indexpb.Part, len(listed))
+	for i, part := range listed {
+		for len(stored) > 0 && int(stored[0].Number) < part.Number {
+			stored = stored[1:]
+		}
+		if len(stored) == 0 || int(stored[0].Number) != part.Number || formatETag(stored[0].Etag, 0) != part.ETag ||
+			(len(part.Checksum.Digest) > 0 && !bytes.Equal(part.Checksum.Digest, stored[0].Checksum)) {
+			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, part.Number)
+		}
+		selected[i], stored = stored[0], stored[1:]
+	}
+	for i, part := range selected {
+		if part.Size < MinPartSize && i < len(selected)-1 {
+			return nil, fmt.Errorf("%w: part %d has %d bytes", ErrPartTooSmall, part.Number, part.Size)
+		}
+	}
+	return selected, nil
+}
+
+// buildMultipartRow returns the object row of parts, without locators and time.
+func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion Completion) (*indexpb.Object, error) {
+	row := &indexpb.Object{
+		PartCount:         uint32(len(parts)),
+		VersionId:         rand.Uint64(),
+		ContentType:       upload.ContentType,
+		Headers:           upload.Headers,
+		ChecksumAlgorithm: upload.ChecksumAlgorithm,
+		ChecksumType:      upload.ChecksumType,
+	}
+	etag := md5.New()
+	partChecksums := make([]checksum.Part, len(parts))
+	for i, part := range parts {
+		row.Size += part.Size
+		etag.Write(part.Etag)
+		objectPart := &indexpb.ObjectPart{Number: part.Number, Size: part.Size}
+		if part.ChecksumAlgorithm == upload.ChecksumAlgorithm {
+			objectPart.Checksum = part.Checksum
+		}
+		row.Parts = append(row.Parts, objectPart)
+		partChecksums[i] = checksum.Part{Digest: objectPart.Checksum, Size: int64(part.Size)}
+	}
+	row.Etag = etag.Sum(nil)
+	if row.Size > MaxObjectSize {
+		return nil, fmt.Errorf("%w: size %d, limit %d", ErrTooLarge, row.Size, int64(MaxObjectSize))
+	}
+	if completion.Size >= 0 && completion.Size != int64(row.Size) {
+		return nil, fmt.Errorf("%w: size %d, expected %d", ErrSizeMismatch, row.Size, completion.Size)
+	}
+	value, err := checksum.Combine(checksum.Algorithm(upload.ChecksumAlgorithm), checksum.Type(upload.ChecksumType), partChecksums)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidPart, err)
+	}
+	row.Checksum = value.Digest
+	if expected := completion.Checksum.Digest; len(expected) > 0 && !bytes.Equal(expected, value.Digest) {
+		return nil, fmt.Errorf("%w: checksum %x, expected %x", ErrBadChecksum, value.Digest, expected)
+	}
+	return row, nil
+}
+
+// computeCompletionETag returns the ETag of an object with the listed parts, or "" if one is malformed.
+func computeCompletionETag(parts []Part) string {
+	etag := md5.New()
+	for _, part := range parts {
+		digest, err := hex.DecodeString(part.ETag)
+		if err != nil {
+			return ""
+		}
+		etag.Write(digest)
+	}
+	return formatETag(etag.Sum(nil), uint32(len(parts)))
+}

@@ -1,0 +1,109 @@
+package object
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// An upload ID is the initiation time, so that uploads list in that order, and random bytes.
+const uploadIDSize = 20
+
+// CreateUpload starts a multipart upload and returns its ID.
+func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload) (string, error) {
+	now := s.config.Now()
+	uploadID := make([]byte, uploadIDSize)
+	binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
+	_, _ = rand.Read(uploadID[8:]) // Documented never to fail.
+	row := &indexpb.Upload{
+		UploadId:          uploadID,
+		InitiatedMs:       now.UnixMilli(),
+		ContentType:       upload.Metadata.ContentType,
+		Headers:           encodeHeaders(upload.Metadata.Headers),
+		ChecksumAlgorithm: uint32(upload.Checksum.Algorithm),
+		ChecksumType:      uint32(upload.Checksum.Type),
+	}
+	return hex.EncodeToString(uploadID), s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		return nil, s.config.Index.CreateUpload(ctx, address.toKey(), epoch, row)
+	})
+}
+
+// GetUpload returns an upload with at most partLimit parts numbered above partsAfter, and whether more follow.
+func (s *Store) GetUpload(ctx context.Context, address Address, uploadID string, partsAfter, partLimit int) (upload Upload, parts []Part, isTruncated bool, err error) {
+	row, partRows, err := s.readUpload(ctx, address, uploadID, partsAfter, partLimit+1)
+	if err != nil {
+		return Upload{}, nil, false, err
+	}
+	for _, partRow := range partRows[:min(partLimit, len(partRows))] {
+		parts = append(parts, decodePart(partRow))
+	}
+	upload = Upload{
+		Initiated: time.UnixMilli(row.InitiatedMs),
+		Metadata:  decodeMetadata(row.ContentType, row.Headers),
+		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, nil),
+	}
+	return upload, parts, len(partRows) > partLimit, nil
+}
+
+// PutPart stores one part.
+func (s *Store) PutPart(ctx context.Context, address Address, uploadID string, number int, content Content) (Part, error) {
+	id := parseUploadID(uploadID)
+	if id == nil {
+		return Part{}, ErrNoSuchUpload
+	}
+	var row *indexpb.Part
+	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
+		row = &indexpb.Part{
+			Number:            uint32(number),
+			VersionId:         stored.versionID,
+			Size:              uint64(stored.size),
+			Etag:              stored.md5,
+			ChecksumAlgorithm: uint32(stored.checksum.Algorithm),
+			Checksum:          stored.checksum.Digest,
+			ModifiedMs:        s.config.Now().UnixMilli(),
+			Locators:          stored.locators,
+		}
+		return s.config.Index.PutPart(ctx, address.toKey(), epoch, id, row)
+	})
+	if err != nil {
+		return Part{}, err
+	}
+	return decodePart(row), nil
+}
+
+// AbortUpload drops an upload and its parts.
+func (s *Store) AbortUpload(ctx context.Context, address Address, uploadID string) error {
+	id := parseUploadID(uploadID)
+	if id == nil {
+		return ErrNoSuchUpload
+	}
+	return s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		return s.config.Index.AbortUpload(ctx, address.toKey(), epoch, id)
+	})
+}
+
+func (s *Store) readUpload(ctx context.Context, address Address, uploadID string, partsAfter, partLimit int) (upload *indexpb.Upload, parts []*indexpb.Part, err error) {
+	id := parseUploadID(uploadID)
+	if id == nil {
+		return nil, nil, ErrNoSuchUpload
+	}
+	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
+		upload, parts, err = s.config.Index.GetUpload(ctx, address.toKey(), id, uint32(partsAfter), partLimit)
+		return err
+	})
+	return upload, parts, err
+}
+
+// parseUploadID returns nil for text that CreateUpload cannot have returned.
+func parseUploadID(text string) []byte {
+	id, err := hex.DecodeString(text)
+	if err != nil || len(id) != uploadIDSize {
+		return nil
+	}
+	return id
+}

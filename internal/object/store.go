@@ -1,0 +1,152 @@
+// Package object implements object operations on top of extents and the index.
+//
+// Invariants:
+//  1. Data first, index second, acknowledgment last. The index commit is the linearization point.
+//  2. This package never deletes data. After a failure, the collector reclaims what is unreferenced.
+//  3. A mutation whose outcome is unknown is never issued again.
+//  4. Locators never cross keys: a copy writes new bytes.
+//  5. Object bytes in memory are bounded by Config.BufferBytes, whatever the object sizes.
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/index"
+)
+
+// Crash and pause points of a PUT or a part upload.
+const (
+	PointAfterFirstRecord fault.Point = "put.after_first_record"
+	PointAfterData        fault.Point = "put.after_data"
+	PointBeforeCommit     fault.Point = "put.before_commit"
+	PointAfterCommit      fault.Point = "put.after_commit"
+)
+
+// FaultPoints lists the points that this package reaches.
+var FaultPoints = []fault.Point{PointAfterFirstRecord, PointAfterData, PointBeforeCommit, PointAfterCommit}
+
+// stepTimeout bounds one index operation, or the write or read of one record. It exceeds a
+// failover, so that clients see a delay and not an error.
+const stepTimeout = 10 * time.Second
+
+// DefaultBufferBytes is the default of Config.BufferBytes.
+const DefaultBufferBytes = 256 << 20
+
+// Config holds the dependencies of a Store.
+type Config struct {
+	Source  cluster.Source
+	Extents cluster.ExtentTable
+	Buckets cluster.BucketTable
+	Index   *index.Client
+	Writer  *extent.Writer
+	Reader  *extent.Reader
+	// BufferBytes bounds the object bytes that requests hold; zero selects DefaultBufferBytes.
+	BufferBytes int64
+	Now         func() time.Time
+	Hook        fault.Hook
+}
+
+// Store is a gateway's view of all objects. It is safe for concurrent use.
+type Store struct {
+	config         Config
+	uploadMemory   *memoryBudget
+	downloadMemory *memoryBudget
+}
+
+// NewStore returns a Store, which has no background work.
+func NewStore(config Config) *Store {
+	if config.BufferBytes == 0 {
+		config.BufferBytes = DefaultBufferBytes
+	}
+	return &Store{
+		config:         config,
+		uploadMemory:   newMemoryBudget(config.BufferBytes / 2),
+		downloadMemory: newMemoryBudget(config.BufferBytes / 2),
+	}
+}
+
+// DeleteBucket deletes an empty bucket in the index and then in control. Incomplete uploads are dropped.
+func (s *Store) DeleteBucket(ctx context.Context, bucketID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, 6*stepTimeout)
+	defer cancel()
+	released, err := s.config.Index.DeleteBucket(ctx, bucketID)
+	if err != nil {
+		return translateError(err)
+	}
+	s.reportGarbage(released)
+	return s.config.Buckets.MarkBucketDeleted(ctx, bucketID)
+}
+
+// callIndex runs one index operation on a bucket under the step timeout and translates its error.
+func (s *Store) callIndex(ctx context.Context, bucketID uint64, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	err := call(ctx)
+	if errors.Is(err, index.ErrBucketDeleted) {
+		if finishErr := s.finishBucketDeletion(ctx, bucketID); finishErr != nil {
+			return fmt.Errorf("%w: finish deletion of bucket %d: %w", ErrSlowDown, bucketID, finishErr)
+		}
+	}
+	return translateError(err)
+}
+
+// mutateIndex is callIndex for a mutation that introduces no locators.
+func (s *Store) mutateIndex(ctx context.Context, bucketID uint64, mutate func(ctx context.Context, epoch uint64) (index.Released, error)) error {
+	return s.callIndex(ctx, bucketID, func(ctx context.Context) error {
+		released, err := mutate(ctx, s.config.Source.Map().Header.Epoch)
+		s.reportGarbage(released)
+		return err
+	})
+}
+
+// finishBucketDeletion frees the name of a bucket whose deleter crashed after the index made the
+// deletion final.
+func (s *Store) finishBucketDeletion(ctx context.Context, bucketID uint64) error {
+	clusterMap, err := s.config.Source.RefreshMap(ctx)
+	if err != nil || clusterMap.Buckets[bucketID].GetState() == clusterpb.Bucket_DELETED {
+		return err
+	}
+	return s.DeleteBucket(ctx, bucketID)
+}
+
+func (s *Store) reportGarbage(released index.Released) {
+	if len(released) > 0 {
+		s.config.Extents.ReportGarbage(released)
+	}
+}
+
+var errorTranslations = []struct{ cause, result error }{
+	{index.ErrNotFound, ErrNoSuchKey},
+	{index.ErrConditionFailed, ErrPreconditionFailed},
+	{index.ErrNoSuchUpload, ErrNoSuchUpload},
+	{index.ErrPartChanged, ErrInvalidPart},
+	{index.ErrBucketDeleted, ErrNoSuchBucket},
+	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
+	{index.ErrUnavailable, ErrSlowDown},
+	{index.ErrOverloaded, ErrSlowDown},
+	{index.ErrBelowEpochFloor, ErrSlowDown},
+	{extent.ErrUnavailable, ErrSlowDown},
+	{extent.ErrNoSpace, ErrSlowDown},
+	{extent.ErrClosed, ErrSlowDown},
+	{context.DeadlineExceeded, ErrSlowDown},
+}
+
+// translateError adds this package's error to an error of the index or of extents.
+func translateError(err error) error {
+	if err == nil || errors.Is(err, index.ErrOutcomeUnknown) {
+		return err
+	}
+	for _, translation := range errorTranslations {
+		if errors.Is(err, translation.cause) {
+			return fmt.Errorf("%w: %w", translation.result, err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,64 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Put stores content and returns after the index commit.
+func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
+	var row *indexpb.Object
+	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
+		row = &indexpb.Object{
+			Size:              uint64(stored.size),
+			Etag:              stored.md5,
+			ModifiedMs:        s.config.Now().UnixMilli(),
+			ChecksumAlgorithm: uint32(stored.checksum.Algorithm),
+			Checksum:          stored.checksum.Digest,
+			VersionId:         stored.versionID,
+			ContentType:       metadata.ContentType,
+			Headers:           encodeHeaders(metadata.Headers),
+			Locators:          stored.locators,
+		}
+		return s.config.Index.Put(ctx, address.toKey(), epoch, row, conditions.toIndex())
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	return decodeInfo(row), nil
+}
+
+// ReplaceMetadata is the self-copy. It returns ErrConflict if object is no longer the current version.
+func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata) (Info, error) {
+	row := object.row.CloneVT()
+	row.Locators = nil
+	row.ModifiedMs = s.config.Now().UnixMilli()
+	row.ContentType = metadata.ContentType
+	row.Headers = encodeHeaders(metadata.Headers)
+	err := s.mutateIndex(ctx, object.address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		err := s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row)
+		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
+			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
+		}
+		return nil, err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	return decodeInfo(row), nil
+}
+
+// Delete removes the object. An absent object is not an error.
+func (s *Store) Delete(ctx context.Context, address Address, conditions Conditions) error {
+	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		return s.config.Index.Delete(ctx, address.toKey(), epoch, conditions.toIndex())
+	})
+	if errors.Is(err, ErrNoSuchKey) {
+		return nil
+	}
+	return err
+}
