@@ -149,3 +149,9 @@ func TestInitializeSecurityOnlyAddsWhatIsMissing(t *testing.T) {
 		t.Fatalf("ca.key: %v, error %v, expected mode 0600", info, err)
 	}
 }
+
+func TestExampleFileIsValid(t *testing.T) {
+	if _, err := Load("../../deploy/cluster.toml"); err != nil {
+		t.Fatal(err)
+	}
+}
