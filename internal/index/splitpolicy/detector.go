@@ -1,0 +1,133 @@
+// Package splitpolicy decides when and where an index range splits. It does no I/O.
+// journal/range-splits.md explains its constants.
+package splitpolicy
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// DefaultCapacity is the writes per second that one range is planned for without a write limit.
+	DefaultCapacity = 40_000
+	// MaxRangeCount bounds the ranges that result from one split.
+	MaxRangeCount = 64
+
+	hotUtilization    = 0.8 // A range above this share of its capacity needs a split.
+	targetUtilization = 0.5 // The spare capacity of the children drains the backlog.
+
+	windowDuration = 100 * time.Millisecond
+	maxWindowGap   = time.Second
+	minSampleSize  = 32
+	maxSampleSize  = 1024
+
+	// Ranges never merge, so a range splits only after its load was hot for this many consecutive
+	// windows, or for two if it is more than twice the capacity.
+	sustainedWindowCount = 5
+	// After this many hot windows, a key distribution that drifts is judged by the first window.
+	driftWindowCount  = 10
+	maxStableDistance = 0.25
+	indivisibleShare  = 0.9
+)
+
+// Reasons for which a hot range does not split.
+const (
+	ObstacleMonotonicKeys = "keys are strictly increasing or decreasing, so one child would take all writes"
+	ObstacleSingleKey     = "one key takes nearly all writes"
+)
+
+// Plan is a split by load.
+type Plan struct {
+	Keys        [][]byte // Ascending and distinct.
+	OfferedRate float64
+}
+
+// Detector watches the writes offered to one range. It has no timer: a window ends with the first
+// write after its duration. The zero value is ready, and is not safe for concurrent use.
+type Detector struct {
+	windowStart time.Time
+	writeCount  int
+	reservoir   [][]byte
+
+	hotWindowCount int
+	previous       sample // Of the last hot window.
+	baseline       sample // Of the first hot window since the last verdict on drift.
+	obstacle       string
+}
+
+// Obstacle returns the reason why the range stays hot, or an empty string.
+func (d *Detector) Obstacle() string { return d.obstacle }
+
+// RecordWrite counts a write that is offered for the first time. It copies key.
+func (d *Detector) RecordWrite(key []byte) {
+	d.writeCount++
+	if count := len(d.reservoir); count < maxSampleSize {
+		// Reuse the memory of earlier windows.
+		d.reservoir = slices.Grow(d.reservoir, 1)[:count+1]
+		d.reservoir[count] = append(d.reservoir[count][:0], key...)
+	} else if i := rand.IntN(d.writeCount); i < maxSampleSize {
+		d.reservoir[i] = append(d.reservoir[i][:0], key...)
+	}
+}
+
+// Evaluate ends the current window if it is due, and returns a plan if the range should split.
+// capacity is in writes per second.
+func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
+	elapsed := now.Sub(d.windowStart)
+	if elapsed < windowDuration || (d.writeCount < minSampleSize && elapsed < maxWindowGap) {
+		return nil
+	}
+	rate := float64(d.writeCount) / elapsed.Seconds()
+	current := sample(d.reservoir)
+	d.windowStart, d.writeCount, d.reservoir = now, 0, d.reservoir[:0]
+	if rate <= hotUtilization*capacity {
+		d.hotWindowCount, d.previous, d.baseline, d.obstacle = 0, nil, nil, ""
+		return nil
+	}
+	d.reservoir = nil
+	slices.SortFunc(current, bytes.Compare)
+	if !d.judgeHotWindow(current, rate > 2*capacity) {
+		return nil
+	}
+	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
+	*d = Detector{windowStart: now}
+	return &Plan{Keys: current.chooseQuantiles(rangeCount), OfferedRate: rate}
+}
+
+// judgeHotWindow reports whether the quantiles of current will also divide future writes.
+func (d *Detector) judgeHotWindow(current sample, isSevere bool) bool {
+	previous := d.previous
+	d.previous = current
+	d.hotWindowCount++
+	if previous == nil {
+		d.baseline = current
+		return false
+	}
+	if !isSevere && d.hotWindowCount < sustainedWindowCount {
+		return false
+	}
+	if current.measureMedianShare() >= indivisibleShare {
+		d.obstacle = ObstacleSingleKey
+		return false
+	}
+	// Two samples of one distribution are closer than this with probability 0.99.
+	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(previous)))
+	// Delays reorder increasing keys, so that adjacent windows can look alike by chance. Once keys
+	// are known to increase, only the next verdict on drift can allow a split.
+	if d.obstacle != ObstacleMonotonicKeys && current.measureDistance(previous) <= max(maxStableDistance, min(samplingError, 0.5)) {
+		return true
+	}
+	if d.hotWindowCount%driftWindowCount != 0 {
+		return false
+	}
+	baseline := d.baseline
+	d.baseline = current
+	if current.measureShareOutside(baseline) >= indivisibleShare {
+		d.obstacle = ObstacleMonotonicKeys
+		return false
+	}
+	return true
+}

@@ -1,0 +1,61 @@
+package splitpolicy
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+)
+
+// sample is keys in ascending order, with repetitions.
+type sample [][]byte
+
+// chooseQuantiles returns up to rangeCount-1 distinct boundaries that divide s evenly. A key that
+// is several quantiles wide gets a range of its own.
+func (s sample) chooseQuantiles(rangeCount int) [][]byte {
+	var boundaries [][]byte
+	for i := 1; i < rangeCount; i++ {
+		key := s[i*len(s)/rangeCount]
+		boundary := key
+		if i > 1 && bytes.Equal(key, s[(i-1)*len(s)/rangeCount]) {
+			boundary = indexkey.Successor(key)
+		}
+		boundaries = append(boundaries, bytes.Clone(boundary))
+	}
+	return slices.CompactFunc(boundaries, bytes.Equal)
+}
+
+// measureDistance returns the Kolmogorov-Smirnov statistic of two samples.
+func (s sample) measureDistance(other sample) float64 {
+	distance := 0.0
+	for i, j := 0, 0; i < len(s) && j < len(other); {
+		key := s[i]
+		if bytes.Compare(other[j], key) < 0 {
+			key = other[j]
+		}
+		for i < len(s) && bytes.Equal(s[i], key) {
+			i++
+		}
+		for j < len(other) && bytes.Equal(other[j], key) {
+			j++
+		}
+		distance = max(distance, math.Abs(float64(i)/float64(len(s))-float64(j)/float64(len(other))))
+	}
+	return distance
+}
+
+// measureShareOutside returns the larger of the shares of s that are below and above all of other.
+func (s sample) measureShareOutside(other sample) float64 {
+	belowCount, _ := slices.BinarySearchFunc(s, other[0], bytes.Compare)
+	notAboveCount, _ := slices.BinarySearchFunc(s, indexkey.Successor(other[len(other)-1]), bytes.Compare)
+	return float64(max(belowCount, len(s)-notAboveCount)) / float64(len(s))
+}
+
+// measureMedianShare returns the share of s that equals its median.
+func (s sample) measureMedianShare() float64 {
+	median := s[len(s)/2]
+	first, _ := slices.BinarySearchFunc(s, median, bytes.Compare)
+	end, _ := slices.BinarySearchFunc(s, indexkey.Successor(median), bytes.Compare)
+	return float64(end-first) / float64(len(s))
+}
