@@ -1,6 +1,11 @@
 package index
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
 
 // A mutation that fails with an error other than ErrOutcomeUnknown had no effect and never will,
 // so the caller may issue a new one. No error matches two of these values.
@@ -32,3 +37,26 @@ var (
 	// ErrInvalidRequest means that the index could not decode or does not support the request.
 	ErrInvalidRequest = errors.New("invalid index request")
 )
+
+func convertStatus(status indexpb.Status) error {
+	switch status {
+	case indexpb.Status_OK:
+		return nil
+	case indexpb.Status_NOT_FOUND:
+		return ErrNotFound
+	case indexpb.Status_CONDITION_FAILED:
+		return ErrConditionFailed
+	case indexpb.Status_NO_SUCH_UPLOAD:
+		return ErrNoSuchUpload
+	case indexpb.Status_PART_CHANGED:
+		return ErrPartChanged
+	case indexpb.Status_ALREADY_COMPLETED:
+		return ErrAlreadyCompleted
+	case indexpb.Status_BUCKET_DELETED:
+		return ErrBucketDeleted
+	case indexpb.Status_BELOW_EPOCH_FLOOR:
+		return ErrBelowEpochFloor
+	default:
+		return fmt.Errorf("%w: status %v", ErrInvalidRequest, status)
+	}
+}

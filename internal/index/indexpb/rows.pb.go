@@ -565,6 +565,181 @@ func (x *BucketMarker) GetAttempt() uint64 {
 	return 0
 }
 
+// WriterResults is the results of one writer's mutations at or above its watermark.
+type WriterResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	Watermark     uint64                 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	MaxEpoch      uint64                 `protobuf:"varint,3,opt,name=max_epoch,json=maxEpoch,proto3" json:"max_epoch,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"` // Ascending in a checkpoint.
+	Statuses      []byte                 `protobuf:"bytes,5,opt,name=statuses,proto3" json:"statuses,omitempty"`           // One Status per sequence.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterResults) Reset() {
+	*x = WriterResults{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterResults) ProtoMessage() {}
+
+func (x *WriterResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterResults.ProtoReflect.Descriptor instead.
+func (*WriterResults) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WriterResults) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *WriterResults) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *WriterResults) GetMaxEpoch() uint64 {
+	if x != nil {
+		return x.MaxEpoch
+	}
+	return 0
+}
+
+func (x *WriterResults) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *WriterResults) GetStatuses() []byte {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+// ResultRecord is a checkpoint of all writer results, or the changes of one command since then.
+type ResultRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointNumber uint64                 `protobuf:"varint,1,opt,name=checkpoint_number,json=checkpointNumber,proto3" json:"checkpoint_number,omitempty"`
+	Writers          []*WriterResults       `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ResultRecord) Reset() {
+	*x = ResultRecord{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultRecord) ProtoMessage() {}
+
+func (x *ResultRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
+func (*ResultRecord) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResultRecord) GetCheckpointNumber() uint64 {
+	if x != nil {
+		return x.CheckpointNumber
+	}
+	return 0
+}
+
+func (x *ResultRecord) GetWriters() []*WriterResults {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// EpochFloor is the lowest epoch that a range accepts.
+type EpochFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochFloor) Reset() {
+	*x = EpochFloor{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochFloor) ProtoMessage() {}
+
+func (x *EpochFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochFloor.ProtoReflect.Descriptor instead.
+func (*EpochFloor) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EpochFloor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
@@ -620,7 +795,19 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\v\n" +
 	"\aCLOSING\x10\x01\x12\v\n" +
-	"\aDELETED\x10\x02B5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
+	"\aDELETED\x10\x02\"\xa1\x01\n" +
+	"\rWriterResults\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
+	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1b\n" +
+	"\tmax_epoch\x18\x03 \x01(\x04R\bmaxEpoch\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12\x1a\n" +
+	"\bstatuses\x18\x05 \x01(\fR\bstatuses\"t\n" +
+	"\fResultRecord\x12+\n" +
+	"\x11checkpoint_number\x18\x01 \x01(\x04R\x10checkpointNumber\x127\n" +
+	"\awriters\x18\x02 \x03(\v2\x1d.tristore.index.WriterResultsR\awriters\"\"\n" +
+	"\n" +
+	"EpochFloor\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epochB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
 var (
 	file_internal_index_indexpb_rows_proto_rawDescOnce sync.Once
@@ -635,7 +822,7 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(BucketMarker_State)(0),   // 0: tristore.index.BucketMarker.State
 	(*Object)(nil),            // 1: tristore.index.Object
@@ -644,20 +831,24 @@ var file_internal_index_indexpb_rows_proto_goTypes = []any{
 	(*Upload)(nil),            // 4: tristore.index.Upload
 	(*Part)(nil),              // 5: tristore.index.Part
 	(*BucketMarker)(nil),      // 6: tristore.index.BucketMarker
-	(*clusterpb.Locator)(nil), // 7: tristore.cluster.Locator
+	(*WriterResults)(nil),     // 7: tristore.index.WriterResults
+	(*ResultRecord)(nil),      // 8: tristore.index.ResultRecord
+	(*EpochFloor)(nil),        // 9: tristore.index.EpochFloor
+	(*clusterpb.Locator)(nil), // 10: tristore.cluster.Locator
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
-	2, // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	7, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
-	3, // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	2, // 3: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	7, // 4: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
-	0, // 5: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
+	10, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	3,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
+	2,  // 3: tristore.index.Upload.headers:type_name -> tristore.index.Header
+	10, // 4: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	0,  // 5: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
+	7,  // 6: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -671,7 +862,7 @@ func file_internal_index_indexpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

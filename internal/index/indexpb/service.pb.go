@@ -123,6 +123,7 @@ const (
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
 	Mutation_DECIDE_BUCKET_DELETION Mutation_Kind = 35
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
+	Mutation_SPLIT                  Mutation_Kind = 37 // Executed by the leader, and never part of a Command.
 )
 
 // Enum value maps for Mutation_Kind.
@@ -142,6 +143,7 @@ var (
 		34: "CLOSE_BUCKET",
 		35: "DECIDE_BUCKET_DELETION",
 		36: "FINISH_BUCKET_DELETION",
+		37: "SPLIT",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"UNSPECIFIED":            0,
@@ -158,6 +160,7 @@ var (
 		"CLOSE_BUCKET":           34,
 		"DECIDE_BUCKET_DELETION": 35,
 		"FINISH_BUCKET_DELETION": 36,
+		"SPLIT":                  37,
 	}
 )
 
@@ -191,15 +194,14 @@ func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
 type Read_Kind int32
 
 const (
-	Read_UNSPECIFIED       Read_Kind = 0
-	Read_GET               Read_Kind = 1
-	Read_REFERENCES        Read_Kind = 2
-	Read_GET_UPLOAD        Read_Kind = 3
-	Read_LIST_OBJECTS      Read_Kind = 4
-	Read_LIST_UPLOADS      Read_Kind = 5
-	Read_SCAN_REFERENCES   Read_Kind = 6
-	Read_GET_BUCKET_MARKER Read_Kind = 7
-	Read_GET_EPOCH_FLOOR   Read_Kind = 8
+	Read_UNSPECIFIED     Read_Kind = 0
+	Read_GET             Read_Kind = 1
+	Read_REFERENCES      Read_Kind = 2
+	Read_GET_UPLOAD      Read_Kind = 3
+	Read_LIST_OBJECTS    Read_Kind = 4
+	Read_LIST_UPLOADS    Read_Kind = 5
+	Read_SCAN_REFERENCES Read_Kind = 6
+	Read_GET_EPOCH_FLOOR Read_Kind = 7
 )
 
 // Enum value maps for Read_Kind.
@@ -212,19 +214,17 @@ var (
 		4: "LIST_OBJECTS",
 		5: "LIST_UPLOADS",
 		6: "SCAN_REFERENCES",
-		7: "GET_BUCKET_MARKER",
-		8: "GET_EPOCH_FLOOR",
+		7: "GET_EPOCH_FLOOR",
 	}
 	Read_Kind_value = map[string]int32{
-		"UNSPECIFIED":       0,
-		"GET":               1,
-		"REFERENCES":        2,
-		"GET_UPLOAD":        3,
-		"LIST_OBJECTS":      4,
-		"LIST_UPLOADS":      5,
-		"SCAN_REFERENCES":   6,
-		"GET_BUCKET_MARKER": 7,
-		"GET_EPOCH_FLOOR":   8,
+		"UNSPECIFIED":     0,
+		"GET":             1,
+		"REFERENCES":      2,
+		"GET_UPLOAD":      3,
+		"LIST_OBJECTS":    4,
+		"LIST_UPLOADS":    5,
+		"SCAN_REFERENCES": 6,
+		"GET_EPOCH_FLOOR": 7,
 	}
 )
 
@@ -411,8 +411,9 @@ type Arguments struct {
 	VersionId     uint64                 `protobuf:"fixed64,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	OldLocator    *clusterpb.Locator     `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
 	NewLocator    *clusterpb.Locator     `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
-	BucketId      uint64                 `protobuf:"varint,9,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Marker        *BucketMarker          `protobuf:"bytes,10,opt,name=marker,proto3" json:"marker,omitempty"`
+	Marker        *BucketMarker          `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
+	SplitKeys     [][]byte               `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
+	SplitReason   SplitRecord_Reason     `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,18 +504,25 @@ func (x *Arguments) GetNewLocator() *clusterpb.Locator {
 	return nil
 }
 
-func (x *Arguments) GetBucketId() uint64 {
-	if x != nil {
-		return x.BucketId
-	}
-	return 0
-}
-
 func (x *Arguments) GetMarker() *BucketMarker {
 	if x != nil {
 		return x.Marker
 	}
 	return nil
+}
+
+func (x *Arguments) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *Arguments) GetSplitReason() SplitRecord_Reason {
+	if x != nil {
+		return x.SplitReason
+	}
+	return SplitRecord_MANUAL
 }
 
 // ETag matches an object with this digest and part count. An empty digest matches any object.
@@ -954,6 +962,7 @@ type Details struct {
 	Parts         []*Part              `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	Uploads       []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Keys          []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Route         *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"` // GET_EPOCH_FLOOR.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1056,13 @@ func (x *Details) GetUploads() []*ListedUpload {
 func (x *Details) GetKeys() []*KeyReferences {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Details) GetRoute() *Route {
+	if x != nil {
+		return x.Route
 	}
 	return nil
 }
@@ -1319,10 +1335,10 @@ func (x *Route) GetTerm() uint64 {
 	return 0
 }
 
-// LookupRequest asks a store for the routes of its replicas, from the one that contains key.
+// LookupRequest asks a store for the routes of its replicas that contain keys.
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,9 +1373,9 @@ func (*LookupRequest) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *LookupRequest) GetKey() []byte {
+func (x *LookupRequest) GetKeys() [][]byte {
 	if x != nil {
-		return x.Key
+		return x.Keys
 	}
 	return nil
 }
@@ -1593,29 +1609,31 @@ func (x *SplitRecord) GetParentRangeId() uint64 {
 	return 0
 }
 
-// SplitRequest asks the leader of keys[0] to split at those of the sorted keys that it owns.
-type SplitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Reason        SplitRecord_Reason     `protobuf:"varint,2,opt,name=reason,proto3,enum=tristore.index.SplitRecord_Reason" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// StoreLoad is what a store tells the other stores about itself.
+type StoreLoad struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	LedWritesPerSecond     float64                `protobuf:"fixed64,1,opt,name=led_writes_per_second,json=ledWritesPerSecond,proto3" json:"led_writes_per_second,omitempty"`
+	AppliedWritesPerSecond float64                `protobuf:"fixed64,2,opt,name=applied_writes_per_second,json=appliedWritesPerSecond,proto3" json:"applied_writes_per_second,omitempty"` // As leader or follower.
+	SizeBytes              uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SpaceLow               bool                   `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
-func (x *SplitRequest) Reset() {
-	*x = SplitRequest{}
+func (x *StoreLoad) Reset() {
+	*x = StoreLoad{}
 	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SplitRequest) String() string {
+func (x *StoreLoad) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SplitRequest) ProtoMessage() {}
+func (*StoreLoad) ProtoMessage() {}
 
-func (x *SplitRequest) ProtoReflect() protoreflect.Message {
+func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1627,30 +1645,44 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
-func (*SplitRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
+func (*StoreLoad) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *SplitRequest) GetKeys() [][]byte {
+func (x *StoreLoad) GetLedWritesPerSecond() float64 {
 	if x != nil {
-		return x.Keys
+		return x.LedWritesPerSecond
 	}
-	return nil
+	return 0
 }
 
-func (x *SplitRequest) GetReason() SplitRecord_Reason {
+func (x *StoreLoad) GetAppliedWritesPerSecond() float64 {
 	if x != nil {
-		return x.Reason
+		return x.AppliedWritesPerSecond
 	}
-	return SplitRecord_MANUAL
+	return 0
+}
+
+func (x *StoreLoad) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *StoreLoad) GetSpaceLow() bool {
+	if x != nil {
+		return x.SpaceLow
+	}
+	return false
 }
 
 var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xf9\x03\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x84\x04\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1658,7 +1690,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x127\n" +
 	"\targuments\x18\x06 \x01(\v2\x19.tristore.index.ArgumentsR\targuments\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\"\x94\x02\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\"\x9f\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1674,7 +1706,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
 	"\x16DECIDE_BUCKET_DELETION\x10#\x12\x1a\n" +
-	"\x16FINISH_BUCKET_DELETION\x10$\"\xb4\x03\n" +
+	"\x16FINISH_BUCKET_DELETION\x10$\x12\t\n" +
+	"\x05SPLIT\x10%\"\xfd\x03\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -1687,10 +1720,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vold_locator\x18\a \x01(\v2\x19.tristore.cluster.LocatorR\n" +
 	"oldLocator\x12:\n" +
 	"\vnew_locator\x18\b \x01(\v2\x19.tristore.cluster.LocatorR\n" +
-	"newLocator\x12\x1b\n" +
-	"\tbucket_id\x18\t \x01(\x04R\bbucketId\x124\n" +
-	"\x06marker\x18\n" +
-	" \x01(\v2\x1c.tristore.index.BucketMarkerR\x06marker\"=\n" +
+	"newLocator\x124\n" +
+	"\x06marker\x18\t \x01(\v2\x1c.tristore.index.BucketMarkerR\x06marker\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\n" +
+	" \x03(\fR\tsplitKeys\x12E\n" +
+	"\fsplit_reason\x18\v \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\vsplitReason\"=\n" +
 	"\x04ETag\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -1705,7 +1740,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"g\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
-	"\abatches\x18\x02 \x03(\v2\x1b.tristore.index.WriterBatchR\abatches\"\x84\x03\n" +
+	"\abatches\x18\x02 \x03(\v2\x1b.tristore.index.WriterBatchR\abatches\"\xed\x02\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1713,7 +1748,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12*\n" +
-	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\"\xa5\x01\n" +
+	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\"\x8e\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -1723,16 +1758,15 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"GET_UPLOAD\x10\x03\x12\x10\n" +
 	"\fLIST_OBJECTS\x10\x04\x12\x10\n" +
 	"\fLIST_UPLOADS\x10\x05\x12\x13\n" +
-	"\x0fSCAN_REFERENCES\x10\x06\x12\x15\n" +
-	"\x11GET_BUCKET_MARKER\x10\a\x12\x13\n" +
-	"\x0fGET_EPOCH_FLOOR\x10\b\"7\n" +
+	"\x0fSCAN_REFERENCES\x10\x06\x12\x13\n" +
+	"\x0fGET_EPOCH_FLOOR\x10\a\"7\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\"\xb8\x01\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x9a\x03\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xc7\x03\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -1744,7 +1778,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06upload\x18\x06 \x01(\v2\x16.tristore.index.UploadR\x06upload\x12*\n" +
 	"\x05parts\x18\a \x03(\v2\x14.tristore.index.PartR\x05parts\x126\n" +
 	"\auploads\x18\b \x03(\v2\x1c.tristore.index.ListedUploadR\auploads\x121\n" +
-	"\x04keys\x18\t \x03(\v2\x1d.tristore.index.KeyReferencesR\x04keys\"P\n" +
+	"\x04keys\x18\t \x03(\v2\x1d.tristore.index.KeyReferencesR\x04keys\x12+\n" +
+	"\x05route\x18\n" +
+	" \x01(\v2\x15.tristore.index.RouteR\x05route\"P\n" +
 	"\fListedUpload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xa7\x01\n" +
@@ -1765,9 +1801,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12$\n" +
 	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"!\n" +
-	"\rLookupRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"F\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"#\n" +
+	"\rLookupRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x9a\x03\n" +
 	"\vRangeStatus\x12+\n" +
@@ -1793,10 +1829,13 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06MANUAL\x10\x00\x12\b\n" +
 	"\x04LOAD\x10\x01\x12\b\n" +
 	"\x04SIZE\x10\x02\x12\f\n" +
-	"\bPRESPLIT\x10\x03\"^\n" +
-	"\fSplitRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\x12:\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\x06reason*\x81\x02\n" +
+	"\bPRESPLIT\x10\x03\"\xb5\x01\n" +
+	"\tStoreLoad\x121\n" +
+	"\x15led_writes_per_second\x18\x01 \x01(\x01R\x12ledWritesPerSecond\x129\n" +
+	"\x19applied_writes_per_second\x18\x02 \x01(\x01R\x16appliedWritesPerSecond\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1b\n" +
+	"\tspace_low\x18\x04 \x01(\bR\bspaceLow*\x81\x02\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -1852,7 +1891,7 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*RangeStatusList)(nil),       // 19: tristore.index.RangeStatusList
 	(*RangeStatus)(nil),           // 20: tristore.index.RangeStatus
 	(*SplitRecord)(nil),           // 21: tristore.index.SplitRecord
-	(*SplitRequest)(nil),          // 22: tristore.index.SplitRequest
+	(*StoreLoad)(nil),             // 22: tristore.index.StoreLoad
 	(*clusterpb.Locator)(nil),     // 23: tristore.cluster.Locator
 	(*BucketMarker)(nil),          // 24: tristore.index.BucketMarker
 	(*clusterpb.ExtentBytes)(nil), // 25: tristore.cluster.ExtentBytes
@@ -1867,34 +1906,35 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	23, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
 	23, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
 	24, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
-	4,  // 7: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	8,  // 8: tristore.index.Command.batches:type_name -> tristore.index.WriterBatch
-	2,  // 9: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	10, // 10: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 11: tristore.index.Result.status:type_name -> tristore.index.Status
-	25, // 12: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	13, // 13: tristore.index.Result.details:type_name -> tristore.index.Details
-	24, // 14: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	23, // 15: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	26, // 16: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	27, // 17: tristore.index.Details.parts:type_name -> tristore.index.Part
-	14, // 18: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	15, // 19: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	26, // 20: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	23, // 21: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	26, // 22: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	12, // 23: tristore.index.Response.results:type_name -> tristore.index.Result
-	17, // 24: tristore.index.Response.routes:type_name -> tristore.index.Route
-	20, // 25: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	17, // 26: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	21, // 27: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	3,  // 28: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	3,  // 29: tristore.index.SplitRequest.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
+	4,  // 8: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	8,  // 9: tristore.index.Command.batches:type_name -> tristore.index.WriterBatch
+	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	10, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status
+	25, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	13, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
+	24, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	23, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	26, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	27, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
+	14, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	15, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	17, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
+	26, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	23, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	26, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	12, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
+	17, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
+	20, // 27: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	17, // 28: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	21, // 29: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	3,  // 30: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

@@ -62,8 +62,8 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfMatch = m.IfMatch.CloneVT()
 	r.PartNumber = m.PartNumber
 	r.VersionId = m.VersionId
-	r.BucketId = m.BucketId
 	r.Marker = m.Marker.CloneVT()
+	r.SplitReason = m.SplitReason
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -89,6 +89,15 @@ func (m *Arguments) CloneVT() *Arguments {
 		} else {
 			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
 		}
+	}
+	if rhs := m.SplitKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.SplitKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -295,6 +304,7 @@ func (m *Details) CloneVT() *Details {
 	r.Marker = m.Marker.CloneVT()
 	r.HasObjects = m.HasObjects
 	r.Upload = m.Upload.CloneVT()
+	r.Route = m.Route.CloneVT()
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -467,10 +477,14 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 		return (*LookupRequest)(nil)
 	}
 	r := new(LookupRequest)
-	if rhs := m.Key; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Key = tmpBytes
+	if rhs := m.Keys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Keys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -558,21 +572,15 @@ func (m *SplitRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *SplitRequest) CloneVT() *SplitRequest {
+func (m *StoreLoad) CloneVT() *StoreLoad {
 	if m == nil {
-		return (*SplitRequest)(nil)
+		return (*StoreLoad)(nil)
 	}
-	r := new(SplitRequest)
-	r.Reason = m.Reason
-	if rhs := m.Keys; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Keys = tmpContainer
-	}
+	r := new(StoreLoad)
+	r.LedWritesPerSecond = m.LedWritesPerSecond
+	r.AppliedWritesPerSecond = m.AppliedWritesPerSecond
+	r.SizeBytes = m.SizeBytes
+	r.SpaceLow = m.SpaceLow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -580,7 +588,7 @@ func (m *SplitRequest) CloneVT() *SplitRequest {
 	return r
 }
 
-func (m *SplitRequest) CloneMessageVT() proto.Message {
+func (m *StoreLoad) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -673,10 +681,19 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
 		return false
 	}
-	if this.BucketId != that.BucketId {
+	if !this.Marker.EqualVT(that.Marker) {
 		return false
 	}
-	if !this.Marker.EqualVT(that.Marker) {
+	if len(this.SplitKeys) != len(that.SplitKeys) {
+		return false
+	}
+	for i, vx := range this.SplitKeys {
+		vy := that.SplitKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.SplitReason != that.SplitReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1019,6 +1036,9 @@ func (this *Details) EqualVT(that *Details) bool {
 			}
 		}
 	}
+	if !this.Route.EqualVT(that.Route) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1210,8 +1230,14 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Key) != string(that.Key) {
+	if len(this.Keys) != len(that.Keys) {
 		return false
+	}
+	for i, vx := range this.Keys {
+		vy := that.Keys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1344,29 +1370,29 @@ func (this *SplitRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *SplitRequest) EqualVT(that *SplitRequest) bool {
+func (this *StoreLoad) EqualVT(that *StoreLoad) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Keys) != len(that.Keys) {
+	if this.LedWritesPerSecond != that.LedWritesPerSecond {
 		return false
 	}
-	for i, vx := range this.Keys {
-		vy := that.Keys[i]
-		if string(vx) != string(vy) {
-			return false
-		}
+	if this.AppliedWritesPerSecond != that.AppliedWritesPerSecond {
+		return false
 	}
-	if this.Reason != that.Reason {
+	if this.SizeBytes != that.SizeBytes {
+		return false
+	}
+	if this.SpaceLow != that.SpaceLow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SplitRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SplitRequest)
+func (this *StoreLoad) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoreLoad)
 	if !ok {
 		return false
 	}
@@ -1484,6 +1510,20 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitReason))
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.SplitKeys) > 0 {
+		for iNdEx := len(m.SplitKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SplitKeys[iNdEx])
+			copy(dAtA[i:], m.SplitKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SplitKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Marker != nil {
 		size, err := m.Marker.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1492,12 +1532,7 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x52
-	}
-	if m.BucketId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketId))
-		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x4a
 	}
 	if m.NewLocator != nil {
 		if vtmsg, ok := interface{}(m.NewLocator).(interface {
@@ -2021,6 +2056,16 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Route != nil {
+		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2432,12 +2477,14 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Key) > 0 {
-		i -= len(m.Key)
-		copy(dAtA[i:], m.Key)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
-		i--
-		dAtA[i] = 0xa
+	if len(m.Keys) > 0 {
+		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Keys[iNdEx])
+			copy(dAtA[i:], m.Keys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -2642,7 +2689,7 @@ func (m *SplitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *SplitRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *StoreLoad) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2655,12 +2702,12 @@ func (m *SplitRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *SplitRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StoreLoad) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *SplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2672,19 +2719,32 @@ func (m *SplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Reason != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
+	if m.SpaceLow {
 		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Keys) > 0 {
-		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Keys[iNdEx])
-			copy(dAtA[i:], m.Keys[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Keys[iNdEx])))
-			i--
-			dAtA[i] = 0xa
+		if m.SpaceLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AppliedWritesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.AppliedWritesPerSecond))))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.LedWritesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LedWritesPerSecond))))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -2772,12 +2832,18 @@ func (m *Arguments) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BucketId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketId))
-	}
 	if m.Marker != nil {
 		l = m.Marker.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SplitKeys) > 0 {
+		for _, b := range m.SplitKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SplitReason != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitReason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2995,6 +3061,10 @@ func (m *Details) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Route != nil {
+		l = m.Route.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3117,9 +3187,11 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Key)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Keys) > 0 {
+		for _, b := range m.Keys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3208,20 +3280,23 @@ func (m *SplitRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *SplitRequest) SizeVT() (n int) {
+func (m *StoreLoad) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Keys) > 0 {
-		for _, b := range m.Keys {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.LedWritesPerSecond != 0 {
+		n += 9
 	}
-	if m.Reason != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	if m.AppliedWritesPerSecond != 0 {
+		n += 9
+	}
+	if m.SizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.SpaceLow {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3730,25 +3805,6 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BucketId", wireType)
-			}
-			m.BucketId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BucketId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Marker", wireType)
 			}
@@ -3784,6 +3840,57 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SplitKeys = append(m.SplitKeys, make([]byte, postIndex-iNdEx))
+			copy(m.SplitKeys[len(m.SplitKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitReason", wireType)
+			}
+			m.SplitReason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitReason |= SplitRecord_Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5037,6 +5144,42 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Route == nil {
+				m.Route = &Route{}
+			}
+			if err := m.Route.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5768,7 +5911,7 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -5795,10 +5938,8 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Key = append(m.Key[:0], dAtA[iNdEx:postIndex]...)
-			if m.Key == nil {
-				m.Key = []byte{}
-			}
+			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
+			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6279,7 +6420,7 @@ func (m *SplitRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *SplitRequest) UnmarshalVT(dAtA []byte) error {
+func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6302,49 +6443,39 @@ func (m *SplitRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: SplitRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreLoad: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: SplitRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreLoad: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedWritesPerSecond", wireType)
 			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			var v uint64
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
-			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LedWritesPerSecond = float64(math.Float64frombits(v))
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedWritesPerSecond", wireType)
 			}
-			m.Reason = 0
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AppliedWritesPerSecond = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6354,11 +6485,31 @@ func (m *SplitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Reason |= SplitRecord_Reason(b&0x7F) << shift
+				m.SizeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpaceLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,126 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// The steps of DeleteBucket.
+const (
+	PointBucketBeforeClose    fault.Point = "delete_bucket.before_close"
+	PointBucketBeforeDecision fault.Point = "delete_bucket.before_decision"
+	PointBucketBeforeFinish   fault.Point = "delete_bucket.before_finish"
+)
+
+// FaultPoints lists the points that a Client reaches.
+var FaultPoints = []fault.Point{PointBucketBeforeClose, PointBucketBeforeDecision, PointBucketBeforeFinish}
+
+const (
+	closingPollInterval = 100 * time.Millisecond
+	// A mutation cancels a deletion after waiting for it this many times.
+	maxClosingPolls = 15
+)
+
+// DeleteBucket makes the deletion of a bucket without objects final in every range, dropping its
+// incomplete uploads, or fails with ErrBucketNotEmpty. It is idempotent and safe to call
+// concurrently. Mutations wait while it runs, and cancel a deletion whose caller has crashed.
+//
+// It is a two-phase commit whose record is the marker in the range of the bucket's lowest key:
+//  1. Begin a numbered attempt there, or join the one in progress.
+//  2. Close the bucket in every range under that number, learning whether each has an object.
+//  3. Decide, in the first range, between DELETED and OPEN. The first decision of an attempt wins.
+//  4. Copy the decision to every range. A range stays closed until then, so DELETED proves that
+//     all ranges were empty at one time.
+func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, error) {
+	for {
+		// Listing first spares the writers of a bucket that is in use.
+		entries, _, err := c.List(ctx, ListQuery{BucketID: bucketID, Limit: 1})
+		if len(entries) > 0 {
+			return nil, ErrBucketNotEmpty
+		}
+		if err != nil && !errors.Is(err, ErrBucketDeleted) {
+			return nil, err
+		}
+		released, isDeleted, err := c.attemptBucketDeletion(ctx, bucketID)
+		if err != nil {
+			return nil, fmt.Errorf("%w: delete bucket %d: %s", ErrOutcomeUnknown, bucketID, err.Error())
+		}
+		if isDeleted {
+			return released, nil
+		}
+	}
+}
+
+func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (released Released, isDeleted bool, err error) {
+	span := indexkey.BucketSpan(bucketID)
+	result, err := c.changeMarker(ctx, indexpb.Mutation_BEGIN_BUCKET_DELETION, span.Start, nil)
+	if err != nil {
+		return nil, false, err
+	}
+	closing := result.Details.GetMarker()
+	decision := &indexpb.BucketMarker{State: indexpb.BucketMarker_DELETED, Attempt: closing.GetAttempt()}
+	if closing.GetState() == indexpb.BucketMarker_CLOSING {
+		c.config.FaultHook.Reach(PointBucketBeforeClose)
+		var mustReopen atomic.Bool
+		err := c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
+			result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
+			if details := result.GetDetails(); details.GetHasObjects() || !details.GetMarker().EqualVT(closing) {
+				mustReopen.Store(true)
+			}
+			return result.GetDetails().GetNextKey(), err
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		if mustReopen.Load() {
+			decision.State = indexpb.BucketMarker_OPEN
+		}
+	}
+	c.config.FaultHook.Reach(PointBucketBeforeDecision)
+	return c.decideBucketDeletion(ctx, bucketID, decision)
+}
+
+// decideBucketDeletion proposes a decision for one attempt, and copies the one that wins to every range.
+func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, proposal *indexpb.BucketMarker) (released Released, isDeleted bool, err error) {
+	span := indexkey.BucketSpan(bucketID)
+	result, err := c.changeMarker(ctx, indexpb.Mutation_DECIDE_BUCKET_DELETION, span.Start, proposal)
+	if err != nil {
+		return nil, false, err
+	}
+	decision := result.Details.GetMarker()
+	if decision.GetState() == indexpb.BucketMarker_CLOSING {
+		// A later attempt began, so this one ended with OPEN.
+		decision = &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: proposal.Attempt}
+	}
+	c.config.FaultHook.Reach(PointBucketBeforeFinish)
+	var mutex sync.Mutex
+	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
+		result, err := c.changeMarker(ctx, indexpb.Mutation_FINISH_BUCKET_DELETION, key, decision)
+		mutex.Lock()
+		defer mutex.Unlock()
+		released = append(released, result.GetReleased()...)
+		return result.GetDetails().GetNextKey(), err
+	})
+	return released, decision.GetState() == indexpb.BucketMarker_DELETED, err
+}
+
+func (c *Client) changeMarker(ctx context.Context, step indexpb.Mutation_Kind, key []byte, marker *indexpb.BucketMarker) (*indexpb.Result, error) {
+	return c.command(ctx, &indexpb.Mutation{Kind: step, Key: key, Arguments: &indexpb.Arguments{Marker: marker}})
+}
+
+// waitForBucket delays a mutation that found the closing marker for the waitCount-th time.
+func (c *Client) waitForBucket(ctx context.Context, bucketID uint64, closing *indexpb.BucketMarker, waitCount int) error {
+	if waitCount%maxClosingPolls != 0 {
+		return sleep(ctx, closingPollInterval)
+	}
+	_, _, err := c.decideBucketDeletion(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: closing.GetAttempt()})
+	return err
+}

@@ -1,0 +1,166 @@
+// Package index is the client of the ordered key index. The index is divided into ranges, each a
+// Raft group of nine stores; indexserver is the store, and rangestate the state machine.
+//
+// Invariants:
+//  1. A mutation keeps one identity (writer, sequence, epoch) through all of its attempts, and the
+//     watermark passes its sequence only after the call has returned (I7).
+//  2. After an attempt with an unknown outcome, only a result that the range stored, or a refusal
+//     that is permanent, ends the call with an error other than ErrOutcomeUnknown.
+//  3. Routes are only a cache: every range checks that it owns the key (I6).
+//  4. A scan continues at the key that the previous range returned, so it neither repeats nor
+//     skips a key, and it fails if a range does not answer (I8).
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Transport *rpc.Transport
+	Source    cluster.Source
+	// WriterID is random. No other Client, in this or any other process, ever uses it.
+	WriterID   uint64
+	Registerer prometheus.Registerer
+	FaultHook  fault.Hook
+}
+
+// Client is safe for concurrent use. Every call blocks, and retries until its context ends.
+type Client struct {
+	config    ClientConfig
+	routes    routeCache
+	directory directory
+	sequences sequenceWindow
+	retries   *prometheus.CounterVec
+
+	queueMutex sync.RWMutex
+	queues     map[queueKey]*batching.Queue[*operation]
+
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// Key names an object.
+type Key struct {
+	BucketID uint64
+	Name     string
+}
+
+func (k Key) encode() []byte { return indexkey.Encode(k.BucketID, k.Name) }
+
+// NewClient returns a client that has no goroutine or timer while it is idle.
+func NewClient(config ClientConfig) *Client {
+	c := &Client{config: config, queues: make(map[queueKey]*batching.Queue[*operation])}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt.",
+	}, []string{"status"})
+	return c
+}
+
+// Close ends the calls in progress as if their contexts had ended.
+func (c *Client) Close() { c.cancel() }
+
+// execute runs operations concurrently until each has a result. After an error, every operation is
+// abandoned: it is not sent again, and its fields no longer change.
+func (c *Client) execute(ctx context.Context, operations ...*operation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	if err := errors.Join(ctx.Err(), c.ctx.Err()); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	group := &completion{done: make(chan struct{})}
+	group.remainingCount.Store(int32(len(operations)))
+	for _, op := range operations {
+		op.completion, op.result = group, nil
+		c.dispatch(op)
+	}
+	cause := rpc.ErrClosed
+	select {
+	case <-group.done:
+		return nil
+	case <-ctx.Done():
+		cause = ctx.Err()
+	case <-c.ctx.Done():
+	}
+	var err error
+	for _, op := range operations {
+		if !op.abandon() || err != nil {
+			continue
+		}
+		class := ErrUnavailable
+		if op.lastStatus == indexpb.Status_OVERLOADED {
+			class = ErrOverloaded
+		}
+		err = fmt.Errorf("%w: key %s: %w", class, indexkey.Format(op.key), cause)
+	}
+	return err
+}
+
+// read runs one read.
+func (c *Client) read(ctx context.Context, read *indexpb.Read) (*indexpb.Result, error) {
+	op := &operation{key: read.Key, read: read}
+	if err := c.execute(ctx, op); err != nil {
+		return nil, err
+	}
+	return op.result, convertStatus(op.result.Status)
+}
+
+// command runs one idempotent mutation of a whole range.
+func (c *Client) command(ctx context.Context, mutation *indexpb.Mutation) (*indexpb.Result, error) {
+	op := &operation{key: mutation.Key, mutation: mutation}
+	if err := c.execute(ctx, op); err != nil {
+		return nil, err
+	}
+	return op.result, convertStatus(op.result.Status)
+}
+
+// mutate runs mutation under a new identity.
+func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (Released, error) {
+	mutation.Key, mutation.Epoch, mutation.Sequence = key.encode(), epoch, c.sequences.acquire()
+	defer c.sequences.release(mutation.Sequence)
+	op := &operation{key: mutation.Key, mutation: mutation}
+	err := c.execute(ctx, op)
+	for waitCount := 1; err == nil && op.result.Status == indexpb.Status_BUCKET_CLOSING; waitCount++ {
+		if err = c.waitForBucket(ctx, key.BucketID, op.result.Details.GetMarker(), waitCount); err == nil {
+			err = c.execute(ctx, op)
+		}
+	}
+	if err == nil {
+		err = convertStatus(op.result.Status)
+		if op.result.Status != indexpb.Status_BELOW_EPOCH_FLOOR && op.result.Status != indexpb.Status_BELOW_WATERMARK {
+			return op.result.Released, err
+		}
+	}
+	if op.isAmbiguous {
+		// Wrapping err would let it match a value that promises that the mutation had no effect.
+		return nil, fmt.Errorf("%w: %v of sequence %d: %s", ErrOutcomeUnknown, mutation.Kind, mutation.Sequence, err.Error())
+	}
+	return nil, err
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+}

@@ -1,0 +1,218 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// attemptTimeout doubles with each timeout of an operation, so that a slow range still succeeds.
+	attemptTimeout      = time.Second
+	maxTimeoutDoublings = 3
+
+	// The delay before an attempt is minBackoff, doubled up to backoffLevelCount-1 times.
+	minBackoff        = 10 * time.Millisecond
+	backoffLevelCount = 5
+	// maxRedirects hints in a row are followed without a delay.
+	maxRedirects = 3
+	// Every lookupInterval-th backoff asks all cells, in case the range has left the known stores.
+	lookupInterval = 4
+)
+
+// trafficClass separates operations that must not wait for each other's answers.
+type trafficClass uint8
+
+const (
+	classMutation trafficClass = iota
+	classGet
+	classReferences
+	classUnbatched
+)
+
+func (op *operation) classify() trafficClass {
+	switch {
+	case op.mutation != nil && op.mutation.Kind.HasIdentity():
+		return classMutation
+	case op.read.GetKind() == indexpb.Read_GET:
+		return classGet
+	case op.read.GetKind() == indexpb.Read_REFERENCES:
+		return classReferences
+	default:
+		return classUnbatched
+	}
+}
+
+type queueKey struct {
+	nodeID uint32
+	class  trafficClass
+}
+
+// dispatch starts the next attempt of op without blocking.
+func (c *Client) dispatch(op *operation) {
+	nodeID := c.chooseNode(op.key)
+	if nodeID == 0 {
+		c.lookUpRoute(op)
+		return
+	}
+	if class := op.classify(); class == classUnbatched {
+		c.sendBatch(nodeID, []*operation{op}, func() {})
+	} else {
+		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
+	}
+}
+
+// chooseNode returns the presumed leader of key's range if it is reachable, otherwise a replica
+// that can name the leader, and zero if no route is known.
+func (c *Client) chooseNode(key []byte) uint32 {
+	route := c.routes.find(key)
+	if route == nil {
+		return 0
+	}
+	if route.LeaderNodeId != 0 && c.config.Transport.IsReachable(route.LeaderNodeId) {
+		return route.LeaderNodeId
+	}
+	return c.chooseLiveNode(route.NodeIds)
+}
+
+// chooseLiveNode returns a random node, live if possible.
+func (c *Client) chooseLiveNode(nodeIDs []uint32) uint32 {
+	nodes, offset := c.config.Source.Map().Nodes, rand.IntN(len(nodeIDs))
+	for i := range nodeIDs {
+		if nodeID := nodeIDs[(offset+i)%len(nodeIDs)]; !nodes[nodeID].GetDown() && c.config.Transport.IsReachable(nodeID) {
+			return nodeID
+		}
+	}
+	return nodeIDs[offset]
+}
+
+func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
+	c.queueMutex.RLock()
+	queue := c.queues[key]
+	c.queueMutex.RUnlock()
+	if queue != nil {
+		return queue
+	}
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	if c.queues[key] == nil {
+		c.queues[key] = batching.NewQueue(func(operations []*operation, finish func()) { c.sendBatch(key.nodeID, operations, finish) })
+	}
+	return c.queues[key]
+}
+
+// sendBatch sends operations, which are all mutations or all reads, in one request.
+func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func()) {
+	operations = slices.DeleteFunc(operations, func(op *operation) bool { return !op.beginAttempt() })
+	if len(operations) == 0 {
+		finish()
+		return
+	}
+	timeoutCount := 0
+	for _, op := range operations {
+		timeoutCount = max(timeoutCount, op.timeoutCount)
+	}
+	timeout := attemptTimeout << min(timeoutCount, maxTimeoutDoublings)
+	handleResponse := func(response *indexpb.Response, _ rpc.Payload, err error) {
+		c.handleResponse(nodeID, operations, response, err)
+		finish()
+	}
+	if operations[0].mutation == nil {
+		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations))}
+		for i, op := range operations {
+			request.Reads[i] = op.read
+		}
+		indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
+		return
+	}
+	request := &indexpb.WriterBatch{
+		WriterId: c.config.WriterID, Watermark: c.sequences.getWatermark(), Mutations: make([]*indexpb.Mutation, len(operations)),
+	}
+	for i, op := range operations {
+		request.Mutations[i] = op.mutation
+	}
+	indexpb.MutateMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
+}
+
+func (c *Client) handleResponse(nodeID uint32, operations []*operation, response *indexpb.Response, err error) {
+	var failure *indexpb.Result
+	switch {
+	case err == nil && len(response.Results) == len(operations):
+		c.routes.update(response.Routes)
+	case !errors.Is(err, rpc.ErrNotSent):
+		failure = &indexpb.Result{Status: indexpb.Status_UNKNOWN}
+	case errors.Is(err, rpc.ErrOverloaded):
+		failure = &indexpb.Result{Status: indexpb.Status_OVERLOADED}
+	default:
+		failure = &indexpb.Result{Status: indexpb.Status_WRONG_OWNER}
+	}
+	var delayed [backoffLevelCount][]*operation
+	for i, op := range operations {
+		result := failure
+		if result == nil {
+			result = response.Results[i]
+		}
+		if !op.endAttempt(result) {
+			continue
+		}
+		c.retries.WithLabelValues(result.Status.String()).Inc()
+		if result.Status == indexpb.Status_UNKNOWN && (err == nil || errors.Is(err, context.DeadlineExceeded)) {
+			op.timeoutCount++
+		}
+		if op.mutation != nil && result.Status != indexpb.Status_WRONG_OWNER {
+			op.mutation.Retry = true
+		}
+		if result.Status != indexpb.Status_OVERLOADED && c.followRedirect(op, nodeID, result.Status, response) {
+			continue
+		}
+		level := min(op.backoffCount, backoffLevelCount-1)
+		delayed[level] = append(delayed[level], op)
+	}
+	for level, operations := range delayed {
+		if len(operations) > 0 {
+			c.retryAfterBackoff(operations, level)
+		}
+	}
+}
+
+// followRedirect learns from an attempt that nodeID did not serve, and starts the next one if there
+// is a better destination.
+func (c *Client) followRedirect(op *operation, nodeID uint32, status indexpb.Status, response *indexpb.Response) bool {
+	leaderID := c.routes.forgetLeader(op.key, nodeID)
+	if op.redirectCount++; status != indexpb.Status_WRONG_OWNER || response == nil || op.redirectCount > maxRedirects {
+		return false
+	}
+	if !containsRoute(response.Routes, op.key) {
+		c.lookUpRoute(op)
+		return true
+	}
+	if leaderID == 0 || !c.config.Transport.IsReachable(leaderID) {
+		return false
+	}
+	c.dispatch(op)
+	return true
+}
+
+func (c *Client) retryAfterBackoff(operations []*operation, level int) {
+	backoff := minBackoff << level
+	time.AfterFunc(backoff/2+rand.N(backoff/2), func() {
+		for _, op := range operations {
+			if !op.isWaitedFor() {
+				continue
+			}
+			wasRedirected := op.redirectCount > 0
+			op.redirectCount = 0
+			if op.backoffCount++; wasRedirected && op.backoffCount%lookupInterval == 0 {
+				c.lookUpRoute(op)
+			} else {
+				c.dispatch(op)
+			}
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package index
+
+import (
+	"context"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Conditions restrict a mutation to a state of the current object. The zero value has none.
+type Conditions struct {
+	// IfAbsent fails with ErrConditionFailed if the key has an object.
+	IfAbsent bool
+	// IfMatch fails with ErrNotFound if the key has no object, and with ErrConditionFailed if the
+	// object has another ETag.
+	IfMatch *indexpb.ETag
+}
+
+func (c Conditions) encode() *indexpb.Arguments {
+	if c == (Conditions{}) {
+		return nil
+	}
+	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch}
+}
+
+// Released is the bytes of the locators that a mutation dropped, by extent. It is a hint: it is
+// empty if the first answer to the mutation was lost.
+type Released = []*clusterpb.ExtentBytes
+
+// Put replaces the object of key. epoch is the minimum epoch of the extents in object.Locators,
+// or the map's epoch if there are none; the other mutations follow the same rule.
+func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Row: indexpb.EncodeRow(object), Arguments: conditions.encode()})
+}
+
+// Delete removes the object of key. Without conditions, an absent object is not an error.
+func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions Conditions) (Released, error) {
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+}
+
+// ReplaceMetadata replaces the object of key with object, keeping the current row's locators.
+// It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID.
+func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_REPLACE_METADATA, Row: indexpb.EncodeRow(object), Arguments: &indexpb.Arguments{VersionId: versionID},
+	})
+	return err
+}
+
+// Relocate replaces oldLocator with newLocator in the object or part row of key that holds it.
+// It fails with ErrConditionFailed if no row does.
+func (c *Client) Relocate(ctx context.Context, key Key, epoch uint64, oldLocator, newLocator *clusterpb.Locator) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_RELOCATE, Arguments: &indexpb.Arguments{OldLocator: oldLocator, NewLocator: newLocator},
+	})
+	return err
+}
+
+// CreateUpload adds an incomplete upload. upload.UploadId is not empty and was never used before.
+func (c *Client) CreateUpload(ctx context.Context, key Key, epoch uint64, upload *indexpb.Upload) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_CREATE_UPLOAD, Row: indexpb.EncodeRow(upload), Arguments: &indexpb.Arguments{UploadId: upload.UploadId},
+	})
+	return err
+}
+
+// PutPart adds or replaces a part. It fails with ErrNoSuchUpload.
+func (c *Client) PutPart(ctx context.Context, key Key, epoch uint64, uploadID []byte, part *indexpb.Part) (Released, error) {
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_PUT_PART, Row: indexpb.EncodeRow(part), Arguments: &indexpb.Arguments{UploadId: uploadID, PartNumber: part.Number},
+	})
+}
+
+// CompleteUpload replaces the object of key with object, whose locators, upload ID and part count
+// the range sets from the rows of parts, and removes the upload with all of its parts. It fails
+// with ErrAlreadyCompleted, ErrNoSuchUpload, ErrPartChanged or an error of conditions.
+func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (Released, error) {
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_COMPLETE_UPLOAD, Row: indexpb.EncodeRow(object),
+		Arguments: &indexpb.Arguments{UploadId: uploadID, Parts: parts, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch},
+	})
+}
+
+// AbortUpload removes an upload and its parts. It fails with ErrNoSuchUpload.
+func (c *Client) AbortUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte) (Released, error) {
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_ABORT_UPLOAD, Arguments: &indexpb.Arguments{UploadId: uploadID}})
+}

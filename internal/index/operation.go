@@ -1,0 +1,81 @@
+package index
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// operation is one mutation or read through all of its attempts, of which at most one is in flight.
+type operation struct {
+	key        []byte
+	mutation   *indexpb.Mutation // Nil for a read.
+	read       *indexpb.Read
+	completion *completion
+
+	// The counts belong to the queue, call or timer that holds the operation.
+	redirectCount int // Since the last backoff.
+	backoffCount  int
+	timeoutCount  int
+
+	mutex       sync.Mutex
+	isInFlight  bool
+	isAbandoned bool
+	isAmbiguous bool // An attempt has an unknown outcome.
+	lastStatus  indexpb.Status
+	result      *indexpb.Result
+}
+
+// completion is what a caller waits on.
+type completion struct {
+	remainingCount atomic.Int32
+	done           chan struct{}
+}
+
+// beginAttempt returns false if the caller no longer waits.
+func (op *operation) beginAttempt() bool {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	op.isInFlight = !op.isAbandoned
+	return op.isInFlight
+}
+
+// endAttempt records the result of an attempt, and reports whether another one is needed.
+func (op *operation) endAttempt(result *indexpb.Result) (needsRetry bool) {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	if op.isAbandoned {
+		return false
+	}
+	op.isInFlight, op.lastStatus = false, result.Status
+	switch result.Status {
+	case indexpb.Status_UNKNOWN:
+		op.isAmbiguous = true
+		return true
+	case indexpb.Status_WRONG_OWNER, indexpb.Status_OVERLOADED:
+		return true
+	}
+	op.result = result
+	if op.completion.remainingCount.Add(-1) == 0 {
+		close(op.completion.done)
+	}
+	return false
+}
+
+// abandon prevents further attempts. It returns false if the operation has a result.
+func (op *operation) abandon() bool {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	if op.result != nil {
+		return false
+	}
+	op.isAbandoned, op.isAmbiguous = true, op.isAmbiguous || op.isInFlight
+	return true
+}
+
+func (op *operation) isWaitedFor() bool {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	return !op.isAbandoned
+}

@@ -1,0 +1,93 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const listRangesTimeout = 5 * time.Second
+
+// Split makes each of keys the first key of a range.
+func (c *Client) Split(ctx context.Context, keys []Key) error {
+	return c.SplitAtIndexKeys(ctx, encodeSorted(keys), indexpb.SplitRecord_MANUAL)
+}
+
+// SplitAtIndexKeys is Split for distinct index keys in ascending order.
+func (c *Client) SplitAtIndexKeys(ctx context.Context, sortedKeys [][]byte, reason indexpb.SplitRecord_Reason) error {
+	for chunk := range slices.Chunk(sortedKeys, splitpolicy.MaxRangeCount-1) {
+		err := c.visitKeyOwners(ctx, chunk, func(ctx context.Context, keys [][]byte) ([]byte, error) {
+			result, err := c.command(ctx, &indexpb.Mutation{
+				Kind: indexpb.Mutation_SPLIT, Key: keys[0], Arguments: &indexpb.Arguments{SplitKeys: keys, SplitReason: reason},
+			})
+			return result.GetDetails().GetNextKey(), err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Locate returns the route of the range that owns key. The caller does not modify it.
+func (c *Client) Locate(ctx context.Context, key Key) (*indexpb.Route, error) {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET_EPOCH_FLOOR, Key: key.encode()})
+	return result.GetDetails().GetRoute(), err
+}
+
+// ListRanges returns the status of every range that a reachable store knows, in key order. It is
+// not a snapshot. A status comes from the range's leader if ReporterNodeId is the leader's.
+func (c *Client) ListRanges(ctx context.Context) ([]*indexpb.RangeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, listRangesTimeout)
+	defer cancel()
+	var (
+		calls      sync.WaitGroup
+		mutex      sync.Mutex
+		byStartKey = make(map[string]*indexpb.RangeStatus)
+		lastErr    error
+	)
+	for _, node := range c.config.Source.Map().Nodes {
+		if !node.Roles.GetIndex() || node.Down || node.State == clusterpb.Node_REMOVED {
+			continue
+		}
+		calls.Go(func() {
+			response, err := indexpb.ListRangesMethod.Call(ctx, c.config.Transport, node.Id, rpc.LaneMetadata, &rpc.Empty{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			lastErr = cmp.Or(err, lastErr)
+			for _, status := range response.GetRanges() {
+				startKey := string(status.Route.GetStartKey())
+				if known := byStartKey[startKey]; known == nil || compareFreshness(status, known) > 0 {
+					byStartKey[startKey] = status
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if len(byStartKey) == 0 && lastErr != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, lastErr)
+	}
+	return slices.SortedFunc(maps.Values(byStartKey), func(a, b *indexpb.RangeStatus) int {
+		return bytes.Compare(a.Route.GetStartKey(), b.Route.GetStartKey())
+	}), nil
+}
+
+func compareFreshness(a, b *indexpb.RangeStatus) int {
+	getLeaderTerm := func(status *indexpb.RangeStatus) uint64 {
+		if status.ReporterNodeId != status.Route.GetLeaderNodeId() {
+			return 0
+		}
+		return status.Route.GetTerm()
+	}
+	return cmp.Or(cmp.Compare(a.Route.GetGeneration(), b.Route.GetGeneration()), cmp.Compare(getLeaderTerm(a), getLeaderTerm(b)))
+}

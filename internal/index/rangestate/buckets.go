@@ -1,0 +1,67 @@
+package rangestate
+
+import (
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// checkBucket returns OK if the marker of the mutation's bucket allows the mutation.
+func (c *change) checkBucket() indexpb.Status {
+	marker, kind := c.machine.markers[indexkey.BucketID(c.mutation.Key)], c.mutation.Kind
+	switch {
+	case marker.GetState() == indexpb.BucketMarker_DELETED && kind != indexpb.Mutation_RELOCATE:
+		return indexpb.Status_BUCKET_DELETED
+	case marker.GetState() == indexpb.BucketMarker_CLOSING && (kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_COMPLETE_UPLOAD):
+		c.result.Details = &indexpb.Details{Marker: marker}
+		return indexpb.Status_BUCKET_CLOSING
+	default:
+		return indexpb.Status_OK
+	}
+}
+
+// changeBucketMarker applies one step of the two-phase commit that index.Client.DeleteBucket describes.
+func (c *change) changeBucketMarker() (indexpb.Status, error) {
+	bucketID, descriptor := indexkey.BucketID(c.mutation.Key), c.batch.Descriptor()
+	current := c.machine.markers[bucketID]
+	marker := advanceMarker(c.mutation.Kind, current, c.mutation.Arguments.GetMarker())
+	if marker != current {
+		c.machine.markers[bucketID] = marker
+		c.batch.SetLocal(makeMarkerKey(bucketID), indexpb.EncodeRow(marker))
+	}
+	details := &indexpb.Details{NextKey: descriptor.EndKey, Marker: marker}
+	c.result.Details = details
+	keys := GetSpan(descriptor).Intersect(indexkey.BucketSpan(bucketID))
+	switch {
+	case c.mutation.Kind == indexpb.Mutation_CLOSE_BUCKET && c.batch.IsProposer():
+		iterator, err := c.batch.NewIterator(makeObjectSpan(keys))
+		if err != nil {
+			return 0, err
+		}
+		details.HasObjects = iterator.First()
+		return indexpb.Status_OK, iterator.Close()
+	case c.mutation.Kind == indexpb.Mutation_FINISH_BUCKET_DELETION && marker.GetState() == indexpb.BucketMarker_DELETED:
+		return indexpb.Status_OK, c.dropUploadRows(makeUploadSpan(keys), nil)
+	default:
+		return indexpb.Status_OK, nil
+	}
+}
+
+// advanceMarker returns the marker after a step, or current, which may be nil, if the step is
+// obsolete or repeated.
+func advanceMarker(step indexpb.Mutation_Kind, current, requested *indexpb.BucketMarker) *indexpb.BucketMarker {
+	state, attempt := current.GetState(), current.GetAttempt()
+	switch {
+	case state == indexpb.BucketMarker_DELETED:
+		return current
+	case step == indexpb.Mutation_BEGIN_BUCKET_DELETION && state == indexpb.BucketMarker_OPEN:
+		return &indexpb.BucketMarker{State: indexpb.BucketMarker_CLOSING, Attempt: attempt + 1}
+	case requested == nil:
+		return current
+	case step == indexpb.Mutation_CLOSE_BUCKET && requested.Attempt > attempt,
+		step == indexpb.Mutation_DECIDE_BUCKET_DELETION && requested.Attempt == attempt && state == indexpb.BucketMarker_CLOSING,
+		step == indexpb.Mutation_FINISH_BUCKET_DELETION && requested.Attempt >= attempt:
+		return requested
+	default:
+		return current
+	}
+}

@@ -1,0 +1,194 @@
+// Package rangestate is the state machine of one index range, and the reads of its rows.
+//
+// Invariants:
+//  1. A mutation changes rows only if the range owns its key when the command is applied, and a
+//     read uses only rows that the descriptor of its view owns (I6).
+//  2. A mutation with an identity takes effect at most once. Its result is dropped only when the
+//     writer's watermark or the epoch floor rejects every duplicate (I7).
+//  3. No mutation below the epoch floor takes effect, and the floor never falls (I4).
+//  4. Locators move between rows only inside one command, and never between keys (I5).
+//  5. A range creates no object in a bucket whose marker is not OPEN (I12).
+//  6. Rows depend only on the sequence of commands. The proposer alone reads the previous row of
+//     an unconditional mutation, to report released bytes; the other replicas only write.
+package rangestate
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// Machine implements replication.StateMachine for one replica.
+type Machine struct {
+	epochFloor uint64
+	markers    map[uint64]*indexpb.BucketMarker
+	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
+	rowKey     []byte       // Scratch space.
+	// appliedCount counts the mutations of every range of the store.
+	appliedCount *atomic.Uint64
+}
+
+// Load returns the state machine of the replica in view. It adds its mutations to appliedCount.
+func Load(view *replication.View, appliedCount *atomic.Uint64) (*Machine, error) {
+	floor, err := loadEpochFloor(view)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker), appliedCount: appliedCount}
+	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
+		marker := new(indexpb.BucketMarker)
+		m.markers[indexkey.BucketID(rowKey[1:])] = marker
+		return indexpb.DecodeRow(row, marker)
+	})
+}
+
+// EncodeCommand returns the command that applies batches in order.
+func EncodeCommand(batches []*indexpb.WriterBatch) ([]byte, error) {
+	return (&indexpb.Command{FormatVersion: indexpb.FormatVersion, Batches: batches}).MarshalVT()
+}
+
+// Apply implements replication.StateMachine. The proposer's result is a []indexpb.Result with one
+// element per mutation.
+func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
+	var command indexpb.Command
+	if err := command.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("decode index command at log index %d: %w", batch.Index(), err)
+	}
+	if command.FormatVersion != indexpb.FormatVersion {
+		return nil, fmt.Errorf("index command at log index %d has format version %d, expected %d",
+			batch.Index(), command.FormatVersion, indexpb.FormatVersion)
+	}
+	if m.results == nil {
+		var err error
+		if m.results, err = loadResultTable(batch); err != nil {
+			return nil, err
+		}
+	}
+	mutationCount := 0
+	for _, writerBatch := range command.Batches {
+		mutationCount += len(writerBatch.Mutations)
+	}
+	m.appliedCount.Add(uint64(mutationCount))
+	var results []indexpb.Result
+	if batch.IsProposer() {
+		results = make([]indexpb.Result, mutationCount)
+	}
+
+	previousFloor, resultIndex := m.epochFloor, 0
+	var discarded indexpb.Result
+	for _, writerBatch := range command.Batches {
+		writer := m.results.beginWriter(writerBatch)
+		for _, mutation := range writerBatch.Mutations {
+			change := change{machine: m, batch: batch, mutation: mutation, result: &discarded}
+			if results != nil {
+				change.result = &results[resultIndex]
+				resultIndex++
+			}
+			var err error
+			if change.result.Status, err = change.applyOnce(writer); err != nil {
+				return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
+			}
+		}
+	}
+	if m.epochFloor > previousFloor {
+		m.results.dropWritersBelow(batch, m.epochFloor)
+	} else {
+		m.results.saveChanges(batch)
+	}
+	return results, nil
+}
+
+// Flush implements replication.StateMachine. Apply has written every row.
+func (m *Machine) Flush(*replication.Batch) error { return nil }
+
+// change is the application of one mutation.
+type change struct {
+	machine  *Machine
+	batch    *replication.Batch
+	mutation *indexpb.Mutation
+	result   *indexpb.Result
+}
+
+func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error) {
+	mutation := c.mutation
+	if !GetSpan(c.batch.Descriptor()).Contains(mutation.Key) {
+		return indexpb.Status_WRONG_OWNER, nil
+	}
+	if mutation.Kind == indexpb.Mutation_RAISE_EPOCH_FLOOR {
+		return c.raiseEpochFloor(), nil
+	}
+	if len(mutation.Key) < indexkey.BucketIDSize {
+		return indexpb.Status_INVALID, nil
+	}
+	if !mutation.Kind.HasIdentity() {
+		return c.changeBucketMarker()
+	}
+	if status, found := findResult(writer, mutation.Sequence); found {
+		return status, nil
+	}
+	if mutation.Sequence < writer.Watermark {
+		return indexpb.Status_BELOW_WATERMARK, nil
+	}
+	if mutation.Epoch < c.machine.epochFloor {
+		return indexpb.Status_BELOW_EPOCH_FLOOR, nil
+	}
+	if status := c.checkBucket(); status != indexpb.Status_OK {
+		return status, nil
+	}
+	status, err := c.changeRows()
+	c.machine.results.recordResult(writer, mutation, status)
+	return status, err
+}
+
+func (c *change) changeRows() (indexpb.Status, error) {
+	switch c.mutation.Kind {
+	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE:
+		return c.putOrDeleteObject()
+	case indexpb.Mutation_REPLACE_METADATA:
+		return c.replaceMetadata()
+	case indexpb.Mutation_RELOCATE:
+		return c.relocate()
+	case indexpb.Mutation_CREATE_UPLOAD:
+		c.batch.Set(c.makeUploadKey(), c.mutation.Row)
+		return indexpb.Status_OK, nil
+	case indexpb.Mutation_PUT_PART:
+		return c.putPart()
+	case indexpb.Mutation_COMPLETE_UPLOAD:
+		return c.completeUpload()
+	case indexpb.Mutation_ABORT_UPLOAD:
+		return c.abortUpload()
+	default:
+		return indexpb.Status_INVALID, nil
+	}
+}
+
+func (c *change) raiseEpochFloor() indexpb.Status {
+	if floor := c.mutation.Epoch; floor > c.machine.epochFloor {
+		c.machine.epochFloor = floor
+		c.batch.SetLocal([]byte{localEpochFloor}, indexpb.EncodeRow(&indexpb.EpochFloor{Epoch: floor}))
+	}
+	c.result.Details = &indexpb.Details{NextKey: c.batch.Descriptor().EndKey}
+	return indexpb.Status_OK
+}
+
+// release adds locators, which no row holds any longer, to the proposer's result.
+func (c *change) release(locators []*clusterpb.Locator) {
+	if !c.batch.IsProposer() {
+		return
+	}
+	// Consecutive locators of an object alternate between the few extents that its writer has open.
+	const searchLength = 16
+	for _, locator := range locators {
+		recent := c.result.Released[max(0, len(c.result.Released)-searchLength):]
+		if i := slices.IndexFunc(recent, func(e *clusterpb.ExtentBytes) bool { return e.ExtentId == locator.ExtentId }); i >= 0 {
+			recent[i].Bytes += uint64(locator.Length)
+		} else {
+			c.result.Released = append(c.result.Released, &clusterpb.ExtentBytes{ExtentId: locator.ExtentId, Bytes: uint64(locator.Length)})
+		}
+	}
+}

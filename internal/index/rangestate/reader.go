@@ -1,0 +1,118 @@
+package rangestate
+
+import (
+	"bytes"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// maxScanLimit bounds the entries of one result. A part listing can hold a whole upload.
+const maxScanLimit = 16384
+
+// Reader serves reads from one view.
+type Reader struct {
+	view   *replication.View
+	rowKey []byte // Scratch space.
+	// The last bucket that was found not to be deleted.
+	liveBucketID  uint64
+	hasLiveBucket bool
+}
+
+// NewReader returns a reader whose results remain valid after view is closed.
+func NewReader(view *replication.View) *Reader { return &Reader{view: view} }
+
+// Read fills in result. An error is a failure of the store.
+func (r *Reader) Read(read *indexpb.Read, result *indexpb.Result) (err error) {
+	result.Status, err = r.dispatchRead(read, result)
+	return err
+}
+
+func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (status indexpb.Status, err error) {
+	descriptor := r.view.Descriptor()
+	if !GetSpan(descriptor).Contains(read.Key) {
+		return indexpb.Status_WRONG_OWNER, nil
+	}
+	if read.Kind != indexpb.Read_GET {
+		result.Details = &indexpb.Details{NextKey: descriptor.EndKey}
+	}
+	switch read.Kind {
+	case indexpb.Read_GET_EPOCH_FLOOR:
+		result.Details.EpochFloor, err = loadEpochFloor(r.view)
+		return indexpb.Status_OK, err
+	case indexpb.Read_REFERENCES:
+		return indexpb.Status_OK, r.readReferences(read.Key, result.Details)
+	case indexpb.Read_SCAN_REFERENCES:
+		return indexpb.Status_OK, r.scanReferences(read, result.Details)
+	}
+	if status, err := r.checkBucket(read.Key); status != indexpb.Status_OK || err != nil {
+		return status, err
+	}
+	switch read.Kind {
+	case indexpb.Read_GET:
+		r.rowKey = appendObjectKey(r.rowKey[:0], read.Key)
+		row, found, err := r.view.Get(r.rowKey)
+		if !found {
+			return indexpb.Status_NOT_FOUND, err
+		}
+		result.Row = bytes.Clone(row)
+		return indexpb.Status_OK, nil
+	case indexpb.Read_GET_UPLOAD:
+		return r.readUpload(read, result.Details)
+	case indexpb.Read_LIST_OBJECTS, indexpb.Read_LIST_UPLOADS:
+		if read.Limit == 0 || len(read.Prefix) < indexkey.BucketIDSize || !indexkey.PrefixSpan(read.Prefix).Contains(read.Key) {
+			return indexpb.Status_INVALID, nil
+		}
+		if read.Kind == indexpb.Read_LIST_OBJECTS {
+			return indexpb.Status_OK, r.listObjects(read, result)
+		}
+		return indexpb.Status_OK, r.listUploads(read, result.Details)
+	default:
+		return indexpb.Status_INVALID, nil
+	}
+}
+
+func (r *Reader) checkBucket(key []byte) (indexpb.Status, error) {
+	if len(key) < indexkey.BucketIDSize {
+		return indexpb.Status_INVALID, nil
+	}
+	bucketID := indexkey.BucketID(key)
+	if r.hasLiveBucket && r.liveBucketID == bucketID {
+		return indexpb.Status_OK, nil
+	}
+	var marker indexpb.BucketMarker
+	if _, err := loadRow(r.view.GetLocal, makeMarkerKey(bucketID), &marker); err != nil {
+		return 0, err
+	}
+	if marker.State == indexpb.BucketMarker_DELETED {
+		return indexpb.Status_BUCKET_DELETED, nil
+	}
+	r.liveBucketID, r.hasLiveBucket = bucketID, true
+	return indexpb.Status_OK, nil
+}
+
+func (r *Reader) readUpload(read *indexpb.Read, details *indexpb.Details) (indexpb.Status, error) {
+	uploadKey := makeUploadKey(read.Key, read.UploadId)
+	details.Upload = new(indexpb.Upload)
+	if found, err := loadRow(r.view.Get, uploadKey, details.Upload); !found || err != nil {
+		return indexpb.Status_NO_SUCH_UPLOAD, err
+	}
+	iterator, err := r.view.NewIterator(replication.Span{
+		Start: indexkey.Successor(makePartKey(uploadKey, read.AfterPartNumber)), End: indexkey.PrefixEnd(uploadKey),
+	})
+	if err != nil {
+		return 0, err
+	}
+	defer iterator.Close()
+	for valid := iterator.First(); valid && len(details.Parts) < getLimit(read); valid = iterator.Next() {
+		part := new(indexpb.Part)
+		if err := decodeIteratorRow(iterator, part); err != nil {
+			return 0, err
+		}
+		details.Parts = append(details.Parts, part)
+	}
+	return indexpb.Status_OK, iterator.Error()
+}
+
+func getLimit(read *indexpb.Read) int { return int(min(read.Limit, maxScanLimit)) }

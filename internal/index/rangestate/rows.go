@@ -1,0 +1,148 @@
+package rangestate
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// The first byte of a row key. Uploads and parts are apart from objects, so that they do not slow
+// down a listing.
+const (
+	prefixObject = 'o' // + index key
+	prefixUpload = 'u' // + terminated index key + terminated upload ID [+ part number]
+)
+
+// The first byte of a group-local row key.
+const (
+	localBucketMarker = 'b' // + bucket ID
+	localCheckpoint   = 'c'
+	localEpochFloor   = 'f'
+	localJournal      = 'j' // + slot
+)
+
+// Inside an upload row key, a zero byte is followed by one of these. That keeps the order of
+// index keys, which may contain any byte.
+const (
+	escapeTerminator = 0x01
+	escapeZero       = 0xff
+)
+
+// rowReader is the common part of replication.Batch and replication.View.
+type rowReader interface {
+	Descriptor() *replication.Descriptor
+	Get(key []byte) (value []byte, found bool, err error)
+	GetLocal(key []byte) (value []byte, found bool, err error)
+	NewIterator(span replication.Span) (*pebble.Iterator, error)
+	Scan(span replication.Span, visit func(key, value []byte) error) error
+}
+
+// GetSpan returns the index keys that descriptor owns.
+func GetSpan(descriptor *replication.Descriptor) indexkey.Span {
+	return indexkey.Span{Start: descriptor.StartKey, End: descriptor.EndKey}
+}
+
+// GetRowSpans returns the Pebble spans that hold the rows of keys.
+func GetRowSpans(keys indexkey.Span) []replication.Span {
+	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys)}
+}
+
+func makeObjectSpan(keys indexkey.Span) replication.Span {
+	span := replication.Span{Start: makeObjectKey(keys.Start), End: []byte{prefixObject + 1}}
+	if len(keys.End) > 0 {
+		span.End = makeObjectKey(keys.End)
+	}
+	return span
+}
+
+func makeUploadSpan(keys indexkey.Span) replication.Span {
+	span := replication.Span{Start: appendEscaped([]byte{prefixUpload}, keys.Start), End: []byte{prefixUpload + 1}}
+	if len(keys.End) > 0 {
+		span.End = appendEscaped([]byte{prefixUpload}, keys.End)
+	}
+	return span
+}
+
+func makePrefixSpan(rowKeyPrefix []byte) replication.Span {
+	return replication.Span{Start: rowKeyPrefix, End: indexkey.PrefixEnd(rowKeyPrefix)}
+}
+
+func makeObjectKey(key []byte) []byte { return appendObjectKey(make([]byte, 0, 1+len(key)), key) }
+
+func appendObjectKey(rowKey, key []byte) []byte { return append(append(rowKey, prefixObject), key...) }
+
+// makeUploadsPrefix returns the prefix of the upload and part rows of key.
+func makeUploadsPrefix(key []byte) []byte { return appendTerminated([]byte{prefixUpload}, key) }
+
+// makeUploadKey returns the key of an upload row, which is the prefix of the keys of its parts.
+func makeUploadKey(key, uploadID []byte) []byte {
+	return appendTerminated(makeUploadsPrefix(key), uploadID)
+}
+
+func makePartKey(uploadKey []byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(bytes.Clone(uploadKey), number)
+}
+
+// parseUploadKey returns the index key of an upload or part row, and whether it is a part row.
+func parseUploadKey(rowKey []byte) (key []byte, isPart bool) {
+	terminator := []byte{0, escapeTerminator}
+	escaped, rest, _ := bytes.Cut(rowKey[1:], terminator)
+	_, partNumber, _ := bytes.Cut(rest, terminator)
+	return bytes.ReplaceAll(escaped, []byte{0, escapeZero}, []byte{0}), len(partNumber) > 0
+}
+
+func appendEscaped(rowKey, text []byte) []byte {
+	return append(rowKey, bytes.ReplaceAll(text, []byte{0}, []byte{0, escapeZero})...)
+}
+
+func appendTerminated(rowKey, text []byte) []byte {
+	return append(appendEscaped(rowKey, text), 0, escapeTerminator)
+}
+
+func makeMarkerKey(bucketID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{localBucketMarker}, bucketID)
+}
+
+// loadRow decodes the row that get finds at rowKey into message.
+func loadRow(get func([]byte) ([]byte, bool, error), rowKey []byte, message rpc.Message) (found bool, err error) {
+	row, found, err := get(rowKey)
+	if !found {
+		return false, err
+	}
+	return true, indexpb.DecodeRow(row, message)
+}
+
+// loadObject returns the object of key, or nil.
+func loadObject(reader rowReader, key []byte) (*indexpb.Object, error) {
+	object := new(indexpb.Object)
+	if found, err := loadRow(reader.Get, makeObjectKey(key), object); !found || err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+func loadEpochFloor(reader rowReader) (uint64, error) {
+	var floor indexpb.EpochFloor
+	_, err := loadRow(reader.GetLocal, []byte{localEpochFloor}, &floor)
+	return floor.Epoch, err
+}
+
+// scanUploadRows calls visit for each row in span, with a nil part for an upload row.
+func scanUploadRows(reader rowReader, span replication.Span, visit func(rowKey []byte, part *indexpb.Part) error) error {
+	return reader.Scan(span, func(rowKey, row []byte) error {
+		if _, isPart := parseUploadKey(rowKey); !isPart {
+			return visit(rowKey, nil)
+		}
+		part := new(indexpb.Part)
+		if err := indexpb.DecodeRow(row, part); err != nil {
+			return err
+		}
+		return visit(rowKey, part)
+	})
+}

@@ -1,0 +1,118 @@
+package index
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Get returns the object of key, or ErrNotFound.
+func (c *Client) Get(ctx context.Context, key Key) (*indexpb.Object, error) {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()})
+	if err != nil {
+		return nil, err
+	}
+	object := new(indexpb.Object)
+	if err := indexpb.DecodeRow(result.Row, object); err != nil {
+		return nil, err
+	}
+	return object, nil
+}
+
+// GetUpload returns an upload and at most limit of its parts above afterPartNumber, in order, from
+// one snapshot. It fails with ErrNoSuchUpload.
+func (c *Client) GetUpload(ctx context.Context, key Key, uploadID []byte, afterPartNumber uint32, limit int) (*indexpb.Upload, []*indexpb.Part, error) {
+	result, err := c.read(ctx, &indexpb.Read{
+		Kind: indexpb.Read_GET_UPLOAD, Key: key.encode(), UploadId: uploadID, AfterPartNumber: afterPartNumber, Limit: uint32(limit),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return result.Details.GetUpload(), result.Details.GetParts(), nil
+}
+
+// ListQuery selects a page of a bucket's keys in byte order.
+type ListQuery struct {
+	BucketID  uint64
+	Prefix    string
+	Delimiter string
+	// After excludes every key and common prefix up to and including it. To continue a listing,
+	// set it to the key of the last entry.
+	After string
+	// Limit bounds keys and common prefixes together.
+	Limit int
+}
+
+// ListEntry is the summary of an object, or a common prefix.
+type ListEntry = indexpb.ListEntry
+
+// List returns a page of entries, and whether more follow.
+func (c *Client) List(ctx context.Context, query ListQuery) (entries []ListEntry, truncated bool, err error) {
+	prefix, cursor := query.findStart()
+	entries = make([]ListEntry, 0, min(query.Limit, maxReadLimit)+1)
+	for bytes.HasPrefix(cursor, prefix) && len(entries) <= query.Limit {
+		result, err := c.read(ctx, query.buildRead(indexpb.Read_LIST_OBJECTS, prefix, cursor, len(entries)))
+		if err != nil {
+			return nil, false, err
+		}
+		if entries, err = indexpb.DecodeListing(entries, result.Row); err != nil {
+			return nil, false, err
+		}
+		cursor = result.Details.GetNextKey()
+	}
+	return entries[:min(len(entries), query.Limit)], len(entries) > query.Limit, nil
+}
+
+// ListUploads is List for incomplete uploads. If afterUploadID is not empty, the page starts with
+// the uploads of the key query.After that have a greater ID.
+func (c *Client) ListUploads(ctx context.Context, query ListQuery, afterUploadID []byte) (uploads []*indexpb.ListedUpload, truncated bool, err error) {
+	prefix, cursor := query.findStart()
+	if after := indexkey.Encode(query.BucketID, query.After); len(afterUploadID) > 0 && bytes.Equal(cursor, indexkey.Successor(after)) {
+		cursor = after
+	} else {
+		afterUploadID = nil
+	}
+	for bytes.HasPrefix(cursor, prefix) && len(uploads) <= query.Limit {
+		read := query.buildRead(indexpb.Read_LIST_UPLOADS, prefix, cursor, len(uploads))
+		read.UploadId = afterUploadID
+		result, err := c.read(ctx, read)
+		if err != nil {
+			return nil, false, err
+		}
+		page := result.Details.GetUploads()
+		uploads, cursor, afterUploadID = append(uploads, page...), result.Details.GetNextKey(), nil
+		if len(page) == int(read.Limit) {
+			last := page[len(page)-1]
+			if cursor, afterUploadID = indexkey.Encode(query.BucketID, last.Key), last.Upload.GetUploadId(); last.Upload == nil {
+				cursor = indexkey.PrefixEnd(cursor)
+			}
+		}
+	}
+	return uploads[:min(len(uploads), query.Limit)], len(uploads) > query.Limit, nil
+}
+
+// maxReadLimit bounds the entries that one read of a listing asks for.
+const maxReadLimit = 4096
+
+// findStart returns the prefix as an index key, and the lowest index key that the page can cover.
+func (q ListQuery) findStart() (prefix, cursor []byte) {
+	prefix, after := indexkey.Encode(q.BucketID, q.Prefix), indexkey.Encode(q.BucketID, q.After)
+	if q.After == "" || q.After < q.Prefix {
+		return prefix, prefix
+	}
+	if bytes.HasPrefix(after, prefix) {
+		if commonPrefix := indexkey.CommonPrefix(after, len(prefix), []byte(q.Delimiter)); commonPrefix != nil {
+			return prefix, indexkey.PrefixEnd(commonPrefix)
+		}
+	}
+	return prefix, indexkey.Successor(after)
+}
+
+// buildRead asks for one entry more than the page lacks, which shows whether it is truncated.
+func (q ListQuery) buildRead(kind indexpb.Read_Kind, prefix, cursor []byte, entryCount int) *indexpb.Read {
+	return &indexpb.Read{
+		Kind: kind, Key: cursor, Prefix: prefix, Delimiter: []byte(q.Delimiter), Limit: uint32(min(q.Limit-entryCount, maxReadLimit-1) + 1),
+	}
+}

@@ -1,0 +1,114 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// routeCache holds the newest known route for each start key. Ranges never merge and a split keeps
+// the parent's start key, so a start key names one range for ever, and no entry is ever removed.
+type routeCache struct {
+	mutex  sync.RWMutex
+	routes []*indexpb.Route // Immutable, and sorted by start key.
+}
+
+func getRouteSpan(route *indexpb.Route) indexkey.Span {
+	return indexkey.Span{Start: route.StartKey, End: route.EndKey}
+}
+
+func containsRoute(routes []*indexpb.Route, key []byte) bool {
+	return slices.ContainsFunc(routes, func(route *indexpb.Route) bool { return getRouteSpan(route).Contains(key) })
+}
+
+// search returns the index of the last route that starts at or below key, or -1.
+func (c *routeCache) search(key []byte) int {
+	i, found := slices.BinarySearchFunc(c.routes, key, func(route *indexpb.Route, key []byte) int {
+		return bytes.Compare(route.StartKey, key)
+	})
+	if found {
+		return i
+	}
+	return i - 1
+}
+
+// find returns the route of key or, failing that, of the nearest range below it, whose stores are
+// likely to know the route. It returns nil if there is none.
+func (c *routeCache) find(key []byte) *indexpb.Route {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if i := c.search(key); i >= 0 {
+		return c.routes[i]
+	}
+	return nil
+}
+
+// update takes ownership of routes.
+func (c *routeCache) update(routes []*indexpb.Route) {
+	if len(routes) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, route := range routes {
+		switch i := c.search(route.StartKey); {
+		case len(route.NodeIds) == 0:
+		case i >= 0 && bytes.Equal(c.routes[i].StartKey, route.StartKey):
+			c.routes[i] = mergeRoutes(c.routes[i], route)
+		default:
+			c.routes = slices.Insert(c.routes, i+1, route)
+		}
+	}
+}
+
+// mergeRoutes returns the newer descriptor with the newer leader of two routes of one range.
+func mergeRoutes(known, received *indexpb.Route) *indexpb.Route {
+	descriptor, leader := known, known
+	if received.Generation > known.Generation {
+		descriptor = received
+	}
+	// A replica that is cut off can name no leader, and must not hide the one that others name.
+	if received.LeaderNodeId != 0 && (received.Term >= known.Term || known.LeaderNodeId == 0) {
+		leader = received
+	}
+	return copyRoute(descriptor, leader.LeaderNodeId, leader.Term)
+}
+
+func copyRoute(route *indexpb.Route, leaderID uint32, term uint64) *indexpb.Route {
+	return &indexpb.Route{
+		RangeId: route.RangeId, Generation: route.Generation, StartKey: route.StartKey, EndKey: route.EndKey,
+		NodeIds: route.NodeIds, LeaderNodeId: leaderID, Term: term,
+	}
+}
+
+// forgetLeader notes that nodeID did not serve key, and returns the leader that remains, or zero.
+func (c *routeCache) forgetLeader(key []byte, nodeID uint32) uint32 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	i := c.search(key)
+	if i < 0 {
+		return 0
+	}
+	if route := c.routes[i]; route.LeaderNodeId == nodeID && getRouteSpan(route).Contains(key) {
+		c.routes[i] = copyRoute(route, 0, route.Term)
+	}
+	return c.routes[i].LeaderNodeId
+}
+
+// divideSpan divides span at the known range boundaries.
+func (c *routeCache) divideSpan(span indexkey.Span) []indexkey.Span {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	var pieces []indexkey.Span
+	for _, route := range c.routes[c.search(span.Start)+1:] {
+		if !span.Contains(route.StartKey) {
+			break
+		}
+		pieces = append(pieces, indexkey.Span{Start: span.Start, End: route.StartKey})
+		span.Start = route.StartKey
+	}
+	return append(pieces, span)
+}
