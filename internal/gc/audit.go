@@ -1,0 +1,136 @@
+package gc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+const (
+	auditPageSize = 1000
+	// maxCachedExtents bounds the extent rows that one audit remembers.
+	maxCachedExtents = 100_000
+	// maxReportedEntries bounds AuditReport.Dangling.
+	maxReportedEntries = 1000
+)
+
+// DanglingEntry is a locator that addresses no record of a live extent.
+type DanglingEntry struct {
+	BucketID uint64 `json:"bucket_id"`
+	Key      string `json:"key"`
+	ExtentID uint64 `json:"extent_id"`
+	Reason   string `json:"reason"`
+	// locator is set if the record is in a quarantined extent, from which it can be recovered.
+	locator *clusterpb.Locator
+}
+
+// AuditReport is the result of comparing index rows with the extent table.
+type AuditReport struct {
+	KeyCount        uint64          `json:"key_count"`
+	ReferencedBytes uint64          `json:"referenced_bytes"`
+	DanglingCount   uint64          `json:"dangling_count"`
+	Dangling        []DanglingEntry `json:"dangling"`
+}
+
+// Audit compares the index keys in [startKey, endKey) with the extent table; empty keys select the
+// whole index. It changes nothing.
+func Audit(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, startKey, endKey []byte) (AuditReport, error) {
+	audit := auditPass{index: indexClient, table: table, extents: map[uint64]*clusterpb.Extent{}}
+	for cursor := startKey; ; {
+		var err error
+		if cursor, err = callWithTimeout(ctx, func(ctx context.Context) ([]byte, error) { return audit.checkPage(ctx, cursor) }); err != nil {
+			return audit.report, err
+		}
+		if cursor == nil || (len(endKey) > 0 && bytes.Compare(cursor, endKey) >= 0) {
+			return audit.report, nil
+		}
+	}
+}
+
+type auditPass struct {
+	index   *index.Client
+	table   cluster.ExtentTable
+	extents map[uint64]*clusterpb.Extent // A nil row is an extent that does not exist.
+	report  AuditReport
+}
+
+func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []byte, err error) {
+	keys, nextCursor, err := a.index.ScanReferences(ctx, cursor, auditPageSize)
+	if err != nil {
+		return nil, fmt.Errorf("scan the index from key %x: %w", cursor, err)
+	}
+	for _, key := range keys {
+		a.report.KeyCount++
+		for _, locator := range key.Locators {
+			a.report.ReferencedBytes += uint64(locator.Length)
+			if err := a.checkLocator(ctx, key, locator); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nextCursor, nil
+}
+
+// checkLocator reports locator if it is still in the index after its extent was found defective.
+// An extent never recovers from those defects, so this order excludes a concurrent rewrite.
+func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences, locator *clusterpb.Locator) error {
+	row, err := a.getExtent(ctx, locator.ExtentId)
+	if err != nil {
+		return err
+	}
+	reason := describeDefect(row, locator)
+	if reason == "" {
+		return nil
+	}
+	references, err := a.index.GetReferences(ctx, []index.Key{{BucketID: key.BucketId, Name: key.Key}})
+	if err != nil || !slices.ContainsFunc(references[0].Locators, locator.EqualVT) {
+		return err
+	}
+	if a.report.DanglingCount++; a.report.DanglingCount <= maxReportedEntries {
+		entry := DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason}
+		if row.GetState() == clusterpb.Extent_QUARANTINED {
+			entry.locator = locator
+		}
+		a.report.Dangling = append(a.report.Dangling, entry)
+	}
+	return nil
+}
+
+func (a *auditPass) getExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
+	if row, ok := a.extents[extentID]; ok {
+		return row, nil
+	}
+	row, err := a.table.GetExtent(ctx, extentID)
+	if err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
+		return nil, fmt.Errorf("read extent %x: %w", extentID, err)
+	}
+	if len(a.extents) == maxCachedExtents {
+		clear(a.extents)
+	}
+	a.extents[extentID] = row
+	return row, nil
+}
+
+// describeDefect returns why row does not hold locator's record, or "" if it may.
+func describeDefect(row *clusterpb.Extent, locator *clusterpb.Locator) string {
+	switch {
+	case row == nil:
+		return "the extent does not exist"
+	case row.State == clusterpb.Extent_OPEN:
+		return ""
+	case row.State == clusterpb.Extent_QUARANTINED:
+		return "the extent is quarantined"
+	case locator.StripeBlock+locator.UnitBlockCount > row.BlockCount:
+		return fmt.Sprintf("the stripe ends at block %d, after the sealed length %d", locator.StripeBlock+locator.UnitBlockCount, row.BlockCount)
+	case locator.Geometry != row.Geometry:
+		return fmt.Sprintf("the locator has geometry %#x, the extent %#x", locator.Geometry, row.Geometry)
+	}
+	return ""
+}

@@ -1,0 +1,177 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/index"
+)
+
+// judgeBatchSize is the number of records that are looked up in the index together.
+const judgeBatchSize = 1000
+
+// usage is the result of one complete scan of an extent.
+type usage struct {
+	recordBytes     uint64
+	referencedBytes uint64
+}
+
+// reclaimRecords judges a sealed extent, rewrites its referenced records if it is mostly garbage
+// or lacks a site, and quarantines it if nothing refers to it. It returns the updated row.
+func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
+	clusterMap := c.config.Source.Map()
+	settings := clusterMap.Settings()
+	canRewrite := hasWritableGroup(clusterMap)
+	_, lacksSite := erasure.Geometry(row.Geometry).ExcludedSite()
+	if lacksSite && !canRewrite && row.JudgedMs != 0 && row.GarbageBytes < row.RecordBytes {
+		return row, nil
+	}
+	measured, err := c.judgeExtent(ctx, row, nil)
+	if err != nil {
+		return nil, err
+	}
+	garbageBytes := measured.recordBytes - measured.referencedBytes
+	isSparse := garbageBytes*100 >= measured.recordBytes*uint64(settings.CompactionGarbagePercent)
+	if measured.referencedBytes > 0 && canRewrite && (isSparse || lacksSite) {
+		if _, err := c.judgeExtent(ctx, row, c.rewriteRecords); err != nil {
+			return nil, err
+		}
+		if measured, err = c.judgeExtent(ctx, row, nil); err != nil {
+			return nil, err
+		}
+	}
+	if measured.referencedBytes == 0 {
+		c.config.Hook.Reach(PointBeforeQuarantine)
+	}
+	return c.recordUsage(ctx, row, measured)
+}
+
+// hasWritableGroup reports whether some group can store stripes in all three sites.
+func hasWritableGroup(clusterMap *cluster.Map) bool {
+	for _, group := range clusterMap.Groups {
+		var online erasure.SlotSet
+		for slot, driveID := range group.DriveIds {
+			if clusterMap.IsDriveOnline(driveID) {
+				online = online.With(slot)
+			}
+		}
+		if group.State == clusterpb.Group_ACTIVE && erasure.DefaultGeometry(len(group.DriveIds)).IsDurable(online) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordUsage stores measured, keeping the garbage hints that arrived since row was read.
+func (c *Collector) recordUsage(ctx context.Context, row *clusterpb.Extent, measured usage) (*clusterpb.Extent, error) {
+	c.metrics.judgedExtents.Inc()
+	return cluster.ModifyExtent(ctx, c.config.Table, row, func(current *clusterpb.Extent) bool {
+		if current.State != clusterpb.Extent_SEALED {
+			return false
+		}
+		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
+		current.RecordBytes = measured.recordBytes
+		current.GarbageBytes = min(measured.recordBytes-measured.referencedBytes+newHintBytes, measured.recordBytes)
+		current.JudgedMs = c.config.Now().UnixMilli()
+		if measured.referencedBytes == 0 {
+			current.State = clusterpb.Extent_QUARANTINED
+			current.QuarantinedMs = current.JudgedMs
+		}
+		return true
+	})
+}
+
+// judgeExtent scans a sealed extent completely, or fails. If visitReferenced is not nil, it
+// receives the referenced records in batches.
+func (c *Collector) judgeExtent(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []extent.DirectoryEntry) error) (usage, error) {
+	var measured usage
+	var batch []extent.DirectoryEntry
+	judgeBatch := func() error {
+		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
+		if err != nil {
+			return err
+		}
+		for _, entry := range referenced {
+			measured.referencedBytes += uint64(entry.Locator.Length)
+		}
+		batch = batch[:0]
+		if visitReferenced == nil {
+			return nil
+		}
+		return visitReferenced(ctx, referenced)
+	}
+	err := c.config.Reader.ScanExtent(ctx, row, func(entry extent.DirectoryEntry) error {
+		measured.recordBytes += uint64(entry.Locator.Length)
+		if batch = append(batch, entry); len(batch) < judgeBatchSize {
+			return nil
+		}
+		return judgeBatch()
+	})
+	if err == nil && len(batch) > 0 {
+		err = judgeBatch()
+	}
+	return measured, err
+}
+
+// selectReferenced returns the entries that are not proved unreferenced. A referenced record needs
+// no proof, so the floor is raised only on the ranges of the others.
+func (c *Collector) selectReferenced(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) ([]extent.DirectoryEntry, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
+	if err != nil || len(undecided) == 0 {
+		return referenced, err
+	}
+	keys, _ := collectKeys(undecided)
+	if err := c.config.Index.RaiseEpochFloor(ctx, keys, epoch+1); err != nil {
+		return nil, fmt.Errorf("raise epoch floor to %d: %w", epoch+1, err)
+	}
+	c.config.Hook.Reach(PointAfterFloor)
+	committedLate, undecided, err := c.classifyEntries(ctx, undecided, epoch)
+	if err == nil && len(undecided) > 0 {
+		err = fmt.Errorf("key %q: epoch floor is not above %d after it was raised", undecided[0].Key, epoch)
+	}
+	return append(referenced, committedLate...), err
+}
+
+// classifyEntries reads the index once. An entry in neither result is proved unreferenced.
+func (c *Collector) classifyEntries(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) (referenced, undecided []extent.DirectoryEntry, err error) {
+	keys, keyIndexes := collectKeys(entries)
+	references, err := c.config.Index.GetReferences(ctx, keys)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read references of %d keys: %w", len(keys), err)
+	}
+	for i, entry := range entries {
+		current := references[keyIndexes[i]]
+		switch {
+		case slices.ContainsFunc(current.Locators, func(locator *clusterpb.Locator) bool { return isOverlapping(locator, entry.Locator) }):
+			referenced = append(referenced, entry)
+		case current.EpochFloor <= epoch:
+			undecided = append(undecided, entry)
+		}
+	}
+	return referenced, undecided, nil
+}
+
+// collectKeys returns the distinct keys of entries, and for each entry the index of its key.
+func collectKeys(entries []extent.DirectoryEntry) (keys []index.Key, keyIndexes []int) {
+	known := make(map[index.Key]int, len(entries))
+	for _, entry := range entries {
+		key := index.Key{BucketID: entry.BucketID, Name: entry.Key}
+		if _, ok := known[key]; !ok {
+			known[key] = len(keys)
+			keys = append(keys, key)
+		}
+		keyIndexes = append(keyIndexes, known[key])
+	}
+	return keys, keyIndexes
+}
+
+func isOverlapping(a, b *clusterpb.Locator) bool {
+	return a.ExtentId == b.ExtentId && a.StripeBlock == b.StripeBlock && a.Offset < b.Offset+b.Length && b.Offset < a.Offset+a.Length
+}
