@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -117,4 +118,38 @@ func (r *Report) merge(partial *Report) {
 		r.ViolationCounts[violationType] += count
 	}
 	slices.SortStableFunc(r.Violations, func(a, b Violation) int { return cmp.Compare(a.Type, b.Type) })
+}
+
+// CountViolations returns the number of violations of all types.
+func (r *Report) CountViolations() (total int) {
+	for _, count := range r.ViolationCounts {
+		total += count
+	}
+	return total
+}
+
+// WriteText prints the evidence and the violations.
+func (r *Report) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "%d operations\n", r.OperationCount)
+	for kind := range Kind(KindCount) {
+		var counts []string
+		for outcome := range Outcome(OutcomeCount) {
+			if count := r.OutcomeCounts[kind.String()][outcome.String()]; count > 0 {
+				counts = append(counts, fmt.Sprintf("%d %s", count, outcome))
+			}
+		}
+		if len(counts) > 0 {
+			fmt.Fprintf(output, "  %-6s %s\n", kind, strings.Join(counts, ", "))
+		}
+	}
+	fmt.Fprintf(output, "%d keys checked, %d read back, %d key observations by LIST, %d operations in outages\n",
+		r.KeyCount, r.ReadBackKeyCount, r.ListObservationCount, r.OutageOperationCount)
+	if r.ForeignKeyCount > 0 || r.AmbiguousReadCount > 0 {
+		fmt.Fprintf(output, "not checked: %d keys that absent clients also write, %d reads that match several PUTs\n", r.ForeignKeyCount, r.AmbiguousReadCount)
+	}
+	if err := r.Err(); err != nil {
+		fmt.Fprintln(output, err)
+	} else {
+		fmt.Fprintln(output, "no violation")
+	}
 }
