@@ -1,5 +1,7 @@
 package drive
 
+import "github.com/tristore/tristore/internal/rpc"
+
 // Class is the priority of a request at the drive and on the network.
 type Class uint32
 
@@ -22,4 +24,16 @@ const (
 // String returns the class's metric label.
 func (c Class) String() string {
 	return [classCount]string{"client", "repair_critical", "repair_urgent", "repair", "scrub"}[c]
+}
+
+// Lane returns the network lane of the class.
+func (c Class) Lane() rpc.Lane {
+	switch c {
+	case ClassClient:
+		return rpc.LaneData
+	case ClassScrub:
+		return rpc.LaneScrub
+	default:
+		return rpc.LaneRepair
+	}
 }

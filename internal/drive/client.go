@@ -2,76 +2,135 @@ package drive
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
-// timeouts: every call ends with its context.
-type Client struct{}
+// default timeouts.
+type Client struct {
+	transport *rpc.Transport
+}
+
+// NewClient returns a client that calls through transport.
+func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
+
+// IsReachable is a cheap hint that the node answers calls.
+func (c *Client) IsReachable(nodeID uint32) bool { return c.transport.IsReachable(nodeID) }
+
+// Connect starts to open the connection for client I/O to the node, unless it exists. It does not block.
+func (c *Client) Connect(nodeID uint32) { c.transport.Connect(nodeID, ClassClient.Lane()) }
+
+func newShardRequest(class Class, shard Shard, firstBlock, blockCount uint32) *drivepb.ShardRequest {
+	return &drivepb.ShardRequest{
+		DriveId: shard.DriveID, ExtentId: shard.ExtentID, Slot: uint32(shard.Slot),
+		Class: uint32(class), FirstBlock: firstBlock, BlockCount: blockCount,
+	}
+}
+
+func annotateError(shard Shard, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%v: %w", shard, err)
+}
 
 // Append writes blocks, which have their trailers, at firstBlock of the shard file, creating it if
 // necessary. generation is the extent's group generation. It does not block. done is called exactly
-// once, with nil after the blocks are synced; it must not block, and may run before Append returns.
-// Appends to one file may be in flight together, and may leave gaps. blocks is a BlockSize-aligned
-// part of owner, which Append retains for as long as it needs it.
-func (c *Client) Append(ctx context.Context, class Class, shard Shard, generation uint64, firstBlock uint32, blocks []byte, owner *buffer.Buffer, done func(error)) {
-	panic("unimplemented")
+// once, with nil after the blocks are synced; it must not block, and never runs on the calling
+// goroutine. Appends to one file may be in flight together, and may leave gaps. Append retains the
+// buffer of blocks for as long as it needs it.
+func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
+	request := newShardRequest(class, shard, firstBlock, 0)
+	request.Generation = generation
+	appendMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(_ *rpc.Empty, _ rpc.Payload, err error) {
+		done(annotateError(shard, err))
+	})
 }
 
 // WriteRepair writes and syncs blocks like Append, but ignores fences, may overwrite blocks and may use
 // the reserve. The blocks must be those that the extent's writer computed.
-func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firstBlock uint32, blocks []byte, owner *buffer.Buffer) error {
-	panic("unimplemented")
+func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firstBlock uint32, blocks rpc.Payload) error {
+	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, 0), blocks)
+	return annotateError(shard, err)
 }
 
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
-// are valid. The caller releases the buffer. ClassClient reads may come from the page cache.
+// are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	panic("unimplemented")
+	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	if err == nil && len(payload.Bytes) != int(blockCount)*BlockSize {
+		payload.Release()
+		return nil, fmt.Errorf("%v: received %d bytes, expected %d blocks", shard, len(payload.Bytes), blockCount)
+	}
+	return payload.Buffer, annotateError(shard, err)
 }
 
 // ReadAvailable reads blockCount blocks from the medium and returns them with their states. Absent and
 // corrupt blocks, and a missing file, are not errors; such blocks have undefined contents.
 func (c *Client) ReadAvailable(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, BlockStates, error) {
-	panic("unimplemented")
+	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {
+		payload.Release()
+		return nil, nil, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
+	}
+	return payload.Buffer, response.GetStates(), annotateError(shard, err)
 }
 
 // Verify is ReadAvailable without the transfer of the blocks.
 func (c *Client) Verify(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (BlockStates, error) {
-	panic("unimplemented")
+	response, err := verifyMethod.Call(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount))
+	if err == nil && len(response.States) != int(blockCount) {
+		return nil, fmt.Errorf("%v: received %d states, expected %d", shard, len(response.States), blockCount)
+	}
+	return response.GetStates(), annotateError(shard, err)
 }
 
 // FenceExtent durably rejects all further appends to the extent on that drive, also if it has no file
 // yet. It waits for appends in progress, syncs the file and returns its length as ShardFile.BlockCount
 // defines it, or zero. generation is the extent's group generation.
 func (c *Client) FenceExtent(ctx context.Context, shard Shard, generation uint64) (blockCount uint32, err error) {
-	panic("unimplemented")
+	request := newShardRequest(ClassClient, shard, 0, 0)
+	request.Generation = generation
+	response, err := fenceExtentMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, request)
+	return response.GetBlockCount(), annotateError(shard, err)
 }
 
 // FenceGroup durably rejects all further appends to the group's extents with a generation below
 // generation on that drive, and waits for appends in progress.
 func (c *Client) FenceGroup(ctx context.Context, address Address, groupID uint32, generation uint64) error {
-	panic("unimplemented")
+	_, err := fenceGroupMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneData, &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID, Generation: generation})
+	return err
 }
 
 // Trim releases the space after the first blockCount blocks, the length that control recorded in the
 // seal. It never extends a file, deletes it if blockCount is zero, and succeeds if there is none.
 func (c *Client) Trim(ctx context.Context, shard Shard, blockCount uint32) error {
-	panic("unimplemented")
+	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newShardRequest(ClassClient, shard, 0, blockCount))
+	return annotateError(shard, err)
 }
 
 // Delete removes the shard file. It succeeds if there is none.
 func (c *Client) Delete(ctx context.Context, shard Shard) error {
-	panic("unimplemented")
+	return c.Trim(ctx, shard, 0)
 }
 
 // ListShardFiles returns the drive's shard files of one group, ordered by extent ID and slot.
 func (c *Client) ListShardFiles(ctx context.Context, address Address, groupID uint32) ([]ShardFile, error) {
-	panic("unimplemented")
+	response, err := listShardFilesMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneRepair, &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID})
+	var files []ShardFile
+	for _, file := range response.GetFiles() {
+		files = append(files, ShardFile{ExtentID: file.ExtentId, Slot: int(file.Slot), BlockCount: file.BlockCount})
+	}
+	return files, err
 }
 
 // ListGroups returns the groups of which the drive may have shard files.
 func (c *Client) ListGroups(ctx context.Context, address Address) ([]uint32, error) {
-	panic("unimplemented")
+	response, err := listGroupsMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneRepair, &drivepb.GroupRequest{DriveId: address.DriveID})
+	return response.GetGroupIds(), err
 }

@@ -1,22 +1,22 @@
 package drive
 
-import "errors"
+import "github.com/tristore/tristore/internal/rpc"
 
 // Errors of drive operations; test them with errors.Is on either side of the network. Any other error
 // is a transport error, after which the outcome of a write is unknown.
 var (
 	// ErrAbsent: the drive works, and the shard file does not exist or the block was never written.
-	ErrAbsent = errors.New("block is absent")
+	ErrAbsent = rpc.NewError(400, "block is absent")
 	// ErrCorrupt: the block fails its checksum or cannot be read.
-	ErrCorrupt = errors.New("block is corrupt")
+	ErrCorrupt = rpc.NewError(401, "block is corrupt")
 	// ErrFenced: the extent or its group generation is fenced; nothing was written.
-	ErrFenced = errors.New("extent is fenced")
+	ErrFenced = rpc.NewError(402, "extent is fenced")
 	// ErrNoSpace: the drive has reached the reserve of the request's class.
-	ErrNoSpace = errors.New("drive is full")
+	ErrNoSpace = rpc.NewError(403, "drive is full")
 	// ErrUnavailable: the node has no working drive with that ID. It says nothing about the shards.
-	ErrUnavailable = errors.New("drive is unavailable")
+	ErrUnavailable = rpc.NewError(404, "drive is unavailable")
 	// ErrBusy: the drive's queue is full; nothing was done.
-	ErrBusy = errors.New("drive queue is full")
+	ErrBusy = rpc.NewError(405, "drive queue is full")
 	// ErrInvalidRequest: a parameter is out of range, or a block to be written has a wrong trailer.
-	ErrInvalidRequest = errors.New("invalid drive request")
+	ErrInvalidRequest = rpc.NewError(406, "invalid drive request")
 )

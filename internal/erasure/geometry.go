@@ -32,20 +32,6 @@ func NewGeometry(dataShards, width int) (Geometry, error) {
 	return geometry, geometry.Validate()
 }
 
-// DefaultWidth returns the group width for a cluster whose smallest site has the given numbers of
-// drives and machines: 12 (6+6) below 48 drives, 24 (12+12) below 120, otherwise 36 (18+18), reduced
-// so that no machine holds two slots of a group.
-func DefaultWidth(drivesPerSite, machinesPerSite int) int {
-	slotsPerSite := 12
-	switch {
-	case drivesPerSite < 48:
-		slotsPerSite = 4
-	case drivesPerSite < 120:
-		slotsPerSite = 8
-	}
-	return SiteCount * min(slotsPerSite, machinesPerSite, drivesPerSite)
-}
-
 // DefaultGeometry returns the three-site geometry of a group of width slots: half of them hold data.
 // The result is valid if width is a positive multiple of SiteCount, at most MaxWidth.
 func DefaultGeometry(width int) Geometry { return Geometry(width/2 | width<<8) }

@@ -9,20 +9,19 @@ import (
 
 func TestDefaultGeometries(t *testing.T) {
 	for _, test := range []struct {
-		drives, machines int
-		expected         string // the three-site geometry and the one without site 0
+		width    int
+		expected string // the three-site geometry and the one without site 0
 	}{
-		{1, 1, "[1+2]"},
-		{6, 2, "[3+3 1+3 without site 0]"},
-		{9, 3, "[4+5 1+5 without site 0]"},
-		{47, 47, "[6+6 2+6 without site 0]"},
-		{48, 16, "[12+12 6+10 without site 0]"},
-		{120, 12, "[18+18 9+15 without site 0]"},
-		{3000, 4, "[6+6 2+6 without site 0]"},
+		{3, "[1+2]"},
+		{6, "[3+3 1+3 without site 0]"},
+		{9, "[4+5 1+5 without site 0]"},
+		{12, "[6+6 2+6 without site 0]"},
+		{24, "[12+12 6+10 without site 0]"},
+		{36, "[18+18 9+15 without site 0]"},
 	} {
-		geometries := GroupGeometries(DefaultWidth(test.drives, test.machines))
+		geometries := GroupGeometries(test.width)
 		if actual := fmt.Sprint(geometries[:min(2, len(geometries))]); actual != test.expected {
-			t.Errorf("%d drives on %d machines: %s, expected %s", test.drives, test.machines, actual, test.expected)
+			t.Errorf("width %d: %s, expected %s", test.width, actual, test.expected)
 		}
 		for _, geometry := range geometries {
 			for index, slot := range slices.Collect(geometry.DataSlots().All()) {

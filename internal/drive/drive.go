@@ -1,0 +1,160 @@
+package drive
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+)
+
+// environment is what the drives of one Service share.
+type environment struct {
+	config        Config
+	metrics       *metrics
+	openFileCount atomic.Int32
+	goroutines    sync.WaitGroup
+}
+
+// drive is one formatted directory, from its opening to its failure or closing. It has no goroutine
+// while it is idle.
+type drive struct {
+	*environment
+	identity
+	filesystem drivefs.FS
+	logger     *slog.Logger
+	scheduler  *scheduler
+
+	// superblockToken is held while the superblock is written. It guards the next two fields.
+	superblockToken    chan struct{}
+	nextSuperblockCopy int
+	durableSequence    uint64
+
+	mutex       sync.Mutex
+	failure     error // Set once; afterwards every request fails.
+	fences      *drivepb.Fences
+	writers     map[fileKey]*fileWriter
+	queuedBytes int
+	// syncedGroups has the groups whose directories are known to be durable.
+	syncedGroups map[uint32]bool
+	// groupBytes has the total file size of each group. Every listing of the group corrects it.
+	groupBytes map[uint32]int64
+	volume     drivefs.Volume
+}
+
+// openDrive makes both superblock copies equal to loaded and durable.
+func openDrive(shared *environment, filesystem drivefs.FS, loaded superblock, staleCopy int) (*drive, error) {
+	d := &drive{
+		environment: shared, identity: loaded.identity, filesystem: filesystem,
+		logger:          shared.config.Logger.With("drive", fmt.Sprintf("%016x", loaded.driveID), "path", filesystem.Path()),
+		scheduler:       newScheduler(shared.config.Source),
+		superblockToken: make(chan struct{}, 1), nextSuperblockCopy: max(staleCopy, 0),
+		fences:  loaded.fences,
+		writers: map[fileKey]*fileWriter{}, syncedGroups: map[uint32]bool{}, groupBytes: map[uint32]int64{},
+	}
+	if d.fences.GroupGenerations == nil {
+		d.fences.GroupGenerations = map[uint32]uint64{}
+	}
+	if d.fences.ExtentGenerations == nil {
+		d.fences.ExtentGenerations = map[uint64]uint64{}
+	}
+	// The previous process may have ended before it synced what loadSuperblock read.
+	if err := d.persistFences(); err != nil && !errors.Is(err, ErrNoSpace) {
+		return nil, err
+	}
+	if err := filesystem.SyncDirectory("."); err != nil {
+		return nil, err
+	}
+	return d, d.checkDirectory()
+}
+
+// checkDirectory fails the drive if its directory was deleted, emptied, unmounted or swapped. It runs
+// periodically, and before any answer that depends on a file's absence.
+func (d *drive) checkDirectory() error {
+	err := checkIdentity(d.filesystem, d.identity)
+	if err == nil {
+		_, err = d.refreshVolume()
+	}
+	if err != nil && !isResourceShortage(err) {
+		return d.fail(fmt.Errorf("%w: %w", errDirectoryChanged, err))
+	}
+	return err
+}
+
+var errDirectoryChanged = errors.New("drive directory is not accessible")
+
+func (d *drive) refreshVolume() (drivefs.Volume, error) {
+	volume, err := d.filesystem.Stat(shardsDirectory)
+	if err == nil {
+		d.mutex.Lock()
+		d.volume = volume
+		d.mutex.Unlock()
+	}
+	return volume, err
+}
+
+// computeReserve returns the space that writes of the class must leave available. Clients stop first;
+// the rest is for repair and rewrites, and the last part for fences and filesystem metadata.
+func (d *drive) computeReserve(volume drivefs.Volume, class Class) int64 {
+	reserve := d.config.ReserveBytes
+	if reserve == 0 {
+		reserve = min(volume.CapacityBytes/20, maxDefaultReserveBytes)
+	}
+	if class != ClassClient {
+		reserve /= 8
+	}
+	return reserve
+}
+
+// isResourceShortage reports whether err is caused by the process and not by the drive.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// classifyWriteError returns the error to report for a failed modification, and fails the drive unless
+// the cause is a lack of space or of process resources.
+func (d *drive) classifyWriteError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrUnavailable), isResourceShortage(err):
+		return err
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	default:
+		return d.fail(err)
+	}
+}
+
+// fail rejects all further requests, closes the files, and returns an ErrUnavailable.
+func (d *drive) fail(cause error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.failure == nil {
+		d.failure = fmt.Errorf("%w: %w", ErrUnavailable, cause)
+		if !errors.Is(cause, errServiceClosed) {
+			d.logger.Error("drive failed", "error", cause)
+			d.metrics.failures.Inc()
+		}
+		d.scheduler.close(d.failure)
+		for _, writer := range d.writers {
+			writer.enqueueLocked(operation{run: writer.closeFile})
+		}
+	}
+	return d.failure
+}
+
+func (d *drive) getFailure() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.failure
+}
+
+// isQuiescent reports whether the drive has failed and has stopped modifying its directory.
+func (d *drive) isQuiescent() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.failure != nil && len(d.writers) == 0 && len(d.superblockToken) == 0
+}

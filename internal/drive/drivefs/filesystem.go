@@ -1,0 +1,70 @@
+// Package drivefs is the filesystem interface of one drive directory, with an operating system
+// implementation, an in-memory one for fault tests, and a wrapper that slows or fills a drive.
+//
+// Names are slash-separated and relative to the drive directory, which is ".". Errors wrap
+// fs.ErrNotExist and syscall.ENOSPC where those apply. Offsets and lengths of reads and writes are
+// multiples of Alignment.
+package drivefs
+
+import "github.com/tristore/tristore/internal/buffer"
+
+// Alignment is the granularity of reads and writes.
+const Alignment = buffer.Alignment
+
+// Mode selects how a file is opened.
+type Mode int
+
+const (
+	// ModeReadCached reads through the page cache.
+	ModeReadCached Mode = iota
+	// ModeRead reads from the medium, into memory that is aligned like a buffer.Buffer.
+	ModeRead
+	// ModeWrite writes to an existing file.
+	ModeWrite
+	// ModeCreate is ModeWrite, and creates the file if it does not exist.
+	ModeCreate
+)
+
+// FS is one drive directory. It is safe for concurrent use.
+type FS interface {
+	// Path names the directory for operators.
+	Path() string
+	Open(name string, mode Mode) (File, error)
+	// MakeDirectory succeeds if the directory exists. It does not create parents.
+	MakeDirectory(name string) error
+	Remove(name string) error
+	// List returns the entries of a directory, ordered by name.
+	List(directory string) ([]Entry, error)
+	// SyncDirectory makes the creations and removals in a directory durable.
+	SyncDirectory(directory string) error
+	// Stat describes the filesystem that holds a directory.
+	Stat(directory string) (Volume, error)
+}
+
+// File is an open file, used by one goroutine at a time.
+type File interface {
+	// ReadAt fills data, and returns a smaller count without an error at the end of the file.
+	ReadAt(data []byte, offset int64) (int, error)
+	// WriteAt writes the concatenation of parts.
+	WriteAt(parts [][]byte, offset int64) error
+	// Allocate extends the file with zeros from offset, its size, by length bytes and reserves their space.
+	Allocate(offset, length int64) error
+	Truncate(size int64) error
+	// Sync makes the file's contents and size durable, but not its directory entry.
+	Sync() error
+	Size() (int64, error)
+	Close() error
+}
+
+// Entry is a directory entry.
+type Entry struct {
+	Name string
+	Size int64
+}
+
+// Volume describes a filesystem.
+type Volume struct {
+	CapacityBytes, AvailableBytes int64
+	// IsMountPoint reports whether the directory is on another device than its parent.
+	IsMountPoint bool
+}

@@ -1,0 +1,202 @@
+package drivefs
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tristore/tristore/internal/buffer"
+)
+
+// maxWriteParts is IOV_MAX.
+const maxWriteParts = 1024
+
+// OS is a directory of the operating system's filesystem. Except in ModeReadCached it bypasses the page
+// cache, if the filesystem supports that. It uses raw descriptors, because os.OpenFile adds system
+// calls to every read.
+type OS string
+
+// Path implements FS.
+func (o OS) Path() string { return string(o) }
+
+func (o OS) resolve(name string) string { return filepath.Join(string(o), name) }
+
+// Open implements FS.
+func (o OS) Open(name string, mode Mode) (File, error) {
+	flags := unix.O_CLOEXEC | [...]int{
+		ModeReadCached: unix.O_RDONLY,
+		ModeRead:       unix.O_RDONLY | directFlag,
+		ModeWrite:      unix.O_WRONLY | directFlag,
+		ModeCreate:     unix.O_WRONLY | unix.O_CREAT | directFlag,
+	}[mode]
+	file := &osFile{path: o.resolve(name)}
+	err := file.call("open", func() (err error) {
+		file.descriptor, err = unix.Open(file.path, flags, 0o600)
+		if errors.Is(err, unix.EINVAL) {
+			file.descriptor, err = unix.Open(file.path, flags&^directFlag, 0o600)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if mode == ModeReadCached {
+		disableReadahead(file.descriptor)
+	}
+	return file, nil
+}
+
+// MakeDirectory implements FS.
+func (o OS) MakeDirectory(name string) error {
+	if err := os.Mkdir(o.resolve(name), 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Remove implements FS.
+func (o OS) Remove(name string) error { return os.Remove(o.resolve(name)) }
+
+// List implements FS.
+func (o OS) List(directory string) ([]Entry, error) {
+	children, err := os.ReadDir(o.resolve(directory))
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, 0, len(children))
+	for _, child := range children {
+		info, err := child.Info()
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, Entry{Name: child.Name(), Size: info.Size()})
+	}
+	return entries, nil
+}
+
+// SyncDirectory implements FS.
+func (o OS) SyncDirectory(directory string) error {
+	file, err := os.Open(o.resolve(directory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Stat implements FS.
+func (o OS) Stat(directory string) (Volume, error) {
+	path := o.resolve(directory)
+	var volume unix.Statfs_t
+	var self, parent unix.Stat_t
+	if err := cmp.Or(unix.Statfs(path, &volume), unix.Stat(path, &self), unix.Stat(path+"/..", &parent)); err != nil {
+		return Volume{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	blockSize := uint64(volume.Bsize)
+	return Volume{
+		CapacityBytes:  int64(volume.Blocks * blockSize),
+		AvailableBytes: int64(volume.Bavail * blockSize),
+		IsMountPoint:   self.Dev != parent.Dev,
+	}, nil
+}
+
+type osFile struct {
+	path       string
+	descriptor int
+}
+
+// call repeats an interrupted system call, and annotates its error.
+func (f *osFile) call(operation string, systemCall func() error) error {
+	err := systemCall()
+	for errors.Is(err, unix.EINTR) {
+		err = systemCall()
+	}
+	if err != nil {
+		return &fs.PathError{Op: operation, Path: f.path, Err: err}
+	}
+	return nil
+}
+
+func (f *osFile) ReadAt(data []byte, offset int64) (int, error) {
+	total := 0
+	// A count that is not aligned marks the end of the file, and O_DIRECT would reject the next offset.
+	for total < len(data) && total%Alignment == 0 {
+		var count int
+		if err := f.call("read", func() (err error) {
+			count, err = unix.Pread(f.descriptor, data[total:], offset+int64(total))
+			return err
+		}); err != nil || count == 0 {
+			return total, err
+		}
+		total += count
+	}
+	return total, nil
+}
+
+func (f *osFile) WriteAt(parts [][]byte, offset int64) error {
+	if slices.ContainsFunc(parts, isMisaligned) {
+		joined := bytes.Join(parts, nil)
+		aligned := buffer.Get(len(joined))
+		defer aligned.Release()
+		copy(aligned.Bytes, joined)
+		parts = [][]byte{aligned.Bytes}
+	}
+	for len(parts) > 0 {
+		var count int
+		if err := f.call("write", func() (err error) {
+			if count, err = unix.Pwritev(f.descriptor, parts[:min(len(parts), maxWriteParts)], offset); err == nil && count == 0 {
+				return io.ErrShortWrite
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		offset += int64(count)
+		for len(parts) > 0 && count >= len(parts[0]) {
+			count, parts = count-len(parts[0]), parts[1:]
+		}
+		if count > 0 {
+			parts = append([][]byte{parts[0][count:]}, parts[1:]...)
+		}
+	}
+	return nil
+}
+
+func isMisaligned(data []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(data)))%Alignment != 0
+}
+
+func (f *osFile) Allocate(offset, length int64) error {
+	return f.call("allocate", func() error {
+		if err := allocate(f.descriptor, offset, length); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		return unix.Ftruncate(f.descriptor, offset+length)
+	})
+}
+
+func (f *osFile) Truncate(size int64) error {
+	return f.call("truncate", func() error { return unix.Ftruncate(f.descriptor, size) })
+}
+
+func (f *osFile) Sync() error {
+	return f.call("sync", func() error { return syncData(f.descriptor) })
+}
+
+func (f *osFile) Size() (int64, error) {
+	var status unix.Stat_t
+	err := f.call("stat", func() error { return unix.Fstat(f.descriptor, &status) })
+	return status.Size, err
+}
+
+func (f *osFile) Close() error { return unix.Close(f.descriptor) }

@@ -1,0 +1,16 @@
+package drivefs
+
+import "golang.org/x/sys/unix"
+
+const directFlag = unix.O_DIRECT
+
+func allocate(descriptor int, offset, length int64) error {
+	return unix.Fallocate(descriptor, 0, offset, length)
+}
+
+func syncData(descriptor int) error { return unix.Fdatasync(descriptor) }
+
+// disableReadahead keeps a read from loading the neighboring blocks, which belong to other objects.
+func disableReadahead(descriptor int) {
+	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // Advice affects only speed.
+}

@@ -1,0 +1,120 @@
+package drivefs
+
+import (
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Speed models a disk with one head. The zero value adds no delay.
+type Speed struct {
+	// SeekTime is the cost of each read and each sync.
+	SeekTime time.Duration
+	// BytesPerSecond limits reads and writes; zero is unlimited.
+	BytesPerSecond int64
+}
+
+// HardDiskSpeed returns the speed of a typical hard disk.
+func HardDiskSpeed() Speed { return Speed{SeekTime: 10 * time.Millisecond, BytesPerSecond: 150e6} }
+
+// Throttled wraps an FS for development clusters and tests, so that it can be slowed or made full.
+type Throttled struct {
+	FS
+	isFull atomic.Bool
+
+	mutex     sync.Mutex
+	speed     Speed
+	busyUntil time.Time
+}
+
+// NewThrottled returns a wrapper that has no effect until SetSpeed or SetFull is called.
+func NewThrottled(inner FS) *Throttled { return &Throttled{FS: inner} }
+
+// SetSpeed applies to operations that start later. They are served one at a time.
+func (t *Throttled) SetSpeed(speed Speed) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.speed, t.busyUntil = speed, time.Time{}
+}
+
+// SetFull makes the drive report no available space, and makes files fail to grow with ENOSPC.
+func (t *Throttled) SetFull(isFull bool) { t.isFull.Store(isFull) }
+
+func (t *Throttled) waitForDisk(seekCount, byteCount int) {
+	t.mutex.Lock()
+	duration := time.Duration(seekCount) * t.speed.SeekTime
+	if t.speed.BytesPerSecond > 0 {
+		duration += time.Duration(int64(byteCount) * int64(time.Second) / t.speed.BytesPerSecond)
+	}
+	if duration > 0 {
+		now := time.Now()
+		duration += max(0, t.busyUntil.Sub(now))
+		t.busyUntil = now.Add(duration)
+	}
+	t.mutex.Unlock()
+	time.Sleep(duration)
+}
+
+// Open implements FS.
+func (t *Throttled) Open(name string, mode Mode) (File, error) {
+	file, err := t.FS.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	return &throttledFile{File: file, owner: t}, nil
+}
+
+// Stat implements FS.
+func (t *Throttled) Stat(directory string) (Volume, error) {
+	volume, err := t.FS.Stat(directory)
+	if t.isFull.Load() {
+		volume.AvailableBytes = 0
+	}
+	return volume, err
+}
+
+type throttledFile struct {
+	File
+	owner *Throttled
+}
+
+func (f *throttledFile) checkGrowth(size int64) error {
+	if !f.owner.isFull.Load() {
+		return nil
+	}
+	if current, err := f.Size(); err != nil || size <= current {
+		return err
+	}
+	return &fs.PathError{Op: "write", Path: f.owner.Path(), Err: syscall.ENOSPC}
+}
+
+func (f *throttledFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.owner.waitForDisk(1, len(data))
+	return f.File.ReadAt(data, offset)
+}
+
+func (f *throttledFile) WriteAt(parts [][]byte, offset int64) error {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	if err := f.checkGrowth(offset + int64(byteCount)); err != nil {
+		return err
+	}
+	f.owner.waitForDisk(0, byteCount)
+	return f.File.WriteAt(parts, offset)
+}
+
+func (f *throttledFile) Allocate(offset, length int64) error {
+	if err := f.checkGrowth(offset + length); err != nil {
+		return err
+	}
+	return f.File.Allocate(offset, length)
+}
+
+func (f *throttledFile) Sync() error {
+	f.owner.waitForDisk(1, 0)
+	return f.File.Sync()
+}

@@ -1,0 +1,108 @@
+package drive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+)
+
+// checkFencesLocked decides whether an append is admitted. A fence is set under the same mutex and
+// then queues behind the admitted appends, so each append is either rejected or awaited.
+func (d *drive) checkFencesLocked(key fileKey, generation uint64) error {
+	if minimum := d.fences.GroupGenerations[key.groupID()]; generation < minimum {
+		return fmt.Errorf("%w: generation %d of group %d is below %d", ErrFenced, generation, key.groupID(), minimum)
+	}
+	if _, isFenced := d.fences.ExtentGenerations[key.extentID]; isFenced {
+		return ErrFenced
+	}
+	return nil
+}
+
+func (d *drive) fenceExtent(key fileKey, generation uint64) (blockCount uint32, err error) {
+	d.mutex.Lock()
+	if d.checkFencesLocked(key, generation) == nil {
+		d.fences.ExtentGenerations[key.extentID] = generation
+		d.fences.Sequence++
+	}
+	d.mutex.Unlock()
+	if err := d.persistFences(); err != nil {
+		return 0, err
+	}
+	// An earlier process may have written blocks without syncing them. The sealer will count them.
+	err = d.runOnFile(key, func(writer *fileWriter) error {
+		if err := writer.openFile(drivefs.ModeWrite); err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		}
+		blockCount = uint32(writer.writtenSize / BlockSize)
+		return errors.Join(writer.syncFile(), writer.closeFile())
+	})
+	if err != nil {
+		return 0, err
+	}
+	return blockCount, d.checkDirectory()
+}
+
+func (d *drive) fenceGroup(groupID uint32, generation uint64) error {
+	var keys []fileKey
+	d.mutex.Lock()
+	if generation > d.fences.GroupGenerations[groupID] {
+		d.fences.GroupGenerations[groupID] = generation
+		maps.DeleteFunc(d.fences.ExtentGenerations, func(extentID, extentGeneration uint64) bool {
+			return cluster.ExtentGroupID(extentID) == groupID && extentGeneration < generation
+		})
+		d.fences.Sequence++
+	}
+	for key := range d.writers {
+		if key.groupID() == groupID {
+			keys = append(keys, key)
+		}
+	}
+	d.mutex.Unlock()
+	if err := d.persistFences(); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := d.runOnFile(key, func(*fileWriter) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// persistFences returns when the fences that were set before the call are in both superblock copies.
+// Concurrent callers share a write.
+func (d *drive) persistFences() error {
+	d.superblockToken <- struct{}{}
+	defer func() { <-d.superblockToken }()
+
+	d.mutex.Lock()
+	sequence, err := d.fences.Sequence, d.failure
+	var encoded []byte
+	if err == nil && sequence != d.durableSequence {
+		encoded, err = superblock{identity: d.identity, fences: d.fences}.encode()
+	}
+	d.mutex.Unlock()
+	if encoded == nil {
+		return err
+	}
+	// The write must not give this identity to a directory that was emptied or swapped.
+	if err := d.checkDirectory(); err != nil {
+		return err
+	}
+	for range superblockCopyCount {
+		// After a failure, the next write starts with the same copy, and leaves the intact one alone.
+		if err := writeSuperblockCopy(d.filesystem, d.nextSuperblockCopy, encoded); err != nil {
+			return d.classifyWriteError(err)
+		}
+		d.nextSuperblockCopy = (d.nextSuperblockCopy + 1) % superblockCopyCount
+	}
+	d.durableSequence = sequence
+	return nil
+}

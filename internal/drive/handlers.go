@@ -1,0 +1,134 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+var (
+	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](400, "drive.Append")
+	writeRepairMethod    = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](401, "drive.WriteRepair")
+	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read")
+	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable")
+	verifyMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](404, "drive.Verify")
+	fenceExtentMethod    = rpc.NewMethod[drivepb.ShardRequest, drivepb.FenceResponse](405, "drive.FenceExtent")
+	fenceGroupMethod     = rpc.NewMethod[drivepb.GroupRequest, rpc.Empty](406, "drive.FenceGroup")
+	trimMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](407, "drive.Trim")
+	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles")
+	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups")
+)
+
+// shardCall is a validated ShardRequest.
+type shardCall struct {
+	*drivepb.ShardRequest
+	drive  *drive
+	key    fileKey
+	class  Class
+	blocks []byte
+}
+
+func (s *Service) resolveShardCall(request *drivepb.ShardRequest, payload rpc.Payload) (shardCall, error) {
+	if request.Class >= uint32(classCount) || request.Slot >= erasure.MaxWidth {
+		return shardCall{}, fmt.Errorf("%w: class %d, slot %d", ErrInvalidRequest, request.Class, request.Slot)
+	}
+	target, err := s.findDrive(request.DriveId)
+	return shardCall{request, target, fileKey{request.ExtentId, int(request.Slot)}, Class(request.Class), payload.Bytes}, err
+}
+
+func handleShardMethod[Response rpc.Message](
+	s *Service, method rpc.Method[*drivepb.ShardRequest, Response], handler func(context.Context, shardCall) (Response, rpc.Payload, error),
+) {
+	method.HandleWithPayload(s.config.Transport, func(ctx context.Context, request *drivepb.ShardRequest, payload rpc.Payload) (response Response, _ rpc.Payload, _ error) {
+		call, err := s.resolveShardCall(request, payload)
+		if err != nil {
+			return response, rpc.Payload{}, err
+		}
+		return handler(ctx, call)
+	})
+}
+
+func handleGroupMethod[Response rpc.Message](
+	s *Service, method rpc.Method[*drivepb.GroupRequest, Response], handler func(*drive, *drivepb.GroupRequest) (Response, error),
+) {
+	method.Handle(s.config.Transport, func(_ context.Context, request *drivepb.GroupRequest) (response Response, _ error) {
+		target, err := s.findDrive(request.DriveId)
+		if err != nil {
+			return response, err
+		}
+		return handler(target, request)
+	})
+}
+
+func (s *Service) registerHandlers() {
+	appendMethod.HandleInline(s.config.Transport, s.handleAppend)
+	handleShardMethod(s, readMethod, handleRead)
+	handleShardMethod(s, readAvailableMethod, handleReadAvailable)
+	handleShardMethod(s, verifyMethod, func(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
+		states, payload, err := handleReadAvailable(ctx, call)
+		payload.Release()
+		return states, rpc.Payload{}, err
+	})
+	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)
+	})
+	handleShardMethod(s, fenceExtentMethod, func(_ context.Context, call shardCall) (*drivepb.FenceResponse, rpc.Payload, error) {
+		blockCount, err := call.drive.fenceExtent(call.key, call.Generation)
+		return &drivepb.FenceResponse{BlockCount: blockCount}, rpc.Payload{}, err
+	})
+	handleShardMethod(s, trimMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount)
+	})
+	handleGroupMethod(s, fenceGroupMethod, func(target *drive, request *drivepb.GroupRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation)
+	})
+	handleGroupMethod(s, listShardFilesMethod, func(target *drive, request *drivepb.GroupRequest) (*drivepb.ShardFileList, error) {
+		files, err := target.listShardFiles(request.GroupId)
+		return &drivepb.ShardFileList{Files: files}, err
+	})
+	handleGroupMethod(s, listGroupsMethod, func(target *drive, _ *drivepb.GroupRequest) (*drivepb.GroupList, error) {
+		groupIDs, err := target.listGroups()
+		return &drivepb.GroupList{GroupIds: groupIDs}, err
+	})
+}
+
+// handleAppend runs on the connection's goroutine. It hands the receive buffer to the file's queue.
+func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+	done := func(err error) {
+		serverCall.Payload.Release()
+		if err != nil {
+			serverCall.Fail(err)
+		} else {
+			serverCall.Reply(&rpc.Empty{})
+		}
+	}
+	call, err := s.resolveShardCall(request, serverCall.Payload)
+	if err != nil {
+		done(err)
+		return
+	}
+	call.drive.submitWrite(call.key, call.Generation, operation{class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, done: done})
+}
+
+func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
+	if err == nil {
+		err = states.Err(call.FirstBlock)
+	}
+	if err != nil {
+		blocks.Release()
+		return nil, rpc.Payload{}, err
+	}
+	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+}
+
+func handleReadAvailable(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
+	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, false)
+	if err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	return &drivepb.BlockStates{States: states}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+}

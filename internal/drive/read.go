@@ -1,0 +1,135 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+)
+
+// read returns blocks with their states. If allowCache is set it tries the page cache first, but only
+// the medium can show that a block is not valid.
+func (d *drive) read(ctx context.Context, class Class, key fileKey, firstBlock, blockCount uint32, allowCache bool) (*buffer.Buffer, BlockStates, error) {
+	if err := checkBlockRange(firstBlock, int(blockCount)); err != nil {
+		return nil, nil, err
+	}
+	byteCount := int(blockCount) * BlockSize
+	grant, err := d.scheduler.acquire(ctx, class, byteCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer d.scheduler.release(grant)
+	d.metrics.readBytes[class].Add(float64(byteCount))
+
+	blocks := buffer.Get(byteCount)
+	if allowCache {
+		if states, err := d.readFile(key, drivefs.ModeReadCached, firstBlock, blocks.Bytes); err == nil && states.AllValid() {
+			return blocks, states, nil
+		}
+	}
+	states, err := d.readFile(key, drivefs.ModeRead, firstBlock, blocks.Bytes)
+	if err == nil && !states.AllValid() {
+		err = d.checkDirectory()
+	}
+	if err != nil {
+		blocks.Release()
+		return nil, nil, err
+	}
+	if slices.Contains(states, BlockCorrupt) {
+		d.metrics.corruptReads.Inc()
+		d.logger.Warn("shard file has a corrupt block", "file", key.path(), "error", states.Err(firstBlock))
+	}
+	return blocks, states, nil
+}
+
+func (d *drive) readFile(key fileKey, mode drivefs.Mode, firstBlock uint32, blocks []byte) (BlockStates, error) {
+	file, err := d.filesystem.Open(key.path(), mode)
+	switch {
+	case err == nil:
+		defer file.Close()
+		return readBlocks(file, key, firstBlock, blocks), nil
+	case errors.Is(err, fs.ErrNotExist):
+		clear(blocks)
+		return slices.Repeat(BlockStates{BlockAbsent}, len(blocks)/BlockSize), nil
+	case isResourceShortage(err):
+		return nil, err
+	default:
+		return nil, d.fail(err)
+	}
+}
+
+// readBlocks bisects the range after a read error, so that an unreadable sector costs one block.
+func readBlocks(file drivefs.File, key fileKey, firstBlock uint32, blocks []byte) BlockStates {
+	count, err := file.ReadAt(blocks, int64(firstBlock)*BlockSize)
+	if err == nil {
+		clear(blocks[count:])
+		return VerifyBlocks(blocks, key.extentID, key.slot, firstBlock)
+	}
+	half := len(blocks) / BlockSize / 2
+	if half == 0 {
+		clear(blocks)
+		return BlockStates{BlockCorrupt}
+	}
+	return append(readBlocks(file, key, firstBlock, blocks[:half*BlockSize]), readBlocks(file, key, firstBlock+uint32(half), blocks[half*BlockSize:])...)
+}
+
+// listDirectory treats a missing directory of a working drive as empty.
+func (d *drive) listDirectory(directory string) ([]drivefs.Entry, error) {
+	entries, err := d.filesystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return entries, d.checkDirectory()
+}
+
+func (d *drive) listShardFiles(groupID uint32) ([]*drivepb.ShardFile, error) {
+	entries, err := d.listDirectory(formatGroupDirectory(groupID))
+	if err != nil {
+		return nil, err
+	}
+	var files []*drivepb.ShardFile
+	var totalBytes int64
+	for _, entry := range entries {
+		if key, isShardFile := parseShardFileName(groupID, entry.Name); isShardFile {
+			files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
+			totalBytes += entry.Size
+		}
+	}
+	d.mutex.Lock()
+	d.groupBytes[groupID] = totalBytes
+	d.mutex.Unlock()
+	return files, nil
+}
+
+func (d *drive) listGroups() ([]uint32, error) {
+	entries, err := d.listDirectory(shardsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var groupIDs []uint32
+	for _, entry := range entries {
+		if groupID, err := strconv.ParseUint(entry.Name, 10, 32); err == nil {
+			groupIDs = append(groupIDs, uint32(groupID))
+		}
+	}
+	slices.Sort(groupIDs)
+	return groupIDs, nil
+}
+
+// measureShardBytes lists every group once, so that reports include the files of earlier processes.
+func (d *drive) measureShardBytes() {
+	groupIDs, err := d.listGroups()
+	for index := 0; err == nil && index < len(groupIDs); index++ {
+		if err = d.getFailure(); err == nil {
+			_, err = d.listShardFiles(groupIDs[index])
+		}
+	}
+	if err != nil && !errors.Is(err, ErrUnavailable) {
+		d.logger.Warn("shard files could not be listed", "error", err)
+	}
+}

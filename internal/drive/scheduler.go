@@ -1,0 +1,189 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+)
+
+const (
+	maxClientOperations = 32
+	// maxBackgroundOperations applies to each background class while no higher class is active.
+	maxBackgroundOperations = 4
+	maxWaitingOperations    = 4096
+	// activityWindow is how long a class counts as active after its last operation.
+	activityWindow = 100 * time.Millisecond
+	// maxPause bounds the pause after an operation that took unusually long.
+	maxPause = 2 * time.Second
+)
+
+// getTimeShare returns the percentage of the drive's time that the class gets beside a higher one.
+func (c Class) getTimeShare() time.Duration {
+	return [classCount]time.Duration{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3}[c]
+}
+
+// scheduler admits the I/O of one drive. Client operations never wait for other classes. While a higher
+// class is active, a background class runs one operation at a time and then pauses in proportion to the
+// operation's duration. That gives it a fixed share of the time on any device without a model of its
+// speed. Otherwise it is limited only by its concurrency and by the byte rate in the cluster settings.
+type scheduler struct {
+	source cluster.Source
+
+	mutex   sync.Mutex
+	classes [classCount]classState
+	// The times before which the byte rates forbid the next operation. Repair classes share one.
+	repairRateTime, scrubRateTime time.Time
+	timer                         *time.Timer
+	failure                       error
+	hasFinished                   bool // An operation finished since the last checkProgress.
+}
+
+type classState struct {
+	runningCount int
+	waiters      []*waiter
+	finishTime   time.Time // Of the last operation.
+	pauseEnd     time.Time
+}
+
+type waiter struct {
+	byteCount int
+	result    chan error
+}
+
+// grant is the permission for one operation.
+type grant struct {
+	class     Class
+	startTime time.Time
+}
+
+func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: source} }
+
+// acquire waits until an operation may start. The caller must release the grant.
+func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (grant, error) {
+	state, now := &s.classes[class], time.Now()
+	s.mutex.Lock()
+	err := s.failure
+	if err == nil && len(state.waiters) >= maxWaitingOperations {
+		err = fmt.Errorf("%w: %d operations of class %v are waiting", ErrBusy, len(state.waiters), class)
+	}
+	if err != nil || len(state.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
+		s.mutex.Unlock()
+		return grant{class, now}, err
+	}
+	self := &waiter{byteCount: byteCount, result: make(chan error, 1)}
+	state.waiters = append(state.waiters, self)
+	s.dispatchLocked(now)
+	s.mutex.Unlock()
+
+	select {
+	case err = <-self.result:
+	case <-ctx.Done():
+		s.mutex.Lock()
+		if index := slices.Index(state.waiters, self); index >= 0 {
+			state.waiters = slices.Delete(state.waiters, index, index+1)
+			self.result <- ctx.Err()
+		}
+		s.mutex.Unlock()
+		err = <-self.result
+	}
+	return grant{class, time.Now()}, err
+}
+
+func (s *scheduler) release(finished grant) {
+	state, now, share := &s.classes[finished.class], time.Now(), finished.class.getTimeShare()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state.runningCount--
+	state.finishTime, s.hasFinished = now, true
+	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-share)/share, maxPause))
+	s.dispatchLocked(now)
+}
+
+// untilRelease is the delay of an operation that can start only after another one has finished.
+const untilRelease = time.Duration(1<<63 - 1)
+
+// tryStartLocked starts an operation and returns zero, or returns the delay until the next attempt.
+func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) time.Duration {
+	state := &s.classes[class]
+	if class == ClassClient {
+		if state.runningCount >= maxClientOperations {
+			return untilRelease
+		}
+		state.runningCount++
+		return 0
+	}
+	isContended := slices.ContainsFunc(s.classes[:class], func(higher classState) bool {
+		return higher.runningCount > 0 || len(higher.waiters) > 0 || now.Sub(higher.finishTime) < activityWindow
+	})
+	settings := s.source.Map().Settings()
+	rateTime, bytesPerSecond := &s.repairRateTime, settings.RepairBytesPerSecond
+	if class == ClassScrub {
+		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
+	}
+	switch {
+	case state.runningCount >= maxBackgroundOperations, isContended && state.runningCount > 0:
+		return untilRelease
+	case isContended && now.Before(state.pauseEnd):
+		return min(state.pauseEnd.Sub(now), activityWindow)
+	case bytesPerSecond > 0 && now.Before(*rateTime):
+		return min(rateTime.Sub(now), time.Second) // The setting may change.
+	}
+	if bytesPerSecond > 0 {
+		*rateTime = now.Add(time.Duration(uint64(byteCount) * uint64(time.Second) / bytesPerSecond))
+	}
+	state.runningCount++
+	return 0
+}
+
+func (s *scheduler) dispatchLocked(now time.Time) {
+	nextDelay := untilRelease
+	for class := range classCount {
+		for state := &s.classes[class]; len(state.waiters) > 0; state.waiters = state.waiters[1:] {
+			if delay := s.tryStartLocked(class, state.waiters[0].byteCount, now); delay > 0 {
+				nextDelay = min(nextDelay, delay)
+				break
+			}
+			state.waiters[0].result <- nil
+		}
+	}
+	switch {
+	case nextDelay == untilRelease:
+	case s.timer != nil:
+		s.timer.Reset(nextDelay)
+	default:
+		s.timer = time.AfterFunc(nextDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.dispatchLocked(time.Now())
+		})
+	}
+}
+
+// checkProgress returns false if operations are running and none has finished since the last call.
+func (s *scheduler) checkProgress() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasFinished := s.hasFinished
+	s.hasFinished = false
+	return hasFinished || !slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+}
+
+// close fails the waiting and all later operations with failure.
+func (s *scheduler) close(failure error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = failure
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	for class := range s.classes {
+		for _, waiting := range s.classes[class].waiters {
+			waiting.result <- failure
+		}
+		s.classes[class].waiters = nil
+	}
+}
