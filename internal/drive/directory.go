@@ -12,7 +12,7 @@ import (
 
 // Stalls are counted in checks and not in elapsed time, so that a paused process does not blame its drives.
 const (
-	slowStallCount   = 2
+	slowCheckCount   = 3
 	failedStallCount = 60
 )
 
@@ -34,7 +34,8 @@ type directory struct {
 	drive        *drive // The last drive that was opened here.
 	failure      error  // Why no drive could be opened since.
 	isMountPoint bool
-	stallCount   int
+	stallCount   int // Consecutive checks that found the drive stalled.
+	slowCount    int
 	runningCheck chan struct{}
 }
 
@@ -45,8 +46,12 @@ func (c *directory) startCheck() <-chan struct{} {
 	defer c.mutex.Unlock()
 	current := c.drive
 	if current != nil {
-		if c.stallCount++; current.scheduler.checkProgress() && c.runningCheck == nil {
+		isStalled, isSlow := current.scheduler.checkProgress()
+		if c.stallCount++; !isStalled && c.runningCheck == nil {
 			c.stallCount = 0
+		}
+		if c.slowCount++; !isSlow && c.runningCheck == nil {
+			c.slowCount = 0
 		}
 		if c.stallCount >= failedStallCount {
 			_ = current.fail(fmt.Errorf("no I/O has completed for %v", failedStallCount*CheckInterval))
@@ -149,7 +154,7 @@ func (c *directory) wasMountPoint(clusterMap *cluster.Map, nodeID uint32) bool {
 func (c *directory) buildReport() *clusterpb.DriveReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report := &clusterpb.DriveReport{Path: c.filesystem.Path(), MountPoint: c.isMountPoint, Slow: c.stallCount >= slowStallCount}
+	report := &clusterpb.DriveReport{Path: c.filesystem.Path(), MountPoint: c.isMountPoint, Slow: c.slowCount >= slowCheckCount}
 	failure := c.failure
 	if d := c.drive; d != nil {
 		d.mutex.Lock()

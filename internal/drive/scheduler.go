@@ -18,7 +18,8 @@ const (
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
 	// maxPause bounds the pause after an operation that took unusually long.
-	maxPause = 2 * time.Second
+	maxPause              = 2 * time.Second
+	slowOperationDuration = time.Second
 )
 
 // getTimeShare returns the percentage of the drive's time that the class gets beside a higher one.
@@ -39,7 +40,9 @@ type scheduler struct {
 	repairRateTime, scrubRateTime time.Time
 	timer                         *time.Timer
 	failure                       error
-	hasFinished                   bool // An operation finished since the last checkProgress.
+	// The operations that finished since the last checkProgress, and their total duration.
+	finishedCount    int
+	finishedDuration time.Duration
 }
 
 type classState struct {
@@ -98,7 +101,9 @@ func (s *scheduler) release(finished grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state.runningCount--
-	state.finishTime, s.hasFinished = now, true
+	state.finishTime = now
+	s.finishedCount++
+	s.finishedDuration += now.Sub(finished.startTime)
 	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-share)/share, maxPause))
 	s.dispatchLocked(now)
 }
@@ -163,13 +168,15 @@ func (s *scheduler) dispatchLocked(now time.Time) {
 	}
 }
 
-// checkProgress returns false if operations are running and none has finished since the last call.
-func (s *scheduler) checkProgress() bool {
+// checkProgress describes the time since its last call: isStalled if operations are running and none
+// has finished, isSlow if that is so or their mean duration exceeds slowOperationDuration.
+func (s *scheduler) checkProgress() (isStalled, isSlow bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasFinished := s.hasFinished
-	s.hasFinished = false
-	return hasFinished || !slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+	isStalled = s.finishedCount == 0 && slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+	isSlow = isStalled || s.finishedDuration > time.Duration(s.finishedCount)*slowOperationDuration
+	s.finishedCount, s.finishedDuration = 0, 0
+	return isStalled, isSlow
 }
 
 // close fails the waiting and all later operations with failure.

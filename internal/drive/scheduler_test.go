@@ -1,0 +1,68 @@
+package drive_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+)
+
+// measureReads runs readers of each class for ten virtual seconds on a drive that serves 100 reads per
+// second, and returns the reads per second of each class.
+func measureReads(t *testing.T, readerCounts map[drive.Class]int) (rates [drive.ClassScrub + 1]int) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.requireError(f.appendBlocks(0, 1), nil)
+		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: 10 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(f.Context(), 10*time.Second)
+		defer cancel()
+		var counts [len(rates)]atomic.Int32
+		var readers sync.WaitGroup
+		for class, readerCount := range readerCounts {
+			for range readerCount {
+				readers.Go(func() {
+					for ctx.Err() == nil {
+						if _, err := f.Client.Verify(ctx, class, f.shard, 0, 1); err == nil {
+							counts[class].Add(1)
+						}
+					}
+				})
+			}
+		}
+		readers.Wait()
+		for class := range rates {
+			rates[class] = int(counts[class].Load()) / 10
+		}
+	})
+	return rates
+}
+
+func TestRepairShareGrowsWithUrgencyAndClientsKeepMost(t *testing.T) {
+	previous := 0
+	for _, class := range []drive.Class{drive.ClassScrub, drive.ClassRepair, drive.ClassRepairUrgent, drive.ClassRepairCritical} {
+		rates := measureReads(t, map[drive.Class]int{drive.ClassClient: 1, class: 50})
+		t.Logf("%v: client %d/s, background %d/s", class, rates[drive.ClassClient], rates[class])
+		if rates[class] <= previous || rates[drive.ClassClient] < 60 {
+			t.Errorf("%v gets %d reads/s and the client %d, expected more than %d and at least 60", class, rates[class], rates[drive.ClassClient], previous)
+		}
+		previous = rates[class]
+	}
+}
+
+func TestRepairIsNotStarvedBySaturatingClients(t *testing.T) {
+	if rates := measureReads(t, map[drive.Class]int{drive.ClassClient: 64, drive.ClassRepairCritical: 50}); rates[drive.ClassRepairCritical] < 1 {
+		t.Errorf("rates %v, expected progress of repair", rates)
+	}
+}
+
+func TestRepairUsesWholeIdleDriveAndCriticalRepairGoesFirst(t *testing.T) {
+	if rates := measureReads(t, map[drive.Class]int{drive.ClassRepair: 8}); rates[drive.ClassRepair] < 95 {
+		t.Errorf("repair alone gets %d reads/s, expected at least 95", rates[drive.ClassRepair])
+	}
+	if rates := measureReads(t, map[drive.Class]int{drive.ClassRepair: 8, drive.ClassRepairCritical: 8}); rates[drive.ClassRepairCritical] < 85 {
+		t.Errorf("critical repair gets %d reads/s beside other repair, expected at least 85", rates[drive.ClassRepairCritical])
+	}
+}
