@@ -161,7 +161,7 @@ func (c *directory) buildReport() *clusterpb.DriveReport {
 		defer d.mutex.Unlock()
 		report.Id = d.driveID
 		report.CapacityBytes, report.AvailableBytes = uint64(d.volume.CapacityBytes), uint64(d.volume.AvailableBytes)
-		report.Full = d.volume.AvailableBytes < d.computeReserve(d.volume, ClassClient)*17/16
+		report.Full = d.volume.AvailableBytes < d.computeReserve(d.volume, ClassClient)+d.refusedBytes
 		for _, groupBytes := range d.groupBytes {
 			report.ShardBytes += uint64(max(groupBytes, 0))
 		}

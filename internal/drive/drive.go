@@ -44,6 +44,8 @@ type drive struct {
 	// groupBytes has the total file size of each group. Every listing of the group corrects it.
 	groupBytes map[uint32]int64
 	volume     drivefs.Volume
+	// refusedBytes is the size of the last write that was refused for lack of space.
+	refusedBytes int64
 }
 
 // openDrive makes both superblock copies equal to loaded and durable.

@@ -174,6 +174,9 @@ func (w *fileWriter) growFile(end int64, class Class, preallocate bool) error {
 	reserve := w.drive.computeReserve(volume, class)
 	spareBytes := volume.AvailableBytes - reserve - (end - w.allocatedSize)
 	if spareBytes < 0 {
+		w.drive.mutex.Lock()
+		w.drive.refusedBytes = end - w.allocatedSize
+		w.drive.mutex.Unlock()
 		return fmt.Errorf("%w: %d bytes are available, and class %v must leave %d", ErrNoSpace, volume.AvailableBytes, class, reserve)
 	}
 	if preallocate {

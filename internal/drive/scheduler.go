@@ -22,15 +22,17 @@ const (
 	slowOperationDuration = time.Second
 )
 
-// getTimeShare returns the percentage of the drive's time that the class gets beside a higher one.
-func (c Class) getTimeShare() time.Duration {
-	return [classCount]time.Duration{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3}[c]
+// getWeight returns the mean number of running operations that the class may have for every hundred
+// of the higher classes.
+func (c Class) getWeight() int {
+	return [classCount]int{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3}[c]
 }
 
 // scheduler admits the I/O of one drive. Client operations never wait for other classes. While a higher
-// class is active, a background class runs one operation at a time and then pauses in proportion to the
-// operation's duration. That gives it a fixed share of the time on any device without a model of its
-// speed. Otherwise it is limited only by its concurrency and by the byte rate in the cluster settings.
+// class is active, the concurrency of a background class is its weight times that of the higher
+// classes; a concurrency below one is one operation followed by a proportional pause. That gives it a
+// fixed share of any device at any load, without a model of the device's speed. Otherwise it is limited
+// only by maxBackgroundOperations and by the byte rate in the cluster settings.
 type scheduler struct {
 	source cluster.Source
 
@@ -97,15 +99,25 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 }
 
 func (s *scheduler) release(finished grant) {
-	state, now, share := &s.classes[finished.class], time.Now(), finished.class.getTimeShare()
+	state, now := &s.classes[finished.class], time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state.runningCount--
 	state.finishTime = now
 	s.finishedCount++
 	s.finishedDuration += now.Sub(finished.startTime)
-	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-share)/share, maxPause))
+	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))
+	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-percent)/percent, maxPause))
 	s.dispatchLocked(now)
+}
+
+// computeConcurrencyPercentLocked returns the class's permitted concurrency under contention, times 100.
+func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
+	runningCount := 0
+	for _, higher := range s.classes[:class] {
+		runningCount += higher.runningCount
+	}
+	return class.getWeight() * max(runningCount, 1)
 }
 
 // untilRelease is the delay of an operation that can start only after another one has finished.
@@ -130,7 +142,8 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
 	switch {
-	case state.runningCount >= maxBackgroundOperations, isContended && state.runningCount > 0:
+	case !isContended && state.runningCount >= maxBackgroundOperations,
+		isContended && state.runningCount >= max(s.computeConcurrencyPercentLocked(class)/100, 1):
 		return untilRelease
 	case isContended && now.Before(state.pauseEnd):
 		return min(state.pauseEnd.Sub(now), activityWindow)

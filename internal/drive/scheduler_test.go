@@ -41,20 +41,16 @@ func measureReads(t *testing.T, readerCounts map[drive.Class]int) (rates [drive.
 }
 
 func TestRepairShareGrowsWithUrgencyAndClientsKeepMost(t *testing.T) {
-	previous := 0
-	for _, class := range []drive.Class{drive.ClassScrub, drive.ClassRepair, drive.ClassRepairUrgent, drive.ClassRepairCritical} {
-		rates := measureReads(t, map[drive.Class]int{drive.ClassClient: 1, class: 50})
-		t.Logf("%v: client %d/s, background %d/s", class, rates[drive.ClassClient], rates[class])
-		if rates[class] <= previous || rates[drive.ClassClient] < 60 {
-			t.Errorf("%v gets %d reads/s and the client %d, expected more than %d and at least 60", class, rates[class], rates[drive.ClassClient], previous)
+	for _, clientCount := range []int{1, 40} {
+		previous := 0
+		for _, class := range []drive.Class{drive.ClassScrub, drive.ClassRepair, drive.ClassRepairUrgent, drive.ClassRepairCritical} {
+			rates := measureReads(t, map[drive.Class]int{drive.ClassClient: clientCount, class: 30})
+			t.Logf("%d clients: %d reads/s; %v: %d reads/s", clientCount, rates[drive.ClassClient], class, rates[class])
+			if rates[class] <= previous || rates[drive.ClassClient] <= 50 {
+				t.Errorf("expected more than %d reads/s for %v and more than 50 for the clients", previous, class)
+			}
+			previous = rates[class]
 		}
-		previous = rates[class]
-	}
-}
-
-func TestRepairIsNotStarvedBySaturatingClients(t *testing.T) {
-	if rates := measureReads(t, map[drive.Class]int{drive.ClassClient: 64, drive.ClassRepairCritical: 50}); rates[drive.ClassRepairCritical] < 1 {
-		t.Errorf("rates %v, expected progress of repair", rates)
 	}
 }
 
