@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
@@ -66,6 +67,7 @@ var (
 	errNoSuchUpload           = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}
 	errNotImplemented         = &apiError{501, "NotImplemented", ""}
 	errPreconditionFailed     = &apiError{412, "PreconditionFailed", "A precondition of the request does not hold."}
+	errHeadersTooLarge        = &apiError{400, "RequestHeaderSectionTooLarge", ""}
 	errRequestTimeout         = &apiError{400, "RequestTimeout", "The client sent the body too slowly."}
 	errClockSkew              = &apiError{403, "RequestTimeTooSkewed", ""}
 	errSignatureMismatch      = &apiError{403, "SignatureDoesNotMatch", ""}
@@ -145,6 +147,21 @@ func translateBodyError(err error) *apiError {
 		return errRequestTimeout
 	}
 	return errIncompleteBody
+}
+
+func translateRefusal(refusal *http1.Refusal) *apiError {
+	response := errBadRequest
+	switch refusal.Status {
+	case http.StatusRequestTimeout:
+		response = errRequestTimeout
+	case http.StatusRequestHeaderFieldsTooLarge:
+		response = errHeadersTooLarge
+	case http.StatusNotImplemented:
+		response = errNotImplemented
+	case http.StatusServiceUnavailable:
+		response = errSlowDown
+	}
+	return response.withMessage("%s", refusal.Message)
 }
 
 func (r *request) writeError(response *apiError) {

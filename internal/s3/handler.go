@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
@@ -69,6 +70,13 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	if isAborted {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// writeRefusal answers a request that the HTTP server refused.
+func (h *handler) writeRefusal(writer http.ResponseWriter, refusal *http1.Refusal) {
+	r := newRequest(h, writer, &http.Request{})
+	r.writeError(translateRefusal(refusal))
+	r.record(refusal, false, 0)
 }
 
 func (r *request) execute() error {

@@ -22,6 +22,12 @@ const (
 	xmlBudgetBytes    = 64 << 20
 	xmlBudgetTimeout  = 5 * time.Second
 
+	defaultMaxConnections     = 16384
+	requestHeadTimeout        = 20 * time.Second
+	idleConnectionTimeout     = 2 * time.Minute
+	transferStallTimeout      = 30 * time.Second
+	minTransferBytesPerSecond = 2 << 10
+
 	// controlTimeout bounds a request's wait for the control group.
 	controlTimeout = 10 * time.Second
 )

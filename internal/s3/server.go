@@ -11,17 +11,16 @@
 package s3
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
-	"errors"
 	"log/slog"
-	"net"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -46,34 +45,25 @@ type Options struct {
 }
 
 // Server is the S3 endpoint of one gateway.
-type Server struct {
-	httpServer *http.Server
-	tlsConfig  *tls.Config
-}
+type Server = http1.Server
 
 // NewServer returns a server that does nothing until Serve is called.
 func NewServer(options Options) *Server {
-	return &Server{tlsConfig: options.TLS, httpServer: &http.Server{
-		Handler:           newHandler(options),
-		MaxHeaderBytes:    maxRequestHeadBytes,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-	}}
+	h := newHandler(options)
+	server := http1.NewServer(http1.Options{
+		Handler:           h,
+		WriteRefusal:      h.writeRefusal,
+		TLS:               options.TLS,
+		Logger:            h.logger,
+		MaxConnections:    cmp.Or(options.MaxConnections, defaultMaxConnections),
+		MaxHeadBytes:      maxRequestHeadBytes,
+		HeadTimeout:       requestHeadTimeout,
+		IdleTimeout:       idleConnectionTimeout,
+		StallTimeout:      transferStallTimeout,
+		MinBytesPerSecond: minTransferBytesPerSecond,
+	})
+	promauto.With(options.Registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "tristore_s3_connections", Help: "Open S3 client connections."},
+		func() float64 { return float64(server.ConnectionCount()) })
+	return server
 }
-
-// Serve serves connections of listener, and closes it. It returns nil after Shutdown or Close.
-func (s *Server) Serve(listener net.Listener) error {
-	if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
-	}
-	if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
-
-// Shutdown stops accepting requests, and waits for those in progress or for the end of ctx.
-func (s *Server) Shutdown(ctx context.Context) error { return s.httpServer.Shutdown(ctx) }
-
-// Close closes every connection and cancels the requests in progress.
-func (s *Server) Close() error { return s.httpServer.Close() }

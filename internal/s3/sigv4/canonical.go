@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -90,19 +89,12 @@ func escapeComponent(text string) string {
 	return text
 }
 
-// appendHeaderValue appends the canonical value of the header lowerName. Three
-// headers live in fields of http.Request and not in its Header.
+// appendHeaderValue appends the canonical value of the header lowerName.
 func appendHeaderValue(output []byte, request *http.Request, lowerName string) []byte {
-	values := getHeaderValues(request.Header, lowerName)
-	switch {
-	case lowerName == "host":
+	if lowerName == "host" {
 		return append(output, cmp.Or(request.Host, request.URL.Host)...)
-	case values == nil && lowerName == "transfer-encoding":
-		values = request.TransferEncoding
-	case values == nil && lowerName == "content-length":
-		return strconv.AppendInt(output, request.ContentLength, 10)
 	}
-	for index, value := range values {
+	for index, value := range getHeaderValues(request.Header, lowerName) {
 		if index > 0 {
 			output = append(output, ',')
 		}

@@ -1,0 +1,172 @@
+package http1
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// readBufferBytes lets one read return the head and the body of a small PUT.
+	readBufferBytes = 6 << 10
+	// maxDrainBytes is the largest unread body that is discarded in order to keep its connection.
+	maxDrainBytes = 1 << 20
+	// lingerTimeout is how long a closing connection discards input. Closing a socket with unread
+	// input resets the connection, which can destroy the response before the client reads it.
+	lingerTimeout = 2 * time.Second
+)
+
+// connection serves the requests of one client socket in sequence.
+type connection struct {
+	options   *Options
+	serverCtx context.Context
+	socket    net.Conn
+	isRefused bool
+	// isIdle is cleared by whoever acts first: a request that starts, or a shutdown that closes the socket.
+	isIdle, isClosing atomic.Bool
+
+	stream stream
+	reader *bufio.Reader
+
+	// emptyRequest has the fields that all requests of the connection share.
+	emptyRequest *http.Request
+	request      http.Request
+	url          url.URL
+	head         []byte
+	headerValues []string
+	body         body
+	response     response
+}
+
+func newConnection(server *Server, socket net.Conn, isRefused bool) *connection {
+	return &connection{options: &server.options, serverCtx: server.ctx, socket: socket, isRefused: isRefused}
+}
+
+func (c *connection) closeWhenIdle() {
+	c.isClosing.Store(true)
+	if c.isIdle.CompareAndSwap(true, false) {
+		c.socket.Close()
+	}
+}
+
+func (c *connection) serve() {
+	defer c.socket.Close()
+	defer c.recoverHandlerPanic()
+	// A context for each connection keeps the children of request contexts off one shared mutex.
+	ctx, cancel := context.WithCancel(c.serverCtx)
+	defer cancel()
+	c.emptyRequest = (&http.Request{URL: &c.url, Header: make(http.Header, 16), RemoteAddr: c.socket.RemoteAddr().String()}).WithContext(ctx)
+	c.response = response{connection: c, header: make(http.Header, 16)}
+	c.stream = stream{conn: c.socket, options: c.options}
+	c.stream.limitReadTime(c.options.HeadTimeout)
+	if c.options.TLS != nil && !c.startTLS() {
+		return
+	}
+	c.reader = bufio.NewReaderSize(&c.stream, readBufferBytes)
+	for isFirst := true; c.waitForRequest(); isFirst = false {
+		if !isFirst {
+			c.stream.limitReadTime(c.options.HeadTimeout)
+		}
+		if !c.serveRequest() {
+			return
+		}
+		c.stream.limitReadTime(c.options.IdleTimeout)
+	}
+}
+
+func (c *connection) recoverHandlerPanic() {
+	value := recover()
+	if err, _ := value.(error); value != nil && !errors.Is(err, http.ErrAbortHandler) {
+		c.options.Logger.Error("HTTP handler panicked", "client", c.socket.RemoteAddr().String(), "panic", value, "stack", string(debug.Stack()))
+	}
+}
+
+func (c *connection) startTLS() bool {
+	c.stream.records = &recordBatcher{Conn: c.socket}
+	conn := tls.Server(c.stream.records, c.options.TLS)
+	if c.socket.SetDeadline(time.Now().Add(c.options.HeadTimeout)) != nil {
+		return false
+	}
+	if err := conn.Handshake(); err != nil {
+		if header, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && header.Conn != nil {
+			c.stream.records = nil
+			c.refuse(newRefusal(http.StatusBadRequest, "This endpoint requires HTTPS."))
+		}
+		return false
+	}
+	state := conn.ConnectionState()
+	c.stream.conn, c.emptyRequest.TLS = conn, &state
+	return true
+}
+
+// waitForRequest returns true when the first byte of a request has arrived.
+func (c *connection) waitForRequest() bool {
+	c.isIdle.Store(true)
+	if c.isClosing.Load() {
+		return false
+	}
+	_, err := c.reader.Peek(1)
+	return c.isIdle.CompareAndSwap(true, false) && err == nil
+}
+
+// serveRequest returns whether the connection can be reused.
+func (c *connection) serveRequest() bool {
+	err := c.readRequest()
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = newRefusal(http.StatusRequestTimeout, "The request headers did not arrive within %s.", c.options.HeadTimeout)
+	case err == nil && c.isRefused:
+		err = newRefusal(http.StatusServiceUnavailable, "The server has reached its limit of %d connections.", c.options.MaxConnections)
+	}
+	if err != nil {
+		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+			c.refuse(refusal)
+		}
+		return false
+	}
+	c.stream.limitTransferRate()
+	// An empty body is never read, and botocore waits for the interim response even then.
+	if c.request.ContentLength == 0 && c.body.sendContinue() != nil {
+		return false
+	}
+	c.response.reset()
+	c.options.Handler.ServeHTTP(&c.response, &c.request)
+	if c.response.finish() != nil {
+		return false
+	}
+	if c.response.closesConnection {
+		c.linger()
+		return false
+	}
+	return c.body.discard() == nil
+}
+
+func (c *connection) refuse(refusal *Refusal) {
+	c.request.Close = true
+	c.stream.limitTransferRate()
+	c.response.reset()
+	c.options.WriteRefusal(&c.response, refusal)
+	if c.response.finish() == nil {
+		c.linger()
+	}
+}
+
+// linger signals the end of the output, and discards input until the client closes.
+func (c *connection) linger() {
+	halfCloser, canHalfClose := c.stream.conn.(interface{ CloseWrite() error })
+	if !canHalfClose || halfCloser.CloseWrite() != nil {
+		return
+	}
+	c.stream.limitReadTime(lingerTimeout)
+	// Any outcome ends the connection.
+	_, _ = io.Copy(io.Discard, &c.stream)
+}
