@@ -99,6 +99,48 @@ func (b *Batch) buildIndex() {
 	b.writes = indexed
 }
 
+// commit applies the batch and releases it.
+func (b *Batch) commit(options *pebble.WriteOptions) error {
+	if b.writeError == nil {
+		b.writeError = b.writes.Commit(options)
+	}
+	return errors.Join(b.writeError, b.writes.Close())
+}
+
+// setMessage writes the encoding of message straight into the batch.
+func (b *Batch) setMessage(key []byte, message sizedMessage) {
+	operation := b.writes.SetDeferred(len(key), message.SizeVT())
+	copy(operation.Key, key)
+	_, err := message.MarshalToSizedBufferVT(operation.Value)
+	b.recordError(err)
+	b.recordError(operation.Finish())
+}
+
+type sizedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// clearSpan deletes the committed rows in span. It avoids range tombstones for small spans, because
+// every one of them makes the next read rebuild the memtable's tombstone fragments.
+func (b *Batch) clearSpan(span Span) {
+	const maxPointDeletes = 256
+	iterator, err := b.database.NewIter(span.makeIterOptions())
+	if err != nil {
+		b.recordError(err)
+		return
+	}
+	valid := iterator.First()
+	for count := 0; valid && count < maxPointDeletes; count++ {
+		b.Delete(iterator.Key())
+		valid = iterator.Next()
+	}
+	if valid {
+		b.DeleteSpan(span)
+	}
+	b.recordError(iterator.Close())
+}
+
 func (b *Batch) recordError(err error) {
 	if b.writeError == nil {
 		b.writeError = err

@@ -1,19 +1,23 @@
 package replication
 
 import (
+	"cmp"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // Config configures a Host. Zero values of the optional fields select the defaults.
 type Config struct {
 	// Name, "index" or "control", labels metrics and log records.
-	Name   string
-	NodeID uint32
+	Name string
+	// Transport also supplies the node ID.
+	Transport *rpc.Transport
 	// FS and Directory locate the Pebble store, which is created if absent.
 	FS        vfs.FS
 	Directory string
@@ -22,7 +26,8 @@ type Config struct {
 	Application Application
 
 	// OnReplicaChange, if set, is called when a local replica is loaded or created, and when its
-	// descriptor, leader or state machine changes. Calls are serial and must not block.
+	// descriptor, leader or state machine changes. Calls are serial and must not block; those for
+	// loaded replicas are made before Open returns.
 	OnReplicaChange func(status ReplicaStatus)
 	// OnReplicaRemoved, if set, is called in the same way after a local replica is deleted.
 	OnReplicaRemoved func(groupID uint64)
@@ -32,10 +37,51 @@ type Config struct {
 	// MemTableBytes is the size of one memtable; the default is 32 MiB.
 	MemTableBytes uint64
 	// MaxLogBytes is how much log a group retains for a lagging replica before that replica needs
-	// a snapshot; the default is 32 MiB.
+	// a snapshot; the default is 64 MiB.
 	MaxLogBytes int
+	// BatchInterval is the longest time for which a request waits for others to share its Raft
+	// round. A request never waits while no round is in flight. The default is 2 ms; see
+	// journal/raft-batching.md.
+	BatchInterval time.Duration
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	FaultHook  fault.Hook
 }
+
+func (c *Config) applyDefaults() {
+	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
+	c.MemTableBytes = cmp.Or(c.MemTableBytes, 32<<20)
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 64<<20)
+	c.BatchInterval = cmp.Or(c.BatchInterval, 2*time.Millisecond)
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	c.Logger = c.Logger.With("store", c.Name)
+}
+
+// All timeouts are counted in ticks of the event loop, so that a process that is paused or starved
+// of CPU does not blame its peers.
+const (
+	tickInterval = 100 * time.Millisecond
+
+	livenessIntervalTicks = 2
+	// livenessTimeoutTicks of silence make a store, or a probed leader, dead.
+	livenessTimeoutTicks = 10
+	// voteSilenceTicks of silence from the leader's store suffice to vote for another candidate,
+	// because followers do not reach livenessTimeoutTicks at the same moment.
+	voteSilenceTicks = 5
+	// campaignStaggerTicks separate the first campaigns of successive voters.
+	campaignStaggerTicks = 3
+	// retryTicks separate the repetitions of a request that may have been lost.
+	retryTicks = 5
+	// requestTimeoutTicks bound the life of a proposal or read.
+	requestTimeoutTicks = 50
+	// diskStallTicks of one unfinished sync silence the host, so that its groups fail over.
+	diskStallTicks = 50
+	// sweepIntervalTicks separate the scans of all replicas for changes of their desired voters.
+	sweepIntervalTicks = 10
+)

@@ -16,6 +16,9 @@ var (
 	ErrOverloaded = errors.New("group is overloaded")
 	// ErrDescriptorChanged reports that the group was split or reconfigured after a request was made.
 	ErrDescriptorChanged = errors.New("descriptor changed")
+	// ErrCorrupt reports that the store holds damaged data. The next Open moves it aside and
+	// starts empty, with a new identity.
+	ErrCorrupt = errors.New("store is corrupt")
 	// ErrClosed reports that the host was closed or that its store has failed.
 	ErrClosed = errors.New("replication host is closed")
 )
@@ -29,4 +32,14 @@ type NotLeaderError struct {
 
 func (e *NotLeaderError) Error() string {
 	return fmt.Sprintf("not the leader of group %d (leader node %d)", e.GroupID, e.LeaderNodeID)
+}
+
+// storeFailure is the panic value with which the event loop abandons work that cannot return an
+// error, such as a log read inside Raft. The loop recovers it and fails the store.
+type storeFailure struct{ error }
+
+func failStoreOnError(err error) {
+	if err != nil {
+		panic(storeFailure{err})
+	}
 }

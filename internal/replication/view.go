@@ -14,7 +14,7 @@ type View struct {
 	stateMachine StateMachine
 	// iterator pins the state. Unlike a Pebble snapshot, it takes no store-wide mutex.
 	iterator *pebble.Iterator
-	release  func()
+	users    *usageCounter
 }
 
 // Descriptor returns the descriptor that was current when the view was created.
@@ -58,9 +58,7 @@ func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) error) err
 func (v *View) Close() {
 	// Close only repeats a read error, which the failed read has returned.
 	_ = v.iterator.Close()
-	if v.release != nil {
-		v.release()
-	}
+	v.users.release()
 }
 
 func (s Span) makeIterOptions() *pebble.IterOptions {
@@ -91,4 +89,10 @@ func scanLocalRows(newIterator iteratorFactory, groupID uint64, prefix []byte, v
 	return scanSpan(newIterator, makePrefixSpan(makeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
 		return visit(key[groupPrefixLength:], value)
 	})
+}
+
+// listDataSpans returns, in key order, the spans of the group-local rows and rows of descriptor.
+func (h *Host) listDataSpans(descriptor *Descriptor) []Span {
+	localRows := makeGroupSpan(prefixLocalRow, descriptor.GroupId)
+	return append([]Span{localRows}, h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey)...)
 }

@@ -1,0 +1,175 @@
+package replication
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+const (
+	maxRunningChecksums = 4
+	// minChecksumGrace is the least time that replicas get to report after a majority has.
+	minChecksumGrace = 2 * time.Second
+)
+
+// ConsistencyReport is the outcome of CheckConsistency.
+type ConsistencyReport struct {
+	// Index is the log index at which the replicas were compared.
+	Index           uint64
+	MatchingNodeIDs []uint32
+	// DivergedNodeIDs differ from the majority, and are being replaced from a snapshot.
+	DivergedNodeIDs []uint32
+	// SilentNodeIDs did not report: they are down, busy or far behind.
+	SilentNodeIDs []uint32
+}
+
+type checksumResult struct {
+	replicaID uint64
+	index     uint64
+	digest    string
+}
+
+// CheckConsistency makes every replica hash its descriptor and rows at one log index, which also
+// verifies the checksums of the blocks that it reads, and replaces the rows of each replica that
+// differs from a majority of the voters. It must be called on the leader. It fails with the errors
+// of Propose, or if no majority agrees before ctx ends.
+func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (ConsistencyReport, error) {
+	r := h.directory.find(groupID)
+	status, found := r.getStatus()
+	if !found {
+		return ConsistencyReport{}, ErrGroupNotFound
+	}
+	descriptor, checkID := status.Descriptor, newRandomID()
+	results := make(chan checksumResult, 2*len(descriptor.Replicas))
+	h.inbox.postTask(func() {
+		if r.checksumResults == nil {
+			r.checksumResults = map[uint64]chan<- checksumResult{}
+		}
+		r.checksumResults[checkID] = results
+	})
+	defer h.inbox.postTask(func() { delete(r.checksumResults, checkID) })
+	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id}
+	command := &pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
+	if err := h.executeHostCommand(ctx, groupID, command); err != nil {
+		return ConsistencyReport{}, err
+	}
+	digests, index := h.collectChecksums(ctx, descriptor, results)
+	for _, digest := range digests {
+		if hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
+			return r.repairMinority(descriptor, digests, digest, index), nil
+		}
+	}
+	return ConsistencyReport{}, fmt.Errorf("no majority of group %d agrees at index %d: %d of %d replicas reported",
+		groupID, index, len(digests), len(descriptor.Replicas))
+}
+
+// collectChecksums returns digests by replica ID. Once a majority has reported, the others get as
+// long again, because a replica that skips the request through a snapshot never reports.
+func (h *Host) collectChecksums(ctx context.Context, descriptor *Descriptor, results <-chan checksumResult) (digests map[uint64]string, index uint64) {
+	digests = map[uint64]string{}
+	startTime := time.Now()
+	var graceEnd <-chan time.Time
+	for len(digests) < len(descriptor.Replicas) {
+		select {
+		case result := <-results:
+			digests[result.replicaID], index = result.digest, result.index
+			if graceEnd == nil && hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] != "" }) {
+				graceEnd = time.After(max(time.Since(startTime), minChecksumGrace))
+			}
+		case <-graceEnd:
+			return digests, index
+		case <-ctx.Done():
+			return digests, index
+		case <-h.ctx.Done():
+			return digests, index
+		}
+	}
+	return digests, index
+}
+
+// repairMinority runs outside the event loop.
+func (r *replica) repairMinority(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, index uint64) ConsistencyReport {
+	report := ConsistencyReport{Index: index}
+	for _, member := range descriptor.Replicas {
+		switch digests[member.ReplicaId] {
+		case expectedDigest:
+			report.MatchingNodeIDs = append(report.MatchingNodeIDs, member.NodeId)
+		case "":
+			report.SilentNodeIDs = append(report.SilentNodeIDs, member.NodeId)
+		default:
+			report.DivergedNodeIDs = append(report.DivergedNodeIDs, member.NodeId)
+			r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_DIVERGED}) })
+		}
+	}
+	return report
+}
+
+// deliver is send for a message whose recipient may be this replica.
+func (r *replica) deliver(toReplicaID uint64, message *pb.Message) {
+	if toReplicaID != r.id {
+		r.send(toReplicaID, message)
+	} else if !r.isFrozen {
+		message.FromReplicaId = r.id
+		r.handleMessage(message)
+	}
+}
+
+func (r *replica) startChecksum(request *pb.ChecksumRequest) {
+	h := r.host
+	if h.runningChecksumCount >= maxRunningChecksums {
+		return
+	}
+	view, err := h.openView(r.descriptor)
+	failStoreOnError(err)
+	result := &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: request.CheckId, Index: r.applied.index}
+	h.runningChecksumCount++
+	h.goroutines.Go(func() {
+		defer view.Close()
+		var err error
+		result.Context, err = h.computeDigest(view)
+		h.inbox.postTask(func() {
+			h.runningChecksumCount--
+			if err == nil { // otherwise the store has failed or is closing
+				r.deliver(request.RequesterReplicaId, result)
+			}
+		})
+	})
+}
+
+func (h *Host) computeDigest(view *View) ([]byte, error) {
+	hash := sha256.New()
+	row, err := view.descriptor.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	hash.Write(row)
+	err = h.scanDataRows(view, func(key, value []byte) error {
+		row = appendField(appendField(row[:0], key), value)
+		hash.Write(row)
+		return h.ctx.Err()
+	})
+	return hash.Sum(nil), err
+}
+
+func (r *replica) handleChecksumResult(message *pb.Message) {
+	select {
+	case r.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
+	default: // the check has ended
+	}
+}
+
+// markDiverged stops the replica from applying, leading and sending snapshots until a snapshot has
+// replaced its rows. Its log is sound, so it continues to vote and to acknowledge entries.
+func (r *replica) markDiverged() {
+	if r.isDiverged {
+		return
+	}
+	r.isDiverged, r.nextRetryTick = true, 0
+	r.host.metrics.divergedReplicas.Inc()
+	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")
+	r.failReads(&NotLeaderError{GroupID: r.groupID})
+	r.wake()
+}

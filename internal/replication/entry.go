@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// The data of an entry is empty, or a kind, a proposal ID and a body. A configuration change has
+// such data in its context.
+const (
+	// entryKindCommands has a body of application commands, each prefixed with its length.
+	entryKindCommands = 1
+	// entryKindHostCommand has a HostCommand as its body.
+	entryKindHostCommand = 2
+	entryHeaderLength    = 9
+)
+
+func makeEntryHeader(kind byte, proposalID uint64, bodyLength int) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, entryHeaderLength+bodyLength), kind), proposalID)
+}
+
+func getProposalID(data []byte) uint64 {
+	if len(data) < entryHeaderLength {
+		return 0
+	}
+	return binary.BigEndian.Uint64(data[1:])
+}
+
+// hasApplicationCommands reports whether entry is empty or holds only application commands.
+func hasApplicationCommands(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal &&
+		(len(entry.Data) == 0 || (len(entry.Data) >= entryHeaderLength && entry.Data[0] == entryKindCommands))
+}
+
+func decodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID uint64, err error) {
+	data := entry.Data
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change := &raftpb.ConfChangeV2{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return nil, 0, err
+		}
+		data = change.Context
+	}
+	if len(data) < entryHeaderLength || data[0] != entryKindHostCommand {
+		return nil, 0, fmt.Errorf("entry %d has an unknown format", entry.GetIndex())
+	}
+	command = &pb.HostCommand{}
+	return command, getProposalID(data), command.UnmarshalVT(data[entryHeaderLength:])
+}
+
+func appendField(data, field []byte) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
+}
+
+var errTruncatedField = errors.New("length prefix exceeds the data")
+
+// cutField splits off the first length-prefixed field of data, without copying it.
+func cutField(data []byte) (field, remainder []byte, err error) {
+	length, prefixLength := binary.Uvarint(data)
+	if prefixLength <= 0 || length > uint64(len(data)-prefixLength) {
+		return nil, nil, errTruncatedField
+	}
+	end := prefixLength + int(length)
+	return data[prefixLength:end:end], data[end:], nil
+}

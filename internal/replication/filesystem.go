@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// failStopFS reports the first I/O error to the store, and from then on discards every mutation
+// while reporting success. Pebble answers a failed WAL or MANIFEST write with a panic or an exit,
+// so it must never see one. The files stay as a crash at that moment would have left them, and a
+// failed sync is never retried. Callers check the store's failure after every commit.
+type failStopFS struct {
+	vfs.FS
+	failure *failureLatch
+}
+
+// mutate runs operation unless the store has failed.
+func (fs *failStopFS) mutate(verb, name string, operation func() error) {
+	if fs.failure.get() != nil {
+		return
+	}
+	if err := operation(); err != nil {
+		fs.failure.set(fmt.Errorf("%s %s: %w", verb, name, err))
+	}
+}
+
+func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	fs.mutate("open", name, func() (err error) {
+		file, err = open()
+		return err
+	})
+	if file == nil {
+		var err error
+		if file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified); err != nil {
+			return nil, err
+		}
+	}
+	return &failStopFile{File: file, fs: fs, name: name}, nil
+}
+
+func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
+	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+}
+
+func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &failStopFile{File: file, fs: fs, name: name}, nil
+}
+
+func (fs *failStopFS) Rename(oldName, newName string) error {
+	fs.mutate("rename", oldName, func() error { return fs.FS.Rename(oldName, newName) })
+	return nil
+}
+
+// Link and Remove return their errors, which Pebble tolerates.
+func (fs *failStopFS) Link(oldName, newName string) error {
+	if fs.failure.get() != nil {
+		return nil
+	}
+	return fs.FS.Link(oldName, newName)
+}
+
+func (fs *failStopFS) Remove(name string) error {
+	if fs.failure.get() != nil {
+		return nil
+	}
+	return fs.FS.Remove(name)
+}
+
+func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
+
+type failStopFile struct {
+	vfs.File
+	fs   *failStopFS
+	name string
+}
+
+func (f *failStopFile) Write(data []byte) (int, error) {
+	f.fs.mutate("write", f.name, func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+	return len(data), nil
+}
+
+func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.fs.failure.set(fmt.Errorf("read %s at offset %d: %w", f.name, offset, err))
+	}
+	return count, err
+}
+
+func (f *failStopFile) Sync() error {
+	f.fs.mutate("sync", f.name, f.File.Sync)
+	return nil
+}
+
+func (f *failStopFile) SyncData() error {
+	f.fs.mutate("sync", f.name, f.File.SyncData)
+	return nil
+}
+
+func (f *failStopFile) SyncTo(length int64) (isFullSync bool, err error) {
+	f.fs.mutate("sync", f.name, func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, nil
+}
+
+func (f *failStopFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.fs.failure.set(fmt.Errorf("close %s: %w", f.name, err))
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	protocolVersion     = 1
+	maxApplyWorkerCount = 4
+)
+
+type methods struct {
+	envelope      rpc.Method[*pb.Envelope, *rpc.Empty]
+	bootstrap     rpc.Method[*pb.BootstrapRequest, *pb.BootstrapResponse]
+	snapshotOffer rpc.Method[*pb.SnapshotOffer, *pb.SnapshotOfferResponse]
+	snapshotChunk rpc.Method[*pb.SnapshotChunk, *rpc.Empty]
+}
+
+func newMethods(name string, first uint16) methods {
+	return methods{
+		envelope:      rpc.NewMethod[pb.Envelope, rpc.Empty](first, name+".Raft"),
+		bootstrap:     rpc.NewMethod[pb.BootstrapRequest, pb.BootstrapResponse](first+1, name+".Bootstrap"),
+		snapshotOffer: rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](first+2, name+".SnapshotOffer"),
+		snapshotChunk: rpc.NewMethod[pb.SnapshotChunk, rpc.Empty](first+3, name+".SnapshotChunk"),
+	}
+}
+
+// Host runs all local replicas of one store. Its methods are safe for concurrent use.
+type Host struct {
+	config   Config
+	nodeID   uint32
+	identity *pb.Sender
+	store    *store
+	methods  methods
+	metrics  *metrics
+
+	// ctx ends when the host is closed or its store fails.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// databaseUsers counts the views and other uses of the database by the application.
+	databaseUsers usageCounter
+	stopped       chan struct{}
+	closeError    error
+
+	inbox           inbox
+	logQueue        *workQueue[logWrite]
+	applyQueues     []*workQueue[*applyTask]
+	directory       replicaDirectory
+	peerStatuses    atomic.Pointer[[]PeerStatus]
+	livenessPayload atomic.Pointer[[]byte]
+
+	loopState
+}
+
+// Open opens or creates the store, loads its replicas and starts serving peers.
+func Open(config Config) (*Host, error) {
+	config.applyDefaults()
+	h := &Host{
+		config:        config,
+		nodeID:        config.Transport.NodeID(),
+		methods:       newMethods(config.Name, config.FirstMethod),
+		databaseUsers: usageCounter{drained: make(chan struct{})},
+		stopped:       make(chan struct{}),
+		inbox:         inbox{wakeup: make(chan struct{}, 1)},
+		logQueue:      newWorkQueue[logWrite](),
+		directory:     replicaDirectory{byGroupID: map[uint64]*replica{}},
+		loopState:     newLoopState(),
+	}
+	var err error
+	if h.store, err = openStore(&h.config); err != nil {
+		return nil, err
+	}
+	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID()}
+	if err := h.loadReplicas(); err != nil {
+		h.store.failure.set(err)
+		return nil, errors.Join(fmt.Errorf("load replicas of store %s: %w", config.Directory, err), h.store.close())
+	}
+	h.metrics = newMetrics(&h.config)
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	for range min(runtime.GOMAXPROCS(0), maxApplyWorkerCount) {
+		queue := newWorkQueue[*applyTask]()
+		h.applyQueues = append(h.applyQueues, queue)
+		h.goroutines.Go(func() { h.runApplyWorker(queue) })
+	}
+	h.goroutines.Go(h.runLogWriter)
+	h.goroutines.Go(func() { h.store.monitorDrive(h.ctx) })
+	h.registerHandlers()
+	go func() {
+		h.runEventLoop()
+		h.shutDown()
+	}()
+	return h, nil
+}
+
+func (h *Host) registerHandlers() {
+	transport := h.config.Transport
+	h.methods.envelope.HandleInline(transport, func(envelope *pb.Envelope, call rpc.ServerCall[*rpc.Empty]) {
+		call.Payload.Release()
+		h.inbox.postEnvelope(call.Peer, envelope)
+	})
+	h.methods.bootstrap.Handle(transport, h.handleBootstrapRequest)
+	h.methods.snapshotOffer.Handle(transport, h.handleSnapshotOffer)
+	h.methods.snapshotChunk.HandleWithPayload(transport, h.handleSnapshotChunk)
+}
+
+// shutDown runs after the event loop, whether the host was closed or the store has failed.
+func (h *Host) shutDown() {
+	if cause := h.Err(); cause != nil {
+		h.config.Logger.Error("store failed", "directory", h.config.Directory, "error", cause)
+	}
+	h.cancel()
+	transport := h.config.Transport
+	h.methods.envelope.Unregister(transport)
+	h.methods.bootstrap.Unregister(transport)
+	h.methods.snapshotOffer.Unregister(transport)
+	h.methods.snapshotChunk.Unregister(transport)
+
+	failRequests(h.inbox.close(), ErrClosed)
+	for _, r := range h.directory.ordered {
+		r.abandonRequests(ErrClosed)
+	}
+	h.logQueue.close()
+	for _, queue := range h.applyQueues {
+		queue.close()
+	}
+	h.goroutines.Wait()
+	h.databaseUsers.drain()
+	h.closeError = h.store.close()
+	h.metrics.unregister()
+	close(h.stopped)
+}
+
+// Close stops the host, fails all pending requests, waits for open views and closes the store.
+// It may be called more than once, but not from a callback of the host.
+func (h *Host) Close() error {
+	h.cancel()
+	<-h.stopped
+	return h.closeError
+}
+
+// Failed is closed when the store fails. The host then serves nothing; Close it and Open it again.
+func (h *Host) Failed() <-chan struct{} { return h.store.failure.failed }
+
+// Err returns the cause of the store's failure, or nil.
+func (h *Host) Err() error { return h.store.failure.get() }
+
+// StoreID returns the random identity that the store received when it was created.
+func (h *Host) StoreID() uint64 { return h.store.id }
+
+// IsSpaceLow reports that only the reserve of the store's drive is free. The application must then
+// refuse writes that add data, and continue to accept deletes and fences.
+func (h *Host) IsSpaceLow() bool { return h.store.isSpaceLow.Load() }
+
+// EstimateDiskUsage returns the approximate size of the flushed rows of descriptor.
+func (h *Host) EstimateDiskUsage(descriptor *Descriptor) (uint64, error) {
+	if !h.databaseUsers.acquire() {
+		return 0, ErrClosed
+	}
+	defer h.databaseUsers.release()
+	var totalBytes uint64
+	for _, span := range h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey) {
+		byteCount, err := h.store.database.EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return 0, fmt.Errorf("estimate the size of group %d: %w", descriptor.GroupId, err)
+		}
+		totalBytes += byteCount
+	}
+	return totalBytes, nil
+}
+
+// callOnLoop runs task on the event loop and returns its result. It is not cancellable, because
+// the loop never waits for the network.
+func callOnLoop[T any](h *Host, task func() (T, error)) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	h.inbox.postTask(func() {
+		value, err := task()
+		outcomes <- outcome{value, err}
+	})
+	select {
+	case result := <-outcomes:
+		return result.value, result.err
+	case <-h.ctx.Done():
+		var zero T
+		return zero, ErrClosed
+	}
+}
+
+// usageCounter lets Close wait for the users of the database, at one atomic operation per use.
+type usageCounter struct {
+	// count has drainingFlag added once drain was called.
+	count     atomic.Int64
+	drained   chan struct{}
+	closeOnce sync.Once
+}
+
+const drainingFlag = 1 << 40
+
+func (c *usageCounter) acquire() bool {
+	if c.count.Add(1) >= drainingFlag {
+		c.release()
+		return false
+	}
+	return true
+}
+
+func (c *usageCounter) release() {
+	if c.count.Add(-1) == drainingFlag {
+		c.closeOnce.Do(func() { close(c.drained) })
+	}
+}
+
+func (c *usageCounter) drain() {
+	if c.count.Add(drainingFlag) != drainingFlag {
+		<-c.drained
+	}
+}

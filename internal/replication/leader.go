@@ -1,0 +1,269 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// leaderState is what the host keeps for the duration of one term's leadership.
+type leaderState struct {
+	followers map[uint64]*followerState
+	// liveMatchIndex is an index that all live replicas have reached.
+	liveMatchIndex uint64
+	// urgentIndex is the last host command. Followers learn of its commit without delay.
+	urgentIndex uint64
+	// previousCommitIndex is the commit index at the previous tick.
+	previousCommitIndex uint64
+	// transferTicks, if positive, counts down a leadership transfer, which holds proposals back.
+	transferTicks     int
+	needsNewTerm      bool
+	isReconfiguring   bool
+	unconfirmedNonces map[uint64]uint64
+}
+
+type followerState struct {
+	// matchIndex is Raft's Match at the last tick.
+	matchIndex uint64
+	// commitIndex is the follower's last report, or 0 if it must be contacted.
+	commitIndex        uint64
+	isCaughtUp         bool
+	isRegressed        bool
+	mayGetEmptyAppend  bool
+	hasFailedToSucceed bool
+}
+
+func newLeaderState() *leaderState {
+	return &leaderState{followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
+}
+
+func (l *leaderState) getFollower(replicaID uint64) *followerState {
+	follower := l.followers[replicaID]
+	if follower == nil {
+		follower = &followerState{}
+		l.followers[replicaID] = follower
+	}
+	return follower
+}
+
+// tickLeader reports whether the leader must stay awake. It becomes quiescent once every live
+// follower has the whole log and knows that it is committed.
+func (r *replica) tickLeader() bool {
+	if !hasQuorum(r.descriptor, r.host.isMemberLive) {
+		r.stepDown()
+		return true
+	}
+	l := r.leader
+	isWaiting := r.contactLaggingFollowers()
+	if l.transferTicks > 0 {
+		if l.transferTicks--; l.transferTicks == 0 {
+			r.node.TransferLeader(r.id) // aborts the transfer
+			r.successorNodeID = 0
+		}
+		return true
+	}
+	r.proposeConfirmation()
+	if l.needsNewTerm || r.isDiverged || r.host.isDraining {
+		r.transferToSuccessor()
+		return true
+	}
+	if r.descriptor.IsChangingMembership() {
+		r.reconcileMembership()
+	}
+	return isWaiting
+}
+
+func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
+	l, lastIndex, commitIndex := r.leader, r.log.lastIndex(), r.hardState.commit
+	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
+	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replicaID == r.id {
+			return
+		}
+		follower, member := l.getFollower(replicaID), r.descriptor.FindReplica(replicaID)
+		follower.matchIndex = progress.Match
+		// A follower in another site trails by a round trip, which is less than a tick.
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && progress.Match >= l.previousCommitIndex
+		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
+		if !r.host.isMemberLive(member) {
+			follower.isCaughtUp = false
+			return
+		}
+		l.liveMatchIndex = min(l.liveMatchIndex, progress.Match)
+		if progress.Next <= r.log.truncated.index {
+			r.scheduleSnapshot(member)
+		}
+	})
+	l.previousCommitIndex = commitIndex
+	for _, member := range r.descriptor.Replicas {
+		if member.ReplicaId == r.id || !r.host.isMemberLive(member) {
+			continue
+		}
+		if follower := l.getFollower(member.ReplicaId); follower.matchIndex < lastIndex || follower.commitIndex < commitIndex {
+			hasLaggingFollower = true
+			if !r.isSnapshotPending(member.ReplicaId) {
+				r.sendHeartbeat(member.ReplicaId)
+			}
+		}
+	}
+	return hasLaggingFollower
+}
+
+// sendHeartbeat contacts one follower. Raft resumes replication when the response arrives.
+func (r *replica) sendHeartbeat(replicaID uint64) {
+	follower := r.leader.getFollower(replicaID)
+	follower.mayGetEmptyAppend = true
+	heartbeat := &pb.Message{
+		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.term, Commit: min(follower.matchIndex, r.hardState.commit),
+	}
+	r.describeAcknowledgedEntry(heartbeat, follower.matchIndex)
+	r.send(replicaID, heartbeat)
+}
+
+// resynchronizeFollower contacts a replica that may have lost track of the leader, if this one leads.
+func (r *replica) resynchronizeFollower(replicaID uint64) {
+	if r.leader != nil && r.descriptor.FindReplica(replicaID) != nil {
+		r.leader.getFollower(replicaID).commitIndex = 0
+		r.sendHeartbeat(replicaID)
+		r.wake()
+	}
+}
+
+// admitEmptyAppend reports whether to send an append without entries. Raft emits one to every
+// follower at every commit, which doubles the traffic; but followers serve no reads, so the commit
+// index can wait for the next entries or tick. One per heartbeat passes, to detect lost appends.
+func (r *replica) admitEmptyAppend(replicaID uint64) bool {
+	if r.leader == nil {
+		return false
+	}
+	follower := r.leader.getFollower(replicaID)
+	isAdmitted := follower.mayGetEmptyAppend || follower.commitIndex < r.leader.urgentIndex
+	follower.mayGetEmptyAppend = false
+	return isAdmitted
+}
+
+// stepDown ends the leadership of a replica that cannot hear a quorum. It then campaigns, which
+// tells the followers that can still hear it to elect another.
+func (r *replica) stepDown() {
+	// The first quorum check clears the followers' activity, and the second finds none.
+	for range 2 * raftElectionTimeout {
+		if r.node.BasicStatus().RaftState == raft.StateLeader {
+			r.node.Tick()
+		}
+	}
+	r.drainReady()
+	r.abandonRequests(r.makeNotLeaderError())
+	r.campaign()
+}
+
+// canLead reports whether member, another replica, is fit to become the leader.
+func (r *replica) canLead(member *pb.Replica) bool {
+	return member.ReplicaId != r.id && isIncomingVoter(member) && r.host.isMemberLive(member) &&
+		!r.host.peers[member.NodeId].isDraining && !r.leader.getFollower(member.ReplicaId).isRegressed
+}
+
+// chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
+// the group, to spread a store's leaderships, and avoids replicas that failed to take over.
+func (r *replica) chooseSuccessor() (successor *pb.Replica) {
+	members := r.descriptor.Replicas
+	first := int(r.groupID % uint64(len(members)))
+	for i := range members {
+		member := members[(first+i)%len(members)]
+		if !r.canLead(member) {
+			continue
+		}
+		follower := r.leader.getFollower(member.ReplicaId)
+		if follower.isCaughtUp && !follower.hasFailedToSucceed {
+			return member
+		}
+		if follower.isCaughtUp {
+			successor = member
+		}
+	}
+	return successor
+}
+
+func (r *replica) transferToSuccessor() {
+	if successor := r.chooseSuccessor(); successor != nil {
+		r.startTransfer(successor)
+	}
+}
+
+func (r *replica) startTransfer(successor *pb.Replica) {
+	if r.leader.transferTicks > 0 {
+		return
+	}
+	r.leader.transferTicks, r.successorNodeID = livenessTimeoutTicks, successor.NodeId
+	r.leader.getFollower(successor.ReplicaId).hasFailedToSucceed = true // success discards the state
+	r.node.TransferLeader(successor.ReplicaId)
+	r.markDirty()
+	r.wake()
+}
+
+// TransferLeadership asks the voter on nodeID to lead the group. It is best-effort, returns at
+// once, and does nothing unless this node leads and nodeID is live and not far behind.
+func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
+	h.inbox.postTask(func() {
+		r := h.directory.byGroupID[groupID]
+		if r == nil || r.leader == nil {
+			return
+		}
+		if member := r.findSuccessorOnNode(nodeID); member != nil {
+			r.startTransfer(member)
+		}
+	})
+}
+
+// findSuccessorOnNode returns the replica on nodeID if it can take over without a long catch-up.
+func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
+	for _, member := range r.descriptor.Replicas {
+		if member.NodeId == nodeID && r.canLead(member) && !r.isSnapshotPending(member.ReplicaId) &&
+			max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index) >= r.log.findSuffixStart(maxInflightBytes) {
+			return member
+		}
+	}
+	return nil
+}
+
+// HandOffLeadership transfers every leadership away and declines new ones. It returns when no
+// group that this node leads has a possible successor, or when ctx ends. Call it before Close for a
+// graceful shutdown.
+func (h *Host) HandOffLeadership(ctx context.Context) error {
+	for {
+		remainingCount, err := callOnLoop(h, func() (int, error) { return h.drainLeaderships(), nil })
+		if remainingCount == 0 {
+			return err
+		}
+		select {
+		case <-time.After(tickInterval / 4):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (h *Host) drainLeaderships() (remainingCount int) {
+	if !h.isDraining {
+		h.isDraining = true
+		h.sendLivenessHeartbeats()
+	}
+	for _, r := range h.directory.ordered {
+		if r.leader == nil {
+			continue
+		}
+		r.wake()
+		r.transferToSuccessor()
+		for _, member := range r.descriptor.Replicas {
+			if r.canLead(member) {
+				remainingCount++
+				break
+			}
+		}
+	}
+	return remainingCount
+}

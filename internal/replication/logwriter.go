@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A log is truncated in steps of at least this size.
+	truncationStepBytes = 32 << 10
+	// maxCachedLogBytes bounds the applied entries that a leader keeps in memory for its followers.
+	maxCachedLogBytes = 4 << 20
+	// snapshotLogFactor multiplies Config.MaxLogBytes while a snapshot is being sent, so that its
+	// recipient can continue from the log.
+	snapshotLogFactor = 8
+)
+
+// logWrite is one change to the durable Raft state of a replica.
+type logWrite struct {
+	replica *replica
+	// hardState is written, and synced, unless its term is 0.
+	hardState hardState
+	entries   []*raftpb.Entry
+	// The entries in (deleteAfter, deleteThrough] are deleted.
+	deleteAfter, deleteThrough uint64
+	// truncated is written unless its index is 0.
+	truncated logPosition
+	// responses are delivered once this write and all earlier ones are durable.
+	responses []*raftpb.Message
+}
+
+func (r *replica) submitWrite(write logWrite) {
+	write.replica = r
+	r.pendingWriteCount++
+	r.host.logWrites = append(r.host.logWrites, write)
+}
+
+// runLogWriter commits the queued writes of all groups with one sync. While it waits for the disk,
+// the event loop continues and the next writes accumulate.
+func (h *Host) runLogWriter() {
+	for writes := h.logQueue.takeAll(); len(writes) > 0; writes = h.logQueue.takeAll() {
+		if h.ctx.Err() == nil && h.commitLogWrites(writes) == nil {
+			h.inbox.postTask(func() { h.completeLogWrites(writes) })
+		}
+	}
+}
+
+func (h *Host) commitLogWrites(writes []logWrite) error {
+	batch, needsSync := newBatch(h.store.database, nil), false
+	for i := range writes {
+		write, groupID := &writes[i], writes[i].replica.groupID
+		for _, entry := range write.entries {
+			batch.setMessage(makeLogKey(groupID, entry.GetIndex()), encodeEntry(entry))
+		}
+		for index := write.deleteAfter + 1; index <= write.deleteThrough; index++ {
+			batch.Delete(makeLogKey(groupID, index))
+		}
+		if write.truncated.index != 0 {
+			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated.encode())
+		}
+		if write.hardState.term != 0 {
+			batch.setMessage(makeStateKey(groupID, suffixHardState), write.hardState.encode())
+			needsSync = true
+		}
+	}
+	if !needsSync {
+		return h.store.commit(batch, pebble.NoSync)
+	}
+	h.config.FaultHook.Reach(PointLogBeforeSync)
+	startTime := time.Now()
+	err := h.store.commit(batch, pebble.Sync)
+	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
+	h.config.FaultHook.Reach(PointLogAfterSync)
+	return err
+}
+
+func (h *Host) completeLogWrites(writes []logWrite) {
+	h.pendingLogWriteCount -= len(writes)
+	h.logStallTicks = 0
+	for i := range writes {
+		r := writes[i].replica
+		r.pendingWriteCount--
+		r.deliverResponses(writes[i].responses)
+		r.markDirty()
+	}
+}
+
+// trimLog evicts and truncates the applied entries that no replica needs. Truncation is local and
+// unsynced: it follows the applied state in the same WAL, so a crash cannot keep it and lose that.
+func (r *replica) trimLog() {
+	evictionIndex := r.applied.index
+	if r.leader != nil {
+		evictionIndex = min(evictionIndex, max(r.leader.liveMatchIndex, r.log.findSuffixStart(maxCachedLogBytes)))
+	}
+	r.log.evict(evictionIndex)
+
+	maxLogBytes := r.host.config.MaxLogBytes
+	if r.runningSnapshotCount > 0 {
+		maxLogBytes *= snapshotLogFactor
+	}
+	index := min(r.applied.index, max(r.replicatedIndex, r.log.findSuffixStart(maxLogBytes)))
+	if r.log.getEndOffset(index)-r.log.truncatedOffset < min(truncationStepBytes, maxLogBytes) {
+		return
+	}
+	previousIndex := r.log.truncated.index
+	r.log.truncate(index)
+	r.submitWrite(logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.truncated})
+}

@@ -1,0 +1,173 @@
+package replication
+
+import (
+	"time"
+)
+
+// loopState is the part of a Host that only the event loop uses.
+type loopState struct {
+	tickCount uint64
+	peers     map[uint32]*peer
+	// tombstones holds, for each group whose local replica was deleted, the descriptor that removed it.
+	tombstones map[uint64]*Descriptor
+	// dirtyReplicas have input that processReplicas has not handled yet.
+	dirtyReplicas []*replica
+	// awakeReplicas are ticked. The others are quiescent.
+	awakeReplicas []*replica
+	// busyReplicaCount counts the replicas with a proposal or read in flight.
+	busyReplicaCount int
+	requestBatch     []request
+	lastRequestID    uint64
+	earlyMessages    []earlyMessage
+	earlyBytes       int
+	// peersWithOutput have a nonempty outbox.
+	peersWithOutput []*peer
+	isDraining      bool
+
+	logWrites            []logWrite
+	pendingLogWriteCount int
+	logStallTicks        int
+
+	snapshotQueue        []snapshotJob
+	sendingSnapshotCount int
+	snapshotSessions     map[uint64]*snapshotSession
+	runningChecksumCount int
+}
+
+func newLoopState() loopState {
+	return loopState{
+		peers:            map[uint32]*peer{},
+		tombstones:       map[uint64]*Descriptor{},
+		snapshotSessions: map[uint64]*snapshotSession{},
+		// A proposal ID must not match an entry that an earlier run proposed.
+		lastRequestID: newRandomID() >> 1,
+	}
+}
+
+func (h *Host) runEventLoop() {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case storeFailure:
+			h.store.failure.set(value.error)
+		default:
+			panic(value)
+		}
+	}()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	batchTimer := time.NewTimer(h.config.BatchInterval)
+	defer batchTimer.Stop()
+	// While isBatchOpen, requests accumulate in the inbox; they share one entry per group, one
+	// envelope per peer and one sync.
+	isBatchOpen := true
+	h.sweepReplicas()
+	h.sendLivenessHeartbeats()
+	for {
+		h.flushOutput()
+		isTick := false
+		select {
+		case <-h.inbox.wakeup:
+		case <-batchTimer.C:
+			isBatchOpen = false
+		case <-ticker.C:
+			isTick = true
+		case <-h.Failed():
+			return
+		case <-h.ctx.Done():
+			return
+		}
+		// Input comes before the tick, so that a delayed loop does not mistake its backlog for silence.
+		envelopes, tasks := h.inbox.takeEvents()
+		for _, task := range tasks {
+			task()
+		}
+		for _, received := range envelopes {
+			h.handleEnvelope(received.nodeID, received.envelope)
+		}
+		if isTick {
+			h.processReplicas()
+			h.handleTick()
+		}
+		h.processReplicas()
+		for !isBatchOpen || h.busyReplicaCount == 0 {
+			if isBatchOpen = h.admitRequests(); !isBatchOpen {
+				batchTimer.Stop()
+				break
+			}
+			batchTimer.Reset(h.config.BatchInterval)
+			h.processReplicas()
+		}
+	}
+}
+
+func (h *Host) processReplicas() {
+	// Processing a replica can append others, such as the children of a split.
+	for i := 0; i < len(h.dirtyReplicas); i++ {
+		r := h.dirtyReplicas[i]
+		r.isDirty = false
+		r.process()
+	}
+	clear(h.dirtyReplicas)
+	h.dirtyReplicas = h.dirtyReplicas[:0]
+}
+
+// flushOutput sends before it writes, so that the leader's sync overlaps the round trip.
+func (h *Host) flushOutput() {
+	h.sendEnvelopes()
+	if len(h.logWrites) > 0 {
+		h.pendingLogWriteCount += len(h.logWrites)
+		h.logQueue.push(h.logWrites...)
+		clear(h.logWrites)
+		h.logWrites = h.logWrites[:0]
+	}
+}
+
+func (h *Host) handleTick() {
+	h.tickCount++
+	if h.pendingLogWriteCount > 0 {
+		if h.logStallTicks++; h.logStallTicks == diskStallTicks {
+			h.config.Logger.Error("log sync is stalled; sending nothing until it completes", "duration", diskStallTicks*tickInterval)
+		}
+	}
+	h.expirePeers()
+	h.expireEarlyMessages()
+	if h.tickCount%sweepIntervalTicks == 0 {
+		h.sweepReplicas()
+	}
+	awakeReplicas := h.awakeReplicas
+	h.awakeReplicas = nil
+	for _, r := range awakeReplicas {
+		r.isAwake = false
+		if r.tick() {
+			r.wake()
+		}
+		r.markDirty()
+	}
+	if h.tickCount%livenessIntervalTicks == 0 {
+		h.sendLivenessHeartbeats()
+	}
+}
+
+// sweepReplicas is the only periodic work for quiescent replicas. It renews the subscriptions to
+// their peers' liveness, compares the voters with the desired ones and updates the gauges.
+func (h *Host) sweepReplicas() {
+	var leaderCount, leaderlessCount, unconfirmedCount int
+	for _, r := range h.directory.ordered {
+		r.subscribeToMembers()
+		if r.leader != nil {
+			leaderCount++
+			r.reconcileMembership()
+		} else if r.leaderID == 0 {
+			leaderlessCount++
+		}
+		if !r.isConfirmed {
+			unconfirmedCount++
+		}
+	}
+	h.metrics.replicas.Set(float64(len(h.directory.ordered)))
+	h.metrics.leaders.Set(float64(leaderCount))
+	h.metrics.awakeReplicas.Set(float64(len(h.awakeReplicas)))
+	h.metrics.leaderlessReplicas.Set(float64(leaderlessCount))
+	h.metrics.unconfirmedReplicas.Set(float64(unconfirmedCount))
+}

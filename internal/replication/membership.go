@@ -1,0 +1,241 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// SetCell commits a new cell ID, with the errors of Split. The leader then moves the replicas to
+// Application.DesiredVoters.
+func (h *Host) SetCell(ctx context.Context, descriptor *Descriptor, cellID uint32) error {
+	return h.executeHostCommand(ctx, descriptor.GroupId,
+		&pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_SetCellId{SetCellId: cellID}})
+}
+
+func (r *replica) applyCellChange(entry *raftpb.Entry, cellID uint32) {
+	batch := r.newHostCommandBatch()
+	batch.descriptor = r.makeNextDescriptor(entry)
+	batch.descriptor.CellId = cellID
+	r.commitHostCommand(entry, batch)
+	r.publishStatus()
+	if r.leader != nil {
+		r.reconcileMembership()
+	}
+}
+
+// reconcileMembership proposes the next step towards the desired voters: add learners, swap them
+// with voters of their sites in a joint configuration, leave it. It keeps no state between steps,
+// so any leader can continue.
+func (r *replica) reconcileMembership() {
+	l := r.leader
+	// Raft refuses a configuration change until the entries of earlier terms are applied.
+	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term {
+		return
+	}
+	var next *pb.Reconfiguration
+	switch {
+	case !isJoint(r.descriptor):
+		next = planReconfiguration(r.descriptor, r.findDesiredVoters(), r.host.findLiveStoreID,
+			func(learner *pb.Replica) bool { return l.getFollower(learner.ReplicaId).isCaughtUp })
+	case isIncomingVoter(r.descriptor.FindReplica(r.id)):
+		next = planJointExit(r.descriptor)
+	default:
+		r.wake()
+		r.transferToSuccessor()
+	}
+	if next != nil {
+		l.isReconfiguring = true
+		command := &pb.HostCommand{ExpectedGeneration: r.descriptor.Generation, Operation: &pb.HostCommand_Reconfiguration{Reconfiguration: next}}
+		r.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
+	}
+}
+
+// findDesiredVoters returns the application's choice if it is valid, and otherwise the nodes of the
+// present voters, whose stores may still need to be replaced.
+func (r *replica) findDesiredVoters() []Member {
+	desired := r.host.config.Application.DesiredVoters(r.descriptor)
+	var present []Member
+	for _, member := range r.descriptor.Replicas {
+		if member.Role == pb.Role_ROLE_VOTER {
+			present = append(present, Member{NodeID: member.NodeId, Site: int(member.Site)})
+		}
+	}
+	if !hasDistinctNodes(desired) || !hasSameSiteCounts(desired, present) {
+		return present
+	}
+	for _, member := range desired {
+		r.host.subscribeToPeer(member.NodeID)
+	}
+	return desired
+}
+
+func hasDistinctNodes(members []Member) bool {
+	for i, member := range members {
+		if member.NodeID == 0 || slices.ContainsFunc(members[:i], func(other Member) bool { return other.NodeID == member.NodeID }) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasSameSiteCounts(first, second []Member) bool {
+	differences := map[int]int{}
+	for _, member := range first {
+		differences[member.Site]++
+	}
+	for _, member := range second {
+		if differences[member.Site]--; differences[member.Site] < 0 {
+			return false
+		}
+	}
+	return len(first) == len(second)
+}
+
+// planReconfiguration returns the next configuration of a group that is not joint, or nil.
+// findLiveStoreID returns 0 for a node that is not live.
+func planReconfiguration(
+	descriptor *Descriptor, desired []Member, findLiveStoreID func(nodeID uint32) uint64, isCaughtUp func(learner *pb.Replica) bool,
+) *pb.Reconfiguration {
+	isDesired := func(member *pb.Replica) bool {
+		storeID := findLiveStoreID(member.NodeId)
+		return slices.Contains(desired, Member{NodeID: member.NodeId, Site: int(member.Site)}) && (storeID == 0 || storeID == member.StoreId)
+	}
+	// A learner is obsolete too if its node's old store, which holds a voter, has come back.
+	replicas := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *pb.Replica) bool {
+		return member.Role == pb.Role_ROLE_LEARNER && !isDesired(member)
+	})
+	next := &pb.Reconfiguration{Replicas: replicas, NextReplicaId: descriptor.NextReplicaId}
+	for _, member := range desired {
+		storeID := findLiveStoreID(member.NodeID)
+		if storeID != 0 && !slices.ContainsFunc(descriptor.Replicas, func(other *pb.Replica) bool { return other.StoreId == storeID }) {
+			next.Replicas = append(next.Replicas, &pb.Replica{
+				ReplicaId: next.NextReplicaId, NodeId: member.NodeID, StoreId: storeID, Site: uint32(member.Site), Role: pb.Role_ROLE_LEARNER,
+			})
+			next.NextReplicaId++
+		}
+	}
+	if !slices.Equal(next.Replicas, descriptor.Replicas) {
+		return next
+	}
+	if !descriptor.IsChangingMembership() {
+		return nil
+	}
+
+	// All live learners are swapped together, so that a group that moves is never split over cells.
+	next = next.CloneVT()
+	isLive := func(member *pb.Replica) bool { return findLiveStoreID(member.NodeId) == member.StoreId }
+	var learners []*pb.Replica
+	for _, member := range next.Replicas {
+		if member.Role == pb.Role_ROLE_LEARNER && isLive(member) {
+			if !isCaughtUp(member) {
+				return nil
+			}
+			learners = append(learners, member)
+		}
+	}
+	// In order of preference: the voter on the learner's own node, which keeps the nodes distinct;
+	// a dead voter; any voter that is not desired.
+	swapCount := 0
+	for _, isReplaceable := range []func(learner, voter *pb.Replica) bool{
+		func(learner, voter *pb.Replica) bool { return voter.NodeId == learner.NodeId },
+		func(_, voter *pb.Replica) bool { return !isDesired(voter) && !isLive(voter) },
+		func(_, voter *pb.Replica) bool { return !isDesired(voter) },
+	} {
+		for _, learner := range learners {
+			for _, voter := range next.Replicas {
+				if learner.Role == pb.Role_ROLE_LEARNER && voter.Role == pb.Role_ROLE_VOTER && voter.Site == learner.Site && isReplaceable(learner, voter) {
+					learner.Role, voter.Role = pb.Role_ROLE_INCOMING_VOTER, pb.Role_ROLE_OUTGOING_VOTER
+					swapCount++
+				}
+			}
+		}
+	}
+	if swapCount == 0 {
+		return nil
+	}
+	return next
+}
+
+func planJointExit(descriptor *Descriptor) *pb.Reconfiguration {
+	next := &pb.Reconfiguration{NextReplicaId: descriptor.NextReplicaId}
+	for _, member := range descriptor.Replicas {
+		if member.Role == pb.Role_ROLE_OUTGOING_VOTER {
+			continue
+		}
+		if member = member.CloneVT(); member.Role == pb.Role_ROLE_INCOMING_VOTER {
+			member.Role = pb.Role_ROLE_VOTER
+		}
+		next.Replicas = append(next.Replicas, member)
+	}
+	return next
+}
+
+// makeConfChange expresses one step of reconcileMembership in Raft's terms. Leaving a joint
+// configuration is the empty change.
+func makeConfChange(before, after []*pb.Replica) *raftpb.ConfChangeV2 {
+	change, previous, next := &raftpb.ConfChangeV2{}, &Descriptor{Replicas: before}, &Descriptor{Replicas: after}
+	if isJoint(previous) {
+		return change
+	}
+	if isJoint(next) {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	add := func(changeType raftpb.ConfChangeType, member *pb.Replica) {
+		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(member.ReplicaId)})
+	}
+	for _, member := range after {
+		switch {
+		case member.Role == pb.Role_ROLE_INCOMING_VOTER:
+			add(raftpb.ConfChangeAddNode, member)
+		case member.Role == pb.Role_ROLE_OUTGOING_VOTER:
+			add(raftpb.ConfChangeRemoveNode, member)
+		case previous.FindReplica(member.ReplicaId) == nil:
+			add(raftpb.ConfChangeAddLearnerNode, member)
+		}
+	}
+	for _, member := range before {
+		if next.FindReplica(member.ReplicaId) == nil {
+			add(raftpb.ConfChangeRemoveNode, member)
+		}
+	}
+	return change
+}
+
+func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.Reconfiguration) {
+	previous, next := r.descriptor, r.makeNextDescriptor(entry)
+	next.Replicas, next.NextReplicaId = reconfiguration.Replicas, reconfiguration.NextReplicaId
+	if r.leader != nil {
+		r.announceRemovals(next)
+	}
+	if next.HasRemoved(r.id) {
+		r.destroy(next)
+		return
+	}
+	batch := r.newHostCommandBatch()
+	batch.descriptor = next
+	r.commitHostCommand(entry, batch)
+	if change := makeConfChange(previous.Replicas, next.Replicas); isJoint(previous) || isJoint(next) {
+		r.node.ApplyConfChange(change)
+	} else {
+		// Raft would enter a joint configuration for several changes, even of learners only.
+		for _, single := range change.Changes {
+			r.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{single}})
+		}
+	}
+	r.strangers = nil
+	r.rememberNode(r.leaderID, r.leaderNodeID)
+	r.subscribeToMembers()
+	r.drainReady()
+	if next.HasRemoved(r.leaderID) {
+		r.forgetLeader()
+	}
+	if r.leader != nil {
+		r.getLogger().Debug("membership changed", "generation", next.Generation, "voter_node_ids", next.VoterNodeIDs())
+		r.wake()
+	}
+	r.publishStatus()
+}

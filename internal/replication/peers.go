@@ -1,0 +1,228 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// subscriptionTicks is how long liveness heartbeats continue after either store last needed them.
+	subscriptionTicks = 3 * sweepIntervalTicks
+	// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
+	maxEnvelopeBytes = 4 << 20
+)
+
+// PeerStatus is the state of a store that shares a group with this one.
+type PeerStatus struct {
+	NodeID uint32
+	IsLive bool
+	// Payload is the peer's latest SetLivenessPayload value.
+	Payload []byte
+}
+
+// ListPeers returns the peers' states, which are at most 200 ms old and must not be modified.
+func (h *Host) ListPeers() []PeerStatus {
+	if statuses := h.peerStatuses.Load(); statuses != nil {
+		return *statuses
+	}
+	return nil
+}
+
+// SetLivenessPayload sets the small value that liveness heartbeats carry, five times a second.
+func (h *Host) SetLivenessPayload(payload []byte) { h.livenessPayload.Store(&payload) }
+
+// peer is another node's store.
+type peer struct {
+	nodeID      uint32
+	storeID     uint64
+	incarnation uint64
+	isLive      bool
+	isDraining  bool
+	payload     []byte
+	// lastHeardTick is when the last envelope arrived.
+	lastHeardTick uint64
+	// This store needs the peer's heartbeats until localSubscriptionEnd, and the peer needs this
+	// store's until remoteSubscriptionEnd.
+	localSubscriptionEnd, remoteSubscriptionEnd uint64
+
+	outbox      pb.Envelope
+	outboxBytes int
+	hasOutput   bool
+}
+
+func (h *Host) findOrAddPeer(nodeID uint32) *peer {
+	p := h.peers[nodeID]
+	if p == nil {
+		p = &peer{nodeID: nodeID}
+		p.outbox.Sender = h.identity
+		h.peers[nodeID] = p
+	}
+	return p
+}
+
+func (h *Host) subscribeToPeer(nodeID uint32) {
+	if nodeID != h.nodeID {
+		h.findOrAddPeer(nodeID).localSubscriptionEnd = h.tickCount + subscriptionTicks
+	}
+}
+
+func (r *replica) subscribeToMembers() {
+	for _, member := range r.descriptor.Replicas {
+		r.host.subscribeToPeer(member.NodeId)
+	}
+}
+
+// findLiveStoreID returns the identity of the store on nodeID, or 0 if it is not live.
+func (h *Host) findLiveStoreID(nodeID uint32) uint64 {
+	if nodeID == h.nodeID {
+		return h.store.id
+	}
+	if p := h.peers[nodeID]; p != nil && p.isLive {
+		return p.storeID
+	}
+	return 0
+}
+
+func (h *Host) isMemberLive(member *pb.Replica) bool {
+	return h.findLiveStoreID(member.NodeId) == member.StoreId
+}
+
+// observePeer records a sign of life. It returns nil if the sender speaks another protocol.
+func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
+	if sender.GetProtocolVersion() != protocolVersion || nodeID == h.nodeID {
+		return nil
+	}
+	p := h.findOrAddPeer(nodeID)
+	p.lastHeardTick = h.tickCount
+	if p.isLive && p.incarnation != sender.Incarnation {
+		h.markPeerDead(p)
+	}
+	if !p.isLive {
+		p.isLive, p.isDraining, p.storeID, p.incarnation = true, false, sender.StoreId, sender.Incarnation
+		h.queueLivenessHeartbeat(p)
+		for _, r := range h.directory.ordered {
+			r.handlePeerReturn(nodeID)
+		}
+	}
+	return p
+}
+
+func (h *Host) markPeerDead(p *peer) {
+	p.isLive = false
+	h.abandonSnapshots(p.nodeID)
+	for _, r := range h.directory.ordered {
+		r.handlePeerLoss(p.nodeID)
+	}
+}
+
+func (h *Host) expirePeers() {
+	var expiredPeers []*peer
+	for nodeID, p := range h.peers {
+		switch {
+		case p.isLive && h.tickCount-p.lastHeardTick > livenessTimeoutTicks:
+			// All are marked before any replica reacts, so that it ranks only live candidates.
+			p.isLive = false
+			expiredPeers = append(expiredPeers, p)
+		case !p.isLive && !p.hasOutput && h.tickCount > max(p.localSubscriptionEnd, p.remoteSubscriptionEnd):
+			delete(h.peers, nodeID)
+		}
+	}
+	for _, p := range expiredPeers {
+		if h.tickCount < min(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
+			h.config.Logger.Warn("peer store is silent", "peer_node_id", p.nodeID)
+		}
+		h.markPeerDead(p)
+	}
+}
+
+// isPeerSilent reports whether nodeID has missed enough heartbeats to be suspected.
+func (h *Host) isPeerSilent(nodeID uint32) bool {
+	p := h.peers[nodeID]
+	return nodeID != h.nodeID && (p == nil || !p.isLive || h.tickCount-p.lastHeardTick > voteSilenceTicks)
+}
+
+func (h *Host) sendLivenessHeartbeats() {
+	statuses := make([]PeerStatus, 0, len(h.peers))
+	for _, p := range h.peers {
+		if h.tickCount < max(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
+			h.queueLivenessHeartbeat(p)
+			statuses = append(statuses, PeerStatus{NodeID: p.nodeID, IsLive: p.isLive, Payload: p.payload})
+		}
+	}
+	slices.SortFunc(statuses, func(a, b PeerStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	h.peerStatuses.Store(&statuses)
+}
+
+func (h *Host) queueLivenessHeartbeat(p *peer) {
+	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, IsDraining: h.isDraining}
+	if payload := h.livenessPayload.Load(); payload != nil {
+		p.outbox.Liveness.Payload = *payload
+	}
+	h.markOutput(p)
+}
+
+func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
+	p := h.observePeer(nodeID, envelope.Sender)
+	if p == nil {
+		return
+	}
+	if liveness := envelope.Liveness; liveness != nil {
+		p.isDraining, p.payload = liveness.IsDraining, liveness.Payload
+		if liveness.IsSubscribed {
+			p.remoteSubscriptionEnd = h.tickCount + subscriptionTicks
+		}
+	}
+	for _, message := range envelope.Messages {
+		h.routeMessage(nodeID, message)
+	}
+}
+
+func (h *Host) queueMessage(nodeID uint32, message *pb.Message) {
+	if nodeID == h.nodeID {
+		return // addressed to a replica of an earlier store of this node
+	}
+	p := h.findOrAddPeer(nodeID)
+	p.outbox.Messages = append(p.outbox.Messages, message)
+	p.outboxBytes += estimateMessageSize(message)
+	h.markOutput(p)
+	if p.outboxBytes >= maxEnvelopeBytes {
+		h.sendEnvelope(p)
+	}
+}
+
+func estimateMessageSize(message *pb.Message) int {
+	size := entryOverheadBytes
+	for _, entry := range message.Entries {
+		size += entryOverheadBytes + len(entry.Data)
+	}
+	return size
+}
+
+func (h *Host) markOutput(p *peer) {
+	if !p.hasOutput {
+		p.hasOutput = true
+		h.peersWithOutput = append(h.peersWithOutput, p)
+	}
+}
+
+func (h *Host) sendEnvelopes() {
+	for _, p := range h.peersWithOutput {
+		p.hasOutput = false
+		h.sendEnvelope(p)
+	}
+	h.peersWithOutput = h.peersWithOutput[:0]
+}
+
+func (h *Host) sendEnvelope(p *peer) {
+	// An envelope that cannot be sent is lost like one that the network drops.
+	if h.logStallTicks < diskStallTicks && h.Err() == nil &&
+		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {
+		h.metrics.sentEnvelopes.Inc()
+		h.metrics.sentMessages.Add(float64(len(p.outbox.Messages)))
+	}
+	clear(p.outbox.Messages)
+	p.outbox.Messages, p.outbox.Liveness, p.outboxBytes = p.outbox.Messages[:0], nil, 0
+}

@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// maxEntryBytes ends an entry; a larger command has an entry of its own.
+const maxEntryBytes = 256 << 10
+
+// proposal is an entry that this replica appended as leader and has not applied yet.
+type proposal struct {
+	id        uint64
+	term      uint64
+	startTick uint64
+	// callbacks has one element per command.
+	callbacks []func(result any, err error)
+}
+
+// fail may be called on a nil proposal.
+func (p *proposal) fail(err error) {
+	if p == nil {
+		return
+	}
+	for _, callback := range p.callbacks {
+		callback(nil, err)
+	}
+}
+
+func (r *replica) newProposal() *proposal {
+	r.host.lastRequestID++
+	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount}
+}
+
+// trackProposal records the outcome of handing p to Raft, which refuses it only if too many bytes
+// are unapplied.
+func (r *replica) trackProposal(p *proposal, refusal error) {
+	if refusal != nil {
+		p.fail(ErrOverloaded)
+		return
+	}
+	r.proposals = append(r.proposals, p)
+	r.host.metrics.entries.Inc()
+	r.markDirty()
+	r.wake()
+}
+
+// proposeCommands proposes a prefix of requests as one entry, and returns the remainder.
+func (r *replica) proposeCommands(requests []request) []request {
+	count, bodyLength := 0, 0
+	for count < len(requests) && requests[count].hostCommand == nil && bodyLength < maxEntryBytes {
+		bodyLength += binary.MaxVarintLen32 + len(requests[count].command)
+		count++
+	}
+	p := r.newProposal()
+	p.callbacks = make([]func(any, error), count)
+	data := makeEntryHeader(entryKindCommands, p.id, bodyLength)
+	for i, request := range requests[:count] {
+		data = appendField(data, request.command)
+		p.callbacks[i] = request.onResult
+	}
+	r.host.metrics.commands.Add(float64(count))
+	r.trackProposal(p, r.node.Propose(data))
+	return requests[count:]
+}
+
+// proposeHostCommand proposes command; done may be nil.
+func (r *replica) proposeHostCommand(command *pb.HostCommand, done func(any, error)) {
+	p := r.newProposal()
+	if done != nil {
+		p.callbacks = append(p.callbacks, done)
+	}
+	body, err := command.MarshalVT()
+	failStoreOnError(err)
+	data := append(makeEntryHeader(entryKindHostCommand, p.id, len(body)), body...)
+	if reconfiguration := command.GetReconfiguration(); reconfiguration != nil {
+		change := makeConfChange(r.descriptor.Replicas, reconfiguration.Replicas)
+		change.Context = data
+		err = r.node.ProposeConfChange(change)
+	} else {
+		err = r.node.Propose(data)
+	}
+	r.trackProposal(p, err)
+	r.drainReady()
+	r.leader.urgentIndex = r.log.lastIndex()
+}
+
+// takeProposal is called for each committed entry, in order, and returns its local proposal or nil.
+// Terms never decrease along a log, so a proposal of an earlier term is certain to be lost.
+func (r *replica) takeProposal(term, proposalID uint64) *proposal {
+	if len(r.proposals) > 0 && r.proposals[0].term < term {
+		r.failProposals(r.makeNotLeaderError(), func(p *proposal) bool { return p.term < term })
+	}
+	for i, p := range r.proposals {
+		if p.id == proposalID {
+			r.proposals = slices.Delete(r.proposals, i, i+1)
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *replica) failProposals(err error, matches func(*proposal) bool) {
+	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
+		if !matches(p) {
+			return false
+		}
+		p.fail(err)
+		return true
+	})
+}

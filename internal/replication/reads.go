@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// readRound is one ReadIndex exchange, shared by all reads that arrived before it started.
+type readRound struct {
+	id        uint64
+	startTick uint64
+	// index is 0 until a quorum has confirmed the leadership.
+	index     uint64
+	callbacks []func(error)
+}
+
+// Read returns a view that includes every command committed before the call. The caller checks its
+// keys against the view's descriptor, and closes it. Errors: *NotLeaderError, ErrGroupNotFound,
+// ErrOverloaded, ErrClosed, ctx.Err().
+func (h *Host) Read(ctx context.Context, groupID uint64) (*View, error) {
+	finished := make(chan error, 1)
+	h.ReadIndexAsync(groupID, func(err error) { finished <- err })
+	select {
+	case err := <-finished:
+		if err != nil {
+			return nil, err
+		}
+		return h.ReadLocal(groupID)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// ReadIndexAsync calls done, under the rules of ProposeAsync, once the local replica has applied
+// every command committed before the call. After done(nil), ReadLocal is linearizable.
+func (h *Host) ReadIndexAsync(groupID uint64, done func(err error)) {
+	h.submit(request{groupID: groupID, onRead: done})
+}
+
+// ReadLocal returns a view of the local replica, leader or not, which may be stale.
+func (h *Host) ReadLocal(groupID uint64) (*View, error) {
+	r := h.directory.find(groupID)
+	if r == nil {
+		return nil, ErrGroupNotFound
+	}
+	// The event loop replaces the published status before any row can change its owner, so a view
+	// that was opened between two equal loads matches the descriptor.
+	for status := r.published.Load(); status != nil; status = r.published.Load() {
+		view, err := h.openView(status.Descriptor)
+		if err != nil {
+			return nil, err
+		}
+		if r.published.Load() == status {
+			view.stateMachine = status.StateMachine
+			return view, nil
+		}
+		view.Close()
+	}
+	return nil, &NotLeaderError{GroupID: groupID}
+}
+
+func (h *Host) openView(descriptor *Descriptor) (*View, error) {
+	if h.Err() != nil || !h.databaseUsers.acquire() {
+		return nil, ErrClosed
+	}
+	iterator, err := h.store.database.NewIter(nil)
+	if err != nil {
+		h.databaseUsers.release()
+		return nil, err
+	}
+	return &View{descriptor: descriptor, iterator: iterator, users: &h.databaseUsers}, nil
+}
+
+func (r *replica) startReadRound(callbacks []func(error)) {
+	if len(callbacks) == 0 {
+		return
+	}
+	round := &readRound{startTick: r.host.tickCount, callbacks: callbacks}
+	if r.pendingReadCount >= maxQueuedRequests {
+		round.finish(ErrOverloaded)
+		return
+	}
+	round.id = r.requestReadIndex()
+	r.readRounds = append(r.readRounds, round)
+	r.pendingReadCount += len(callbacks)
+}
+
+func (r *replica) requestReadIndex() (roundID uint64) {
+	r.host.lastRequestID++
+	r.host.metrics.readRounds.Inc()
+	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.host.lastRequestID))
+	return r.host.lastRequestID
+}
+
+func (round *readRound) finish(err error) {
+	for _, callback := range round.callbacks {
+		callback(err)
+	}
+}
+
+func (r *replica) confirmReads(states []raft.ReadState) {
+	for _, state := range states {
+		roundID := binary.BigEndian.Uint64(state.RequestCtx)
+		if i := slices.IndexFunc(r.readRounds, func(round *readRound) bool { return round.id == roundID }); i >= 0 {
+			r.readRounds[i].index = state.Index
+		}
+	}
+}
+
+// finishReadRounds completes the oldest rounds for as long as they match.
+func (r *replica) finishReadRounds(err error, matches func(*readRound) bool) {
+	count := 0
+	for ; count < len(r.readRounds) && matches(r.readRounds[count]); count++ {
+		r.pendingReadCount -= len(r.readRounds[count].callbacks)
+		r.readRounds[count].finish(err)
+	}
+	r.readRounds = slices.Delete(r.readRounds, 0, count)
+}
+
+func (r *replica) completeReads() {
+	r.finishReadRounds(nil, func(round *readRound) bool { return round.index != 0 && round.index <= r.applied.index })
+}
+
+func (r *replica) failReads(err error) {
+	r.finishReadRounds(err, func(*readRound) bool { return true })
+}
+
+// retryReads expires old rounds and makes up for lost heartbeats: Raft confirms all earlier rounds
+// together with a later one.
+func (r *replica) retryReads() {
+	now := r.host.tickCount
+	r.finishReadRounds(&NotLeaderError{GroupID: r.groupID}, func(round *readRound) bool { return now >= round.startTick+requestTimeoutTicks })
+	if count := len(r.readRounds); count > 0 && r.readRounds[count-1].index == 0 && now >= r.readRounds[count-1].startTick+livenessIntervalTicks {
+		r.requestReadIndex()
+	}
+}

@@ -1,0 +1,146 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// drainReady takes all output from the RawNode.
+func (r *replica) drainReady() {
+	for r.node != nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		previous, previousLastIndex := r.hardState, r.log.lastIndex()
+		if state := ready.HardState; !raft.IsEmptyHardState(state) {
+			r.hardState = hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}
+		}
+		if len(ready.Entries) > 0 {
+			r.log.append(ready.Entries)
+		}
+		if ready.SoftState != nil {
+			r.changeRole(ready.RaftState, ready.Lead)
+		} else if r.hardState.term != previous.term {
+			r.changeRole(r.role, r.leaderID)
+		}
+		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.commit != previous.commit) {
+			r.wake()
+		}
+		r.committedEntries = append(r.committedEntries, ready.CommittedEntries...)
+		r.confirmReads(ready.ReadStates)
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.persist(message, previous, previousLastIndex)
+			case raftpb.MsgStorageApply: // answered by finishApply
+			default:
+				r.sendRaftMessage(message)
+			}
+		}
+	}
+}
+
+// persist queues the write of a MsgStorageAppend. A change of the commit index alone is not
+// written: it is stored with the next entries, and the applied index is a lower bound.
+func (r *replica) persist(message *raftpb.Message, previous hardState, previousLastIndex uint64) {
+	switch {
+	case len(message.Entries) > 0 || r.hardState.term != previous.term || r.hardState.vote != previous.vote:
+		r.submitWrite(logWrite{
+			hardState: r.hardState, entries: message.Entries, responses: message.Responses,
+			deleteAfter: r.log.lastIndex(), deleteThrough: previousLastIndex,
+		})
+	case r.pendingWriteCount == 0:
+		r.deliverResponses(message.Responses)
+	case len(message.Responses) > 0:
+		r.submitWrite(logWrite{responses: message.Responses})
+	}
+}
+
+// deliverResponses delivers the messages that had to wait for a log write.
+func (r *replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		switch {
+		case r.node == nil:
+			return
+		case response.GetTo() != r.id:
+			r.sendRaftMessage(response)
+		case response.GetType() == raftpb.MsgVoteResp:
+			r.recordVote(response)
+		case response.GetType() == raftpb.MsgPreVoteResp:
+			r.step(response)
+			r.drainReady()
+		default:
+			r.step(response)
+		}
+	}
+}
+
+// step passes message to the RawNode. The only errors are for messages that must be ignored, such
+// as a response from a removed replica.
+func (r *replica) step(message *raftpb.Message) {
+	_ = r.node.Step(message)
+	r.markDirty()
+}
+
+func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
+	hadLeader, wasLeader := r.leaderID != 0, r.leader != nil
+	r.role, r.leaderID, r.leaderNodeID = role, leaderID, r.findNodeID(leaderID)
+	r.leader, r.candidacy, r.suspicionTicks = nil, nil, 0
+	switch {
+	case role == raft.StateLeader:
+		r.leader = newLeaderState()
+		r.host.metrics.leaderships.Inc()
+	case role == raft.StateCandidate:
+		r.candidacy = &candidacy{}
+		r.postponeCampaign()
+	case leaderID == 0 && hadLeader:
+		r.postponeCampaign()
+	}
+	if leaderID != 0 {
+		r.successorNodeID, r.nextRetryTick = 0, 0
+	}
+	if wasLeader {
+		r.failReads(r.makeNotLeaderError())
+	}
+	r.wake()
+	r.publishStatus()
+}
+
+func (r *replica) sendRaftMessage(message *raftpb.Message) {
+	encoded := &pb.Message{
+		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
+		Index: message.GetIndex(), Commit: message.GetCommit(), Reject: message.GetReject(),
+		RejectHint: message.GetRejectHint(), Context: message.Context,
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if len(message.Entries) == 0 && !r.admitEmptyAppend(message.GetTo()) {
+			return
+		}
+		encoded.Entries = make([]*pb.Entry, len(message.Entries))
+		for i, entry := range message.Entries {
+			encoded.Entries[i] = encodeEntry(entry)
+		}
+		encoded.ReplicatedIndex = r.replicatedIndex
+	case raftpb.MsgHeartbeat:
+		r.describeAcknowledgedEntry(encoded, encoded.Commit)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		encoded.Commit = r.hardState.commit
+	}
+	r.send(message.GetTo(), encoded)
+}
+
+func decodeRaftMessage(message *pb.Message) *raftpb.Message {
+	decoded := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&message.RaftType), From: &message.FromReplicaId, To: &message.ToReplicaId,
+		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
+		Reject: &message.Reject, RejectHint: &message.RejectHint, Context: message.Context,
+	}
+	if len(message.Entries) > 0 {
+		decoded.Entries = make([]*raftpb.Entry, len(message.Entries))
+		for i, entry := range message.Entries {
+			decoded.Entries[i] = decodeEntry(entry)
+		}
+	}
+	return decoded
+}

@@ -1,0 +1,339 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightAppends  = 1024
+	maxInflightBytes    = 8 << 20
+	maxUnappliedBytes   = 32 << 20
+	maxApplyBatchBytes  = 4 << 20
+	raftElectionTimeout = 2
+)
+
+// replica is the local member of one group. Except for the first block of fields, it belongs to
+// the event loop.
+//
+// It is in one of three states. Recovering: it polls its peers' terms and has no RawNode yet.
+// Running: node is set. Frozen: it has no RawNode and ignores messages, because its rows are being
+// replaced or deleted.
+type replica struct {
+	host     *Host
+	groupID  uint64
+	id       uint64
+	startKey []byte
+	// published is nil while the rows are being replaced or deleted.
+	published    atomic.Pointer[ReplicaStatus]
+	appliedIndex atomic.Uint64
+
+	descriptor   *Descriptor
+	stateMachine StateMachine
+	log          *raftLog
+	hardState    hardState
+	applied      logPosition
+
+	node     *raft.RawNode
+	recovery *recovery
+	isFrozen bool
+	// onIdle runs once a frozen replica has no write or apply task in progress.
+	onIdle func()
+
+	// role, leaderID and hardState mirror the RawNode. They are exact between two events.
+	role         raft.StateType
+	leaderID     uint64
+	leaderNodeID uint32
+	// successorNodeID is the target of this replica's last leadership transfer.
+	successorNodeID uint32
+	leader          *leaderState
+	candidacy       *candidacy
+	// strangers holds the nodes of senders that are newer than the descriptor, by replica ID.
+	strangers map[uint64]uint32
+
+	// campaignTicks counts down to the next campaign while there is no leader.
+	campaignTicks int
+	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
+	suspicionTicks int
+	// nextRetryTick is when to repeat a term, confirmation or snapshot request.
+	nextRetryTick uint64
+
+	isConfirmed bool
+	// nonce distinguishes this run of the replica from all earlier ones.
+	nonce      uint64
+	isDiverged bool
+
+	requestState
+	committedEntries  []*raftpb.Entry
+	isApplying        bool
+	pendingWriteCount int
+	// replicatedIndex is an index that all replicas have reached, according to the leader.
+	replicatedIndex uint64
+
+	// snapshotRetryTicks holds, by recipient, the tick before which no snapshot is started.
+	snapshotRetryTicks   map[uint64]uint64
+	runningSnapshotCount int
+	checksumResults      map[uint64]chan<- checksumResult
+
+	isDirty, isAwake bool
+}
+
+// newReplica returns a recovering replica without a state machine.
+func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied logPosition, log *raftLog) (*replica, error) {
+	for _, member := range descriptor.Replicas {
+		if member.StoreId == h.store.id {
+			state.commit = max(state.commit, applied.index)
+			return &replica{
+				host: h, groupID: descriptor.GroupId, id: member.ReplicaId, startKey: descriptor.StartKey,
+				descriptor: descriptor, log: log, hardState: state, applied: applied,
+				recovery: newRecovery(descriptor), nonce: newRandomID(),
+			}, nil
+		}
+	}
+	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.id)
+}
+
+func (r *replica) getLogger() *slog.Logger {
+	return r.host.config.Logger.With("group_id", r.groupID, "replica_id", r.id)
+}
+
+// writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
+func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied logPosition) {
+	groupID := descriptor.GroupId
+	set(makeStateKey(groupID, suffixApplied), applied.encode())
+	set(makeStateKey(groupID, suffixDescriptor), descriptor)
+	set(makeStateKey(groupID, suffixHardState), state.encode())
+	set(makeStateKey(groupID, suffixTruncated), applied.encode())
+}
+
+func (h *Host) loadReplicas() error {
+	err := scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixTombstone}), func(_, value []byte) error {
+		descriptor := &Descriptor{}
+		err := descriptor.UnmarshalVT(value)
+		h.tombstones[descriptor.GroupId] = descriptor
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, _ []byte) error {
+		if key[groupPrefixLength] != suffixDescriptor {
+			return nil
+		}
+		return h.loadReplica(binary.BigEndian.Uint64(key[1:]))
+	})
+}
+
+func (h *Host) loadReplica(groupID uint64) error {
+	descriptor, state, applied, truncated := &Descriptor{}, &pb.HardState{}, &pb.LogPosition{}, &pb.LogPosition{}
+	if err := errors.Join(
+		h.store.readMessage(makeStateKey(groupID, suffixDescriptor), descriptor),
+		h.store.readMessage(makeStateKey(groupID, suffixHardState), state),
+		h.store.readMessage(makeStateKey(groupID, suffixApplied), applied),
+		h.store.readMessage(makeStateKey(groupID, suffixTruncated), truncated),
+	); err != nil {
+		return err
+	}
+	log, err := loadRaftLog(h.store, groupID, decodePosition(truncated))
+	if err != nil {
+		return err
+	}
+	if !log.contains(decodePosition(applied)) || state.Commit > log.lastIndex() {
+		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
+			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.lastIndex())
+	}
+	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, decodePosition(applied), log)
+	if err == nil {
+		err = r.loadStateMachine()
+	}
+	if err != nil {
+		return err
+	}
+	h.directory.add(r)
+	r.publishStatus()
+	r.wake()
+	return nil
+}
+
+func (r *replica) loadStateMachine() (err error) {
+	r.stateMachine, err = r.host.newStateMachine(r.descriptor)
+	return err
+}
+
+func (h *Host) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
+	view, err := h.openView(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	stateMachine, err := h.config.Application.NewStateMachine(view)
+	if err != nil {
+		return nil, fmt.Errorf("load the state machine of group %d: %w", descriptor.GroupId, err)
+	}
+	return stateMachine, nil
+}
+
+// startNode makes the replica a running follower without a leader.
+func (r *replica) startNode() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      r.id,
+		Storage: raftStorage{r},
+		Applied: r.applied.index,
+		Logger:  raftLogger{},
+		// A follower is never ticked, so with CheckQuorum it refuses to vote until ForgetLeader.
+		// A leader is ticked only to make it step down.
+		ElectionTick:              raftElectionTimeout,
+		HeartbeatTick:             1,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUnappliedBytes,
+		MaxCommittedSizePerReady:  maxApplyBatchBytes,
+	})
+	failStoreOnError(err)
+	r.node, r.recovery, r.nextRetryTick = node, nil, 0
+	r.scheduleFirstCampaign(retryTicks)
+	r.markDirty()
+}
+
+// freeze stops the replica, and calls onIdle once nothing else reads or writes its keys.
+func (r *replica) freeze(onIdle func()) {
+	r.published.Store(nil)
+	r.isFrozen, r.onIdle = true, onIdle
+	r.node, r.leader, r.candidacy, r.committedEntries = nil, nil, nil, nil
+	r.abandonRequests(r.makeNotLeaderError())
+	r.role, r.leaderID, r.leaderNodeID, r.suspicionTicks = raft.StateFollower, 0, 0, 0
+	r.markDirty()
+}
+
+func (r *replica) unfreeze() {
+	r.isFrozen = false
+	if r.recovery == nil {
+		r.startNode()
+		r.probeMembers()
+	} else {
+		r.pollTerms()
+	}
+	r.wake()
+	r.publishStatus()
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.host.dirtyReplicas = append(r.host.dirtyReplicas, r)
+	}
+}
+
+// wake makes the replica receive ticks until one of them finds nothing to wait for.
+func (r *replica) wake() {
+	if !r.isAwake {
+		r.isAwake = true
+		r.host.awakeReplicas = append(r.host.awakeReplicas, r)
+	}
+}
+
+// process does all the work that the replica's recent input has made possible.
+func (r *replica) process() {
+	r.drainReady()
+	r.dispatchRequests()
+	r.drainReady()
+	for r.startApply() {
+		r.drainReady()
+	}
+	r.completeReads()
+	r.updateBusyCount()
+	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.isApplying {
+		r.onIdle = nil
+		onIdle()
+	}
+}
+
+// tick advances the replica's timers and reports whether it must stay awake.
+func (r *replica) tick() bool {
+	switch {
+	case r.isFrozen:
+		return false
+	case r.recovery != nil:
+		if r.isRetryDue() {
+			r.pollTerms()
+		}
+		return true
+	}
+	r.expireRequests()
+	needsRepair := !r.isConfirmed || r.isDiverged
+	if needsRepair && r.leaderID != 0 && r.isRetryDue() {
+		r.requestRepair()
+	}
+	var isWaiting bool
+	if r.leader != nil {
+		isWaiting = r.tickLeader()
+	} else {
+		isWaiting = r.tickFollower()
+	}
+	r.trimLog()
+	return isWaiting || needsRepair || r.hasRequests()
+}
+
+func (r *replica) isRetryDue() bool {
+	if r.host.tickCount < r.nextRetryTick {
+		return false
+	}
+	r.nextRetryTick = r.host.tickCount + retryTicks
+	return true
+}
+
+// requestRepair asks the leader for what an unconfirmed or diverged replica needs.
+func (r *replica) requestRepair() {
+	if !r.isConfirmed {
+		r.requestConfirmation()
+	}
+	if r.isDiverged && r.leader == nil {
+		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
+	}
+}
+
+// handlePeerLoss reacts to a store that has become silent or has restarted.
+func (r *replica) handlePeerLoss(nodeID uint32) {
+	switch {
+	case r.leader != nil:
+		for _, member := range r.descriptor.Replicas {
+			if member.NodeId == nodeID {
+				r.node.ReportUnreachable(member.ReplicaId)
+				r.wake()
+			}
+		}
+	case r.node != nil && r.leaderNodeID == nodeID:
+		r.forgetLeader()
+	}
+}
+
+// handlePeerReturn reacts to a store that has become live.
+func (r *replica) handlePeerReturn(nodeID uint32) {
+	for _, member := range r.descriptor.Replicas {
+		switch {
+		case member.NodeId != nodeID || r.isFrozen:
+		case r.recovery != nil:
+			r.pollMember(member)
+		case r.leader != nil:
+			r.resynchronizeFollower(member.ReplicaId)
+		case r.leaderID == 0:
+			r.campaignTicks = min(r.campaignTicks, r.computeCampaignDelay(retryTicks))
+			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// MaxCommandBytes is the size of the largest command.
+const MaxCommandBytes = 16 << 20
+
+// request is a read, an application command or a host command on its way to a leader.
+type request struct {
+	groupID     uint64
+	command     []byte
+	hostCommand *pb.HostCommand
+	// Exactly one callback is set.
+	onResult func(result any, err error)
+	onRead   func(err error)
+}
+
+// requestState holds the unfinished requests of a replica.
+type requestState struct {
+	// queuedRequests wait for the next dispatch, or for the end of an election or a transfer.
+	queuedRequests   []request
+	proposals        []*proposal
+	readRounds       []*readRound
+	pendingReadCount int
+	isBusy           bool
+	// isApplyingProposals reports that an apply worker holds proposals of this replica.
+	isApplyingProposals bool
+}
+
+func (q request) fail(err error) {
+	if q.onRead != nil {
+		q.onRead(err)
+	} else if q.onResult != nil {
+		q.onResult(nil, err)
+	}
+}
+
+func failRequests(requests []request, err error) {
+	for _, request := range requests {
+		request.fail(err)
+	}
+}
+
+func (h *Host) submit(request request) {
+	if err := h.inbox.postRequest(request); err != nil {
+		request.fail(err)
+	}
+}
+
+// Propose replicates command, which must not be modified afterwards, and returns the state
+// machine's result. Errors: ErrOutcomeUnknown (also when ctx ends), *NotLeaderError,
+// ErrGroupNotFound, ErrOverloaded, ErrClosed.
+func (h *Host) Propose(ctx context.Context, groupID uint64, command []byte) (any, error) {
+	return awaitProposal(ctx, func(done func(any, error)) { h.ProposeAsync(groupID, command, done) })
+}
+
+// ProposeAsync is Propose with a callback, which is called exactly once, possibly before
+// ProposeAsync returns, and must not block. It is called within seconds of losing the quorum.
+func (h *Host) ProposeAsync(groupID uint64, command []byte, done func(result any, err error)) {
+	if len(command) > MaxCommandBytes {
+		done(nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes))
+		return
+	}
+	h.submit(request{groupID: groupID, command: command, onResult: done})
+}
+
+func (h *Host) executeHostCommand(ctx context.Context, groupID uint64, command *pb.HostCommand) error {
+	_, err := awaitProposal(ctx, func(done func(any, error)) {
+		h.submit(request{groupID: groupID, hostCommand: command, onResult: done})
+	})
+	return err
+}
+
+func awaitProposal(ctx context.Context, propose func(done func(any, error))) (any, error) {
+	var result any
+	finished := make(chan error, 1)
+	propose(func(value any, err error) {
+		result = value
+		finished <- err
+	})
+	select {
+	case err := <-finished:
+		return result, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+	}
+}
+
+// admitRequests moves the requests of the inbox to their replicas, and reports whether there were any.
+func (h *Host) admitRequests() bool {
+	h.requestBatch = h.inbox.takeRequests(h.requestBatch)
+	requests := h.requestBatch
+	h.requestBatch = requests[:0]
+	for _, request := range requests {
+		switch r := h.directory.byGroupID[request.groupID]; {
+		case r == nil:
+			request.fail(ErrGroupNotFound)
+		case len(r.queuedRequests) >= maxQueuedRequests:
+			request.fail(ErrOverloaded)
+		default:
+			r.queuedRequests = append(r.queuedRequests, request)
+			r.markDirty()
+		}
+	}
+	clear(requests)
+	return len(requests) > 0
+}
+
+// dispatchRequests turns the queued requests into one read round and as few entries as possible.
+func (r *replica) dispatchRequests() {
+	if len(r.queuedRequests) == 0 {
+		return
+	}
+	r.wake()
+	if r.role == raft.StateCandidate || (r.leader != nil && r.leader.transferTicks > 0) {
+		return // a leader will be known within a round trip or two
+	}
+	requests := r.queuedRequests
+	r.queuedRequests = nil
+	if r.leader == nil || r.isDiverged {
+		r.suspectLeader()
+		failRequests(requests, r.makeNotLeaderError())
+		return
+	}
+	var reads []func(error)
+	for _, request := range requests {
+		if request.onRead != nil {
+			reads = append(reads, request.onRead)
+		}
+	}
+	r.startReadRound(reads)
+	for requests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil }); len(requests) > 0; {
+		if first := requests[0]; first.hostCommand != nil {
+			r.proposeHostCommand(first.hostCommand, first.onResult)
+			requests = requests[1:]
+		} else {
+			requests = r.proposeCommands(requests)
+		}
+	}
+}
+
+// getLeaderHint returns the node to which a client should turn, or 0.
+func (r *replica) getLeaderHint() uint32 {
+	if r.leaderID == 0 {
+		return r.successorNodeID
+	}
+	return r.leaderNodeID
+}
+
+func (r *replica) makeNotLeaderError() error {
+	err := &NotLeaderError{GroupID: r.groupID}
+	if hint := r.getLeaderHint(); hint != r.host.nodeID {
+		err.LeaderNodeID = hint
+	}
+	return err
+}
+
+func (r *replica) hasRequests() bool {
+	return len(r.queuedRequests) > 0 || len(r.proposals) > 0 || len(r.readRounds) > 0
+}
+
+func (r *replica) updateBusyCount() {
+	isBusy := len(r.proposals) > 0 || len(r.readRounds) > 0 || r.isApplyingProposals
+	if isBusy && !r.isBusy {
+		r.host.busyReplicaCount++
+	} else if r.isBusy && !isBusy {
+		r.host.busyReplicaCount--
+	}
+	r.isBusy = isBusy
+}
+
+func (r *replica) expireRequests() {
+	r.failProposals(ErrOutcomeUnknown, func(p *proposal) bool { return r.host.tickCount >= p.startTick+requestTimeoutTicks })
+	r.retryReads()
+}
+
+// abandonRequests fails all requests: with ErrOutcomeUnknown if they are in the log, else with cause.
+func (r *replica) abandonRequests(cause error) {
+	requests := r.queuedRequests
+	r.queuedRequests = nil
+	failRequests(requests, cause)
+	r.failReads(cause)
+	r.failProposals(ErrOutcomeUnknown, func(*proposal) bool { return true })
+}

@@ -1,0 +1,278 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const maxReceivingSnapshots = 16
+
+var errReplicaUpToDate = errors.New("replica has already applied the snapshot's position")
+
+// snapshotSession is an accepted snapshot. Its goroutine stages the rows while the old replica, if
+// any, keeps running; the replica is frozen only for the last chunk and the atomic install.
+type snapshotSession struct {
+	nodeID uint32
+	offer  *pb.SnapshotOffer
+	chunks chan snapshotDelivery
+	ended  chan struct{}
+	// isAbandoned is set, by the event loop, once the sender is known to have died or restarted.
+	abandoned   chan struct{}
+	isAbandoned bool
+}
+
+type snapshotDelivery struct {
+	chunk   *pb.SnapshotChunk
+	payload []byte
+	result  chan error
+}
+
+// installPlan is what the event loop knows about the frozen replica that a snapshot replaces.
+type installPlan struct {
+	replica   *replica
+	hardState hardState
+	// previousEndKey exceeds the snapshot's end key if the snapshot skips a split.
+	previousEndKey []byte
+	// keepsLogSuffix is set if the log continues the snapshot, so that it may hold acknowledged entries.
+	keepsLogSuffix bool
+	err            error
+}
+
+func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer) (*pb.SnapshotOfferResponse, error) {
+	if offer.GroupDescriptor == nil || offer.Applied.GetIndex() == 0 {
+		return nil, errors.New("snapshot offer lacks a descriptor or an applied position")
+	}
+	session := &snapshotSession{
+		nodeID: rpc.PeerFromContext(ctx), offer: offer,
+		chunks: make(chan snapshotDelivery), ended: make(chan struct{}), abandoned: make(chan struct{}),
+	}
+	return callOnLoop(h, func() (*pb.SnapshotOfferResponse, error) {
+		err := h.admitSnapshot(session)
+		if errors.Is(err, errReplicaUpToDate) {
+			return &pb.SnapshotOfferResponse{IsUpToDate: true}, nil
+		}
+		return &pb.SnapshotOfferResponse{}, err
+	})
+}
+
+func (h *Host) admitSnapshot(session *snapshotSession) error {
+	if err := h.validateSnapshot(session); err != nil {
+		return err
+	}
+	if len(h.snapshotSessions) >= maxReceivingSnapshots {
+		return fmt.Errorf("store is receiving %d snapshots", len(h.snapshotSessions))
+	}
+	for _, other := range h.snapshotSessions {
+		if other.offer.GroupDescriptor.Overlaps(session.offer.GroupDescriptor) {
+			return fmt.Errorf("store is receiving an overlapping snapshot of group %d", other.offer.GroupDescriptor.GroupId)
+		}
+	}
+	if h.IsSpaceLow() {
+		return errors.New("store is low on space")
+	}
+	h.snapshotSessions[session.offer.SessionId] = session
+	h.goroutines.Go(func() {
+		h.receiveSnapshot(session)
+		close(session.ended)
+		h.inbox.postTask(func() { delete(h.snapshotSessions, session.offer.SessionId) })
+	})
+	return nil
+}
+
+// abandonSnapshots ends the sessions of a dead sender, which would block other senders.
+func (h *Host) abandonSnapshots(nodeID uint32) {
+	for _, session := range h.snapshotSessions {
+		if session.nodeID == nodeID && !session.isAbandoned {
+			session.isAbandoned = true
+			close(session.abandoned)
+		}
+	}
+}
+
+// validateSnapshot is called when the snapshot is offered, and again before it is installed.
+func (h *Host) validateSnapshot(session *snapshotSession) error {
+	offer, descriptor := session.offer, session.offer.GroupDescriptor
+	if p := h.peers[session.nodeID]; p == nil || p.incarnation != offer.Sender.GetIncarnation() {
+		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
+	}
+	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.id {
+		return fmt.Errorf("replica %d belongs to another store", offer.ToReplicaId)
+	}
+	if tombstone := h.tombstones[descriptor.GroupId]; tombstone != nil && tombstone.HasRemoved(offer.ToReplicaId) {
+		return fmt.Errorf("replica %d has been removed", offer.ToReplicaId)
+	}
+	if other := h.directory.findOverlapping(descriptor); other != nil {
+		// It is a parent that has yet to apply a split, or that was removed and has not been told.
+		other.suspectLeader()
+		return fmt.Errorf("snapshot overlaps the replica of group %d", other.groupID)
+	}
+	switch r := h.directory.byGroupID[descriptor.GroupId]; {
+	case r == nil:
+	case r.id != offer.ToReplicaId:
+		r.learnDescriptor(descriptor)
+		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
+	case r.isFrozen:
+		return errors.New("replica is being replaced or deleted")
+	default:
+		return r.validateSnapshotIndex(offer.Applied.Index)
+	}
+	return nil
+}
+
+func (r *replica) validateSnapshotIndex(index uint64) error {
+	switch {
+	case !r.isDiverged && index <= r.applied.index:
+		return errReplicaUpToDate
+	case index < r.applied.index || r.leader != nil:
+		return fmt.Errorf("replica leads, or is ahead of snapshot index %d", index)
+	}
+	return nil
+}
+
+func (h *Host) handleSnapshotChunk(ctx context.Context, chunk *pb.SnapshotChunk, payload rpc.Payload) (*rpc.Empty, rpc.Payload, error) {
+	session, err := callOnLoop(h, func() (*snapshotSession, error) { return h.snapshotSessions[chunk.SessionId], nil })
+	if session != nil && session.nodeID == rpc.PeerFromContext(ctx) {
+		delivery := snapshotDelivery{chunk: chunk, payload: payload.Bytes, result: make(chan error, 1)}
+		select {
+		case session.chunks <- delivery:
+			return &rpc.Empty{}, rpc.Payload{}, <-delivery.result
+		case <-session.ended:
+		}
+	}
+	return nil, rpc.Payload{}, errors.Join(err, fmt.Errorf("snapshot session %x has ended", chunk.SessionId))
+}
+
+func (h *Host) receiveSnapshot(session *snapshotSession) {
+	var stager *snapshotStager
+	for sequence := uint64(0); ; sequence++ {
+		var delivery snapshotDelivery
+		select {
+		case delivery = <-session.chunks:
+		case <-time.After(snapshotCallTimeout):
+			return
+		case <-session.abandoned:
+			return
+		case <-h.ctx.Done():
+			return
+		}
+		chunk := delivery.chunk
+		if stager == nil {
+			stager = h.newSnapshotStager(session.offer, chunk.IsLast)
+			defer stager.discard()
+		}
+		var err error
+		switch {
+		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(delivery.payload):
+			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
+		case chunk.IsLast:
+			err = h.installSnapshot(session, stager, delivery.payload)
+		default:
+			err = stager.addRows(delivery.payload)
+		}
+		delivery.result <- err
+		if err != nil || chunk.IsLast {
+			return
+		}
+	}
+}
+
+func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager, lastPayload []byte) error {
+	plans := make(chan installPlan, 1)
+	h.inbox.postTask(func() { h.planInstall(session, plans) })
+	var plan installPlan
+	select {
+	case plan = <-plans:
+	case <-h.ctx.Done():
+		return ErrClosed
+	}
+	if errors.Is(plan.err, errReplicaUpToDate) {
+		return nil
+	}
+	if plan.err != nil {
+		return plan.err
+	}
+	h.config.FaultHook.Reach(PointSnapshotBeforeInstall)
+	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
+	stateMachine, err := h.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
+	if err != nil {
+		// It is unknown whether the frozen replica's state is still in the store.
+		if h.ctx.Err() == nil {
+			h.store.failure.set(fmt.Errorf("install snapshot of group %d: %w", descriptor.GroupId, err))
+		}
+		return err
+	}
+	h.config.FaultHook.Reach(PointSnapshotAfterInstall)
+	h.inbox.postTask(func() {
+		r := plan.replica
+		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
+		if !plan.keepsLogSuffix {
+			r.log = newRaftLog(h.store, r.groupID, applied)
+		} else if applied.index > r.log.truncated.index {
+			r.log.truncate(applied.index)
+		}
+		if r.recovery != nil && descriptor.Generation > r.recovery.descriptor.Generation {
+			r.recovery.descriptor = descriptor
+		}
+		h.metrics.installedSnapshots.Inc()
+		r.subscribeToMembers()
+		r.unfreeze()
+	})
+	return nil
+}
+
+// planInstall freezes the replica, creating it if necessary to reserve its span, and sends one plan.
+func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
+	if err := h.validateSnapshot(session); err != nil {
+		plans <- installPlan{err: err}
+		return
+	}
+	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
+	r := h.directory.byGroupID[descriptor.GroupId]
+	isNew := r == nil
+	if isNew {
+		// It starts as a recovering replica: the store may have held it before a rollback.
+		var err error
+		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, applied))
+		failStoreOnError(err)
+		h.directory.add(r)
+	}
+	r.drainReady()
+	r.freeze(func() {
+		if err := r.validateSnapshotIndex(applied.index); err != nil && !isNew {
+			r.unfreeze() // its last apply task has overtaken the snapshot
+			plans <- installPlan{err: err}
+			return
+		}
+		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey, keepsLogSuffix: r.log.contains(applied)}
+		plan.hardState.commit = max(plan.hardState.commit, applied.index)
+		if plan.hardState.term < applied.term {
+			plan.hardState.term, plan.hardState.vote = applied.term, noCandidateID
+		}
+		plans <- plan
+	})
+}
+
+func (h *Host) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
+	if err := stager.addRows(lastPayload); err != nil {
+		return nil, err
+	}
+	obsoleteLog := makeGroupSpan(prefixLog, descriptor.GroupId)
+	if plan.keepsLogSuffix {
+		obsoleteLog.End = makeLogKey(descriptor.GroupId, applied.index+1)
+	}
+	obsoleteSpans := []Span{obsoleteLog}
+	if !bytes.Equal(plan.previousEndKey, descriptor.EndKey) {
+		// The children of the skipped splits arrive as snapshots of their own.
+		obsoleteSpans = append(obsoleteSpans, h.config.Application.RowSpans(descriptor.EndKey, plan.previousEndKey)...)
+	}
+	if err := stager.commit(obsoleteSpans, plan.hardState); err != nil {
+		return nil, err
+	}
+	return h.newStateMachine(descriptor)
+}

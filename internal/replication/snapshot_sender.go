@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	maxSendingSnapshots = 9
+	snapshotChunkBytes  = 2 << 20
+	snapshotCallTimeout = 20 * time.Second
+	// snapshotPendingTick is the retry tick of a snapshot that is queued or being sent.
+	snapshotPendingTick = math.MaxUint64
+)
+
+type snapshotJob struct {
+	replica   *replica
+	recipient *pb.Replica
+}
+
+func computeChunkChecksum(payload []byte) uint32 {
+	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
+}
+
+// handleSnapshotRequest serves a replica that does not exist yet or has diverged. A snapshot holds
+// only committed state, so any replica may send one. Without a leader all do: the missing replicas
+// may be the ones whose votes the group needs.
+func (r *replica) handleSnapshotRequest(replicaID uint64) {
+	if member := r.descriptor.FindReplica(replicaID); member != nil && (r.leader != nil || r.leaderID == 0) {
+		r.scheduleSnapshot(member)
+	}
+}
+
+func (r *replica) isSnapshotPending(replicaID uint64) bool {
+	return r.snapshotRetryTicks[replicaID] == snapshotPendingTick
+}
+
+func (r *replica) scheduleSnapshot(recipient *pb.Replica) {
+	h := r.host
+	if r.isDiverged || !h.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
+		return
+	}
+	if r.snapshotRetryTicks == nil {
+		r.snapshotRetryTicks = map[uint64]uint64{}
+	}
+	r.snapshotRetryTicks[recipient.ReplicaId] = snapshotPendingTick
+	h.snapshotQueue = append(h.snapshotQueue, snapshotJob{r, recipient})
+	h.startQueuedSnapshots()
+}
+
+func (h *Host) startQueuedSnapshots() {
+	for len(h.snapshotQueue) > 0 && h.sendingSnapshotCount < maxSendingSnapshots {
+		r, recipient := h.snapshotQueue[0].replica, h.snapshotQueue[0].recipient
+		h.snapshotQueue = h.snapshotQueue[1:]
+		if r.isFrozen || r.isDiverged || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
+			delete(r.snapshotRetryTicks, recipient.ReplicaId)
+			continue
+		}
+		view, err := h.openView(r.descriptor)
+		failStoreOnError(err)
+		h.sendingSnapshotCount++
+		r.runningSnapshotCount++
+		h.goroutines.Go(func() {
+			defer view.Close()
+			index, err := h.sendSnapshot(view, recipient)
+			h.inbox.postTask(func() { r.finishSnapshot(recipient, index, err) })
+		})
+	}
+}
+
+func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error) {
+	h := r.host
+	h.sendingSnapshotCount--
+	r.runningSnapshotCount--
+	// The delay also lets requests that were sent before the snapshot arrived expire.
+	r.snapshotRetryTicks[recipient.ReplicaId] = h.tickCount + retryTicks
+	if err != nil {
+		r.getLogger().Debug("snapshot not delivered", "peer_node_id", recipient.NodeId, "error", err)
+	} else if r.leader != nil {
+		// The recipient durably has the committed entries up to index, which is what this response says.
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.term), Index: &index})
+		r.wake()
+	}
+	h.startQueuedSnapshots()
+}
+
+// sendSnapshot streams view, one chunk at a time, and returns its applied index.
+func (h *Host) sendSnapshot(view *View, recipient *pb.Replica) (uint64, error) {
+	offer := &pb.SnapshotOffer{
+		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
+		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{},
+	}
+	value, _, err := view.Get(makeStateKey(view.descriptor.GroupId, suffixApplied))
+	if err = errors.Join(err, offer.Applied.UnmarshalVT(value)); err != nil {
+		return 0, fmt.Errorf("read the applied position: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
+	response, err := h.methods.snapshotOffer.Call(ctx, h.config.Transport, recipient.NodeId, rpc.LaneRepair, offer)
+	cancel()
+	if err != nil || response.IsUpToDate {
+		return offer.Applied.Index, err
+	}
+
+	chunk, payload := &pb.SnapshotChunk{SessionId: offer.SessionId}, []byte(nil)
+	sendChunk := func() error {
+		ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
+		defer cancel()
+		chunk.PayloadCrc32C = computeChunkChecksum(payload)
+		_, reply, err := h.methods.snapshotChunk.CallWithPayload(ctx, h.config.Transport, recipient.NodeId, rpc.LaneRepair, chunk, rpc.Payload{Bytes: payload})
+		reply.Release()
+		chunk.Sequence++
+		payload = payload[:0] // a reply proves that the transport has finished with it
+		return err
+	}
+	err = h.scanDataRows(view, func(key, value []byte) error {
+		if payload = appendField(appendField(payload, key), value); len(payload) < snapshotChunkBytes {
+			return nil
+		}
+		return sendChunk()
+	})
+	if err != nil {
+		return 0, err
+	}
+	chunk.IsLast = true
+	return offer.Applied.Index, sendChunk()
+}
+
+// scanDataRows visits the group-local rows and the rows of view in key order.
+func (h *Host) scanDataRows(view *View, visit func(key, value []byte) error) error {
+	for _, span := range h.listDataSpans(view.descriptor) {
+		if err := view.Scan(span, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

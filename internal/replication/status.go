@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+// ReplicaStatus is the state of a local replica.
+type ReplicaStatus struct {
+	Descriptor   *Descriptor
+	StateMachine StateMachine
+	// IsLeader can be stale, and a new leader may still be applying old commands; Read confirms it.
+	IsLeader bool
+	// LeaderNodeID is 0 when no leader is known.
+	LeaderNodeID uint32
+	Term         uint64
+	AppliedIndex uint64
+	// IsConfirmed is false until the replica has proved that it missed nothing while it was down.
+	IsConfirmed bool
+}
+
+// Status returns the state of the local replica of groupID. A replica is not found while it is
+// installing a snapshot.
+func (h *Host) Status(groupID uint64) (status ReplicaStatus, found bool) {
+	return h.directory.find(groupID).getStatus()
+}
+
+// Lookup returns the state of the local replica that owns key.
+func (h *Host) Lookup(key []byte) (status ReplicaStatus, found bool) {
+	status, found = h.directory.findPreceding(key).getStatus()
+	if !found || !status.Descriptor.ContainsKey(key) {
+		return ReplicaStatus{}, false
+	}
+	return status, true
+}
+
+// ListReplicas returns the state of all local replicas in key order.
+func (h *Host) ListReplicas() []ReplicaStatus {
+	h.directory.mutex.RLock()
+	defer h.directory.mutex.RUnlock()
+	statuses := make([]ReplicaStatus, 0, len(h.directory.ordered))
+	for _, r := range h.directory.ordered {
+		if status, found := r.getStatus(); found {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// getStatus may be called from any goroutine, and on a nil replica.
+func (r *replica) getStatus() (ReplicaStatus, bool) {
+	if r == nil {
+		return ReplicaStatus{}, false
+	}
+	published := r.published.Load()
+	if published == nil {
+		return ReplicaStatus{}, false
+	}
+	status := *published
+	status.AppliedIndex = r.appliedIndex.Load()
+	return status, true
+}
+
+// storeStatus makes the replica's state visible to other goroutines.
+func (r *replica) storeStatus() {
+	if !r.isApplying {
+		r.appliedIndex.Store(r.applied.index)
+	}
+	r.published.Store(&ReplicaStatus{
+		Descriptor: r.descriptor, StateMachine: r.stateMachine, IsLeader: r.leader != nil,
+		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.isConfirmed,
+	})
+}
+
+// publishStatus is storeStatus with a notification of the application.
+func (r *replica) publishStatus() {
+	r.storeStatus()
+	if notify := r.host.config.OnReplicaChange; notify != nil {
+		status, _ := r.getStatus()
+		notify(status)
+	}
+}
+
+// replicaDirectory indexes the local replicas. Only the event loop changes it, and the loop reads
+// it without the mutex. A group's start key never changes.
+type replicaDirectory struct {
+	mutex     sync.RWMutex
+	byGroupID map[uint64]*replica
+	ordered   []*replica
+}
+
+func (d *replicaDirectory) find(groupID uint64) *replica {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.byGroupID[groupID]
+}
+
+// findPreceding returns the last replica that starts at or before key, or nil.
+func (d *replicaDirectory) findPreceding(key []byte) *replica {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	switch position, found := d.search(key); {
+	case found:
+		return d.ordered[position]
+	case position > 0:
+		return d.ordered[position-1]
+	}
+	return nil
+}
+
+// findOverlapping returns a replica of another group that overlaps descriptor, or nil.
+func (d *replicaDirectory) findOverlapping(descriptor *Descriptor) *replica {
+	position, _ := d.search(descriptor.StartKey)
+	// Spans are disjoint, so only the predecessor and the first other successor need a check.
+	for _, r := range d.ordered[max(position-1, 0):min(position+2, len(d.ordered))] {
+		if r.groupID != descriptor.GroupId && r.descriptor.Overlaps(descriptor) {
+			return r
+		}
+	}
+	return nil
+}
+
+func (d *replicaDirectory) search(key []byte) (position int, found bool) {
+	return slices.BinarySearchFunc(d.ordered, key, func(r *replica, key []byte) int { return bytes.Compare(r.startKey, key) })
+}
+
+func (d *replicaDirectory) add(r *replica) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	position, _ := d.search(r.startKey)
+	d.ordered = slices.Insert(d.ordered, position, r)
+	d.byGroupID[r.groupID] = r
+}
+
+func (d *replicaDirectory) remove(r *replica) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	position, _ := d.search(r.startKey)
+	d.ordered = slices.Delete(d.ordered, position, position+1)
+	delete(d.byGroupID, r.groupID)
+}

@@ -1,0 +1,217 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+const (
+	storeFormatVersion = 1
+
+	// The entries of Config.Directory.
+	databaseDirectory   = "database"
+	snapshotDirectory   = "incoming"
+	quarantineDirectory = "corrupt"
+
+	driveCheckInterval = time.Second
+	// The reserve holds the memtable flushes and compactions that deletes need to free space.
+	reserveFraction = 50
+	minReserveBytes = 256 << 20
+)
+
+// store is the Pebble database of a host, with its identity and health.
+type store struct {
+	config   *Config
+	fs       vfs.FS
+	options  *pebble.Options
+	database *pebble.DB
+	id       uint64
+	failure  *failureLatch
+	// hasQuarantine reports that this store replaces a corrupt one.
+	hasQuarantine bool
+	isSpaceLow    atomic.Bool
+}
+
+// openStore opens the database, and starts an empty one if it is corrupt.
+func openStore(config *Config) (*store, error) {
+	s, err := openDatabase(config)
+	if errors.Is(err, ErrCorrupt) {
+		config.Logger.Error("store is corrupt; starting empty", "directory", config.Directory, "error", err)
+		if err = quarantineDatabase(config); err == nil {
+			s, err = openDatabase(config)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	}
+	return s, nil
+}
+
+func quarantineDatabase(config *Config) error {
+	destination := config.FS.PathJoin(config.Directory, quarantineDirectory)
+	if err := config.FS.RemoveAll(destination); err != nil {
+		return err
+	}
+	if err := config.FS.Rename(config.FS.PathJoin(config.Directory, databaseDirectory), destination); err != nil {
+		return err
+	}
+	directory, err := config.FS.OpenDir(config.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func openDatabase(config *Config) (*store, error) {
+	s := &store{config: config, failure: newFailureLatch()}
+	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
+	s.options = s.makeOptions()
+	var err error
+	if s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options); err != nil {
+		if cause := s.failure.get(); cause != nil {
+			return nil, cause
+		}
+		if pebble.IsCorruptionError(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil, err
+	}
+	if err := errors.Join(s.loadIdentity(), s.resetSnapshotDirectory(), s.failure.get()); err != nil {
+		return nil, errors.Join(err, s.database.Close())
+	}
+	_, err = s.fs.Stat(s.joinPath(quarantineDirectory))
+	s.hasQuarantine = err == nil
+	s.checkDrive()
+	return s, nil
+}
+
+func (s *store) joinPath(elements ...string) string {
+	return s.fs.PathJoin(append([]string{s.config.Directory}, elements...)...)
+}
+
+func (s *store) makeOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:     s.fs,
+		Logger: pebbleLogger{s.config.Logger, s.failure},
+		// Older formats cannot tell a damaged WAL from a torn one, and drop synced writes silently.
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   s.config.CacheBytes,
+		MemTableSize:                s.config.MemTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       200,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.failure.set(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	options.EnsureDefaults()
+	return options
+}
+
+func (s *store) loadIdentity() error {
+	key, nodeID := []byte{prefixStore}, s.config.Transport.NodeID()
+	identity := &pb.StoreIdentity{}
+	err := s.readMessage(key, identity)
+	if errors.Is(err, pebble.ErrNotFound) {
+		identity = &pb.StoreIdentity{FormatVersion: storeFormatVersion, NodeId: nodeID, StoreId: newRandomID()}
+		batch := newBatch(s.database, nil)
+		batch.setMessage(key, identity)
+		if err = s.commit(batch, pebble.Sync); err == nil {
+			// The first WAL predates the format upgrade; the flush retires it.
+			err = s.database.Flush()
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case identity.FormatVersion != storeFormatVersion:
+		return fmt.Errorf("format version %d, expected %d", identity.FormatVersion, storeFormatVersion)
+	case identity.NodeId != nodeID:
+		return fmt.Errorf("the store belongs to node %d, not to node %d", identity.NodeId, nodeID)
+	}
+	s.id = identity.StoreId
+	return nil
+}
+
+func (s *store) resetSnapshotDirectory() error {
+	path := s.joinPath(snapshotDirectory)
+	if err := s.fs.RemoveAll(path); err != nil {
+		return err
+	}
+	return s.fs.MkdirAll(path, 0o755)
+}
+
+func (s *store) readMessage(key []byte, message interface{ UnmarshalVT([]byte) error }) error {
+	value, closer, err := s.database.Get(key)
+	if err != nil {
+		return fmt.Errorf("read key %x: %w", key, err)
+	}
+	return errors.Join(message.UnmarshalVT(value), closer.Close())
+}
+
+func (s *store) newIterator(span Span) (*pebble.Iterator, error) {
+	return s.database.NewIter(span.makeIterOptions())
+}
+
+// commit applies and releases batch. An error has failed the store.
+func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
+	if err := batch.commit(options); err != nil {
+		s.failure.set(fmt.Errorf("commit batch: %w", err))
+	}
+	return s.failure.get()
+}
+
+// close closes the database. A corrupt one is moved aside, so that the next open starts empty.
+func (s *store) close() error {
+	cause := s.failure.get()
+	err := s.database.Close()
+	if errors.Is(cause, ErrCorrupt) {
+		return quarantineDatabase(s.config)
+	}
+	if cause != nil {
+		return nil // err can only be a consequence of cause
+	}
+	return err
+}
+
+func (s *store) monitorDrive(ctx context.Context) {
+	ticker := time.NewTicker(driveCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.checkDrive()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// checkDrive measures the free space, and detects a deleted directory, whose open files would
+// continue to accept writes.
+func (s *store) checkDrive() {
+	if _, err := s.fs.Stat(s.joinPath(databaseDirectory, "LOCK")); err != nil {
+		s.failure.set(fmt.Errorf("store directory is gone: %w", err))
+	}
+	if usage, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
+		reserve := min(max(usage.TotalBytes/reserveFraction, minReserveBytes), usage.TotalBytes/4)
+		s.isSpaceLow.Store(usage.AvailBytes < reserve)
+	}
+}
+
+// newRandomID returns a nonzero ID that no other process, earlier or later, is expected to draw.
+func newRandomID() uint64 { return max(rand.Uint64(), 1) }
