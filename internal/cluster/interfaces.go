@@ -68,7 +68,7 @@ const (
 
 // ExtentQuery selects a page of extent rows in ID order.
 type ExtentQuery struct {
-	GroupIDs []uint32
+	GroupIDs []uint32 // An empty list selects nothing.
 	Filter   ExtentFilter
 	AfterID  uint64
 	Limit    int

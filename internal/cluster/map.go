@@ -81,6 +81,14 @@ func (m *Map) Settings() *clusterpb.Settings { return m.Header.Settings }
 // FindBucket returns the undeleted bucket with that name, or nil.
 func (m *Map) FindBucket(name string) *clusterpb.Bucket { return m.bucketsByName[name] }
 
+// CountBuckets returns the number of undeleted buckets.
+func (m *Map) CountBuckets() int { return len(m.bucketsByName) }
+
+// AcceptsExtents reports whether control allocates extents in group.
+func AcceptsExtents(group *clusterpb.Group) bool {
+	return group.State == clusterpb.Group_ACTIVE && group.Move == nil
+}
+
 // IsDriveUsable reports whether the drive's shards count toward durability.
 func (m *Map) IsDriveUsable(driveID uint64) bool {
 	drive := m.Drives[driveID]

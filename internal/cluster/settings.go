@@ -24,6 +24,8 @@ func DefaultSettings() *clusterpb.Settings {
 		QuarantinePeriodMs:       day.Milliseconds(),
 		AbandonedUploadAgeMs:     (7 * day).Milliseconds(),
 		CompactionGarbagePercent: 30,
+		VoterReplacementDelayMs:  (20 * time.Second).Milliseconds(),
+		MaxConcurrentMoves:       256,
 	}
 }
 

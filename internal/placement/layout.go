@@ -17,6 +17,8 @@ type Drive struct {
 	// Eligible is true if the drive may receive slots. Other drives only constrain the spread of
 	// the groups that they are in.
 	Eligible bool
+	// Full is true if an eligible drive has no room for now. It can give up slots, but receives none.
+	Full bool
 }
 
 // Group describes one placement group.
@@ -125,14 +127,17 @@ func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
 	}
 }
 
-// TargetGroupCount returns the number of groups of the given width at which the mean eligible
-// drive is in GroupsPerDrive groups.
-func (l *Layout) TargetGroupCount(width int) int {
-	driveCount := 0
+// CountMissingGroups returns the number of new groups of the given width after which the mean
+// eligible drive is in GroupsPerDrive groups.
+func (l *Layout) CountMissingGroups(width int) int {
+	slotCount := 0
 	for _, site := range l.sites {
-		driveCount += len(site.eligibleDrives)
+		slotCount += len(site.eligibleDrives) * GroupsPerDrive
 	}
-	return max(1, driveCount*GroupsPerDrive/width)
+	for _, group := range l.groups {
+		slotCount -= len(group.Drives)
+	}
+	return max(0, slotCount/width)
 }
 
 // CreateGroups adds count groups with consecutive IDs from firstID and returns them. It prefers the
@@ -238,7 +243,7 @@ func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveStat
 		if bestPenalty == 0 && cost >= bestCost {
 			continue
 		}
-		if drive.inGroup || drive.storedBytes+float64(group.SlotBytes) > float64(drive.CapacityBytes) {
+		if drive.inGroup || drive.Full || drive.storedBytes+float64(group.SlotBytes) > float64(drive.CapacityBytes) {
 			continue
 		}
 		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)

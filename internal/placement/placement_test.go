@@ -44,7 +44,7 @@ func getEqualCapacity(Node) uint64 { return terabyte }
 func createGroups(t *testing.T, drives []Drive, width int) *Layout {
 	t.Helper()
 	layout := NewLayout(drives, nil, newRandom())
-	if _, err := layout.CreateGroups(1, layout.TargetGroupCount(width), width); err != nil {
+	if _, err := layout.CreateGroups(1, layout.CountMissingGroups(width), width); err != nil {
 		t.Fatal(err)
 	}
 	return layout

@@ -484,7 +484,6 @@ func (x *Header) GetSettings() *Settings {
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	DeclaredLost  bool                   `protobuf:"varint,2,opt,name=declared_lost,json=declaredLost,proto3" json:"declared_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,13 +525,6 @@ func (x *Site) GetName() string {
 	return ""
 }
 
-func (x *Site) GetDeclaredLost() bool {
-	if x != nil {
-		return x.DeclaredLost
-	}
-	return false
-}
-
 // Settings are adjustable at run time. cluster.DefaultSettings has the defaults.
 type Settings struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -554,6 +546,8 @@ type Settings struct {
 	QuarantinePeriodMs       int64                  `protobuf:"varint,16,opt,name=quarantine_period_ms,json=quarantinePeriodMs,proto3" json:"quarantine_period_ms,omitempty"`
 	AbandonedUploadAgeMs     int64                  `protobuf:"varint,17,opt,name=abandoned_upload_age_ms,json=abandonedUploadAgeMs,proto3" json:"abandoned_upload_age_ms,omitempty"`
 	CompactionGarbagePercent uint32                 `protobuf:"varint,18,opt,name=compaction_garbage_percent,json=compactionGarbagePercent,proto3" json:"compaction_garbage_percent,omitempty"` // An extent with this share of garbage is rewritten.
+	VoterReplacementDelayMs  int64                  `protobuf:"varint,19,opt,name=voter_replacement_delay_ms,json=voterReplacementDelayMs,proto3" json:"voter_replacement_delay_ms,omitempty"`  // Heartbeat silence after which a spare replaces a voter.
+	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -710,6 +704,20 @@ func (x *Settings) GetAbandonedUploadAgeMs() int64 {
 func (x *Settings) GetCompactionGarbagePercent() uint32 {
 	if x != nil {
 		return x.CompactionGarbagePercent
+	}
+	return 0
+}
+
+func (x *Settings) GetVoterReplacementDelayMs() int64 {
+	if x != nil {
+		return x.VoterReplacementDelayMs
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxConcurrentMoves() uint32 {
+	if x != nil {
+		return x.MaxConcurrentMoves
 	}
 	return 0
 }
@@ -1782,6 +1790,193 @@ func (x *Extent) GetCopiedMoveId() uint64 {
 	return 0
 }
 
+// GroupSummary aggregates the extent rows of one placement group.
+type GroupSummary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Classes []*ExtentClass         `protobuf:"bytes,2,rep,name=classes,proto3" json:"classes,omitempty"` // Sorted; none is empty.
+	// Cumulative shard blocks, of all slots, that were rebuilt, copied for a move, and scrubbed.
+	RepairedBlocks uint64 `protobuf:"varint,3,opt,name=repaired_blocks,json=repairedBlocks,proto3" json:"repaired_blocks,omitempty"`
+	CopiedBlocks   uint64 `protobuf:"varint,4,opt,name=copied_blocks,json=copiedBlocks,proto3" json:"copied_blocks,omitempty"`
+	ScrubbedBlocks uint64 `protobuf:"varint,5,opt,name=scrubbed_blocks,json=scrubbedBlocks,proto3" json:"scrubbed_blocks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupSummary) Reset() {
+	*x = GroupSummary{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSummary) ProtoMessage() {}
+
+func (x *GroupSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
+func (*GroupSummary) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GroupSummary) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupSummary) GetClasses() []*ExtentClass {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+func (x *GroupSummary) GetRepairedBlocks() uint64 {
+	if x != nil {
+		return x.RepairedBlocks
+	}
+	return 0
+}
+
+func (x *GroupSummary) GetCopiedBlocks() uint64 {
+	if x != nil {
+		return x.CopiedBlocks
+	}
+	return 0
+}
+
+func (x *GroupSummary) GetScrubbedBlocks() uint64 {
+	if x != nil {
+		return x.ScrubbedBlocks
+	}
+	return 0
+}
+
+// ExtentClass holds the totals of the extents that agree in fields 1 to 5.
+type ExtentClass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
+	Geometry      uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
+	MissingSlots  uint64                 `protobuf:"varint,3,opt,name=missing_slots,json=missingSlots,proto3" json:"missing_slots,omitempty"`
+	CopiedMoveId  uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
+	Unrecoverable bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	ExtentCount   uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	BlockCount    uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	RecordBytes   uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	GarbageBytes  uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentClass) Reset() {
+	*x = ExtentClass{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentClass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentClass) ProtoMessage() {}
+
+func (x *ExtentClass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
+func (*ExtentClass) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExtentClass) GetState() Extent_State {
+	if x != nil {
+		return x.State
+	}
+	return Extent_OPEN
+}
+
+func (x *ExtentClass) GetGeometry() uint32 {
+	if x != nil {
+		return x.Geometry
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetMissingSlots() uint64 {
+	if x != nil {
+		return x.MissingSlots
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetCopiedMoveId() uint64 {
+	if x != nil {
+		return x.CopiedMoveId
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetUnrecoverable() bool {
+	if x != nil {
+		return x.Unrecoverable
+	}
+	return false
+}
+
+func (x *ExtentClass) GetExtentCount() uint64 {
+	if x != nil {
+		return x.ExtentCount
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetRecordBytes() uint64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *ExtentClass) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
 // Locator addresses one record: a contiguous piece of an object inside one stripe.
 type Locator struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1798,7 +1993,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2005,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2018,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -1886,7 +2081,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2093,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2106,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -1952,10 +2147,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11collectable_epoch\x18\x06 \x01(\x04R\x10collectableEpoch\x12-\n" +
 	"\x12index_bootstrapped\x18\a \x01(\bR\x11indexBootstrapped\x126\n" +
-	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\"?\n" +
+	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rdeclared_lost\x18\x02 \x01(\bR\fdeclaredLost\"\xc7\x06\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -1976,7 +2170,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x16collection_interval_ms\x18\x0f \x01(\x03R\x14collectionIntervalMs\x120\n" +
 	"\x14quarantine_period_ms\x18\x10 \x01(\x03R\x12quarantinePeriodMs\x125\n" +
 	"\x17abandoned_upload_age_ms\x18\x11 \x01(\x03R\x14abandonedUploadAgeMs\x12<\n" +
-	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\"\xf2\x03\n" +
+	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\x12;\n" +
+	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
+	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\"\xf2\x03\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2109,7 +2305,24 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\x0f\n" +
-	"\vQUARANTINED\x10\x02\"\xe4\x01\n" +
+	"\vQUARANTINED\x10\x02\"\xd9\x01\n" +
+	"\fGroupSummary\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x127\n" +
+	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
+	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
+	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xdc\x02\n" +
+	"\vExtentClass\x124\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
+	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12#\n" +
+	"\rmissing_slots\x18\x03 \x01(\x04R\fmissingSlots\x12$\n" +
+	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
+	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12!\n" +
+	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
+	"\vblock_count\x18\a \x01(\x04R\n" +
+	"blockCount\x12!\n" +
+	"\frecord_bytes\x18\b \x01(\x04R\vrecordBytes\x12#\n" +
+	"\rgarbage_bytes\x18\t \x01(\x04R\fgarbageBytes\"\xe4\x01\n" +
 	"\aLocator\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12!\n" +
@@ -2135,30 +2348,32 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(Node_State)(0),     // 0: tristore.cluster.Node.State
-	(Drive_State)(0),    // 1: tristore.cluster.Drive.State
-	(Group_State)(0),    // 2: tristore.cluster.Group.State
-	(Bucket_State)(0),   // 3: tristore.cluster.Bucket.State
-	(Extent_State)(0),   // 4: tristore.cluster.Extent.State
-	(*MapUpdate)(nil),   // 5: tristore.cluster.MapUpdate
-	(*Header)(nil),      // 6: tristore.cluster.Header
-	(*Site)(nil),        // 7: tristore.cluster.Site
-	(*Settings)(nil),    // 8: tristore.cluster.Settings
-	(*Node)(nil),        // 9: tristore.cluster.Node
-	(*Roles)(nil),       // 10: tristore.cluster.Roles
-	(*Drive)(nil),       // 11: tristore.cluster.Drive
-	(*DriveReport)(nil), // 12: tristore.cluster.DriveReport
-	(*Group)(nil),       // 13: tristore.cluster.Group
-	(*SlotMove)(nil),    // 14: tristore.cluster.SlotMove
-	(*Cell)(nil),        // 15: tristore.cluster.Cell
-	(*Bucket)(nil),      // 16: tristore.cluster.Bucket
-	(*AccessKey)(nil),   // 17: tristore.cluster.AccessKey
-	(*Scope)(nil),       // 18: tristore.cluster.Scope
-	(*Extent)(nil),      // 19: tristore.cluster.Extent
-	(*Locator)(nil),     // 20: tristore.cluster.Locator
-	(*ExtentBytes)(nil), // 21: tristore.cluster.ExtentBytes
+	(Node_State)(0),      // 0: tristore.cluster.Node.State
+	(Drive_State)(0),     // 1: tristore.cluster.Drive.State
+	(Group_State)(0),     // 2: tristore.cluster.Group.State
+	(Bucket_State)(0),    // 3: tristore.cluster.Bucket.State
+	(Extent_State)(0),    // 4: tristore.cluster.Extent.State
+	(*MapUpdate)(nil),    // 5: tristore.cluster.MapUpdate
+	(*Header)(nil),       // 6: tristore.cluster.Header
+	(*Site)(nil),         // 7: tristore.cluster.Site
+	(*Settings)(nil),     // 8: tristore.cluster.Settings
+	(*Node)(nil),         // 9: tristore.cluster.Node
+	(*Roles)(nil),        // 10: tristore.cluster.Roles
+	(*Drive)(nil),        // 11: tristore.cluster.Drive
+	(*DriveReport)(nil),  // 12: tristore.cluster.DriveReport
+	(*Group)(nil),        // 13: tristore.cluster.Group
+	(*SlotMove)(nil),     // 14: tristore.cluster.SlotMove
+	(*Cell)(nil),         // 15: tristore.cluster.Cell
+	(*Bucket)(nil),       // 16: tristore.cluster.Bucket
+	(*AccessKey)(nil),    // 17: tristore.cluster.AccessKey
+	(*Scope)(nil),        // 18: tristore.cluster.Scope
+	(*Extent)(nil),       // 19: tristore.cluster.Extent
+	(*GroupSummary)(nil), // 20: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),  // 21: tristore.cluster.ExtentClass
+	(*Locator)(nil),      // 22: tristore.cluster.Locator
+	(*ExtentBytes)(nil),  // 23: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -2178,11 +2393,13 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	3,  // 14: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
 	18, // 15: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	4,  // 16: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 17: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	4,  // 18: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2196,7 +2413,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

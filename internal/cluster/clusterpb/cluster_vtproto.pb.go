@@ -121,7 +121,6 @@ func (m *Site) CloneVT() *Site {
 	}
 	r := new(Site)
 	r.Name = m.Name
-	r.DeclaredLost = m.DeclaredLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -156,6 +155,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
 	r.AbandonedUploadAgeMs = m.AbandonedUploadAgeMs
 	r.CompactionGarbagePercent = m.CompactionGarbagePercent
+	r.VoterReplacementDelayMs = m.VoterReplacementDelayMs
+	r.MaxConcurrentMoves = m.MaxConcurrentMoves
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -444,6 +445,58 @@ func (m *Extent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *GroupSummary) CloneVT() *GroupSummary {
+	if m == nil {
+		return (*GroupSummary)(nil)
+	}
+	r := new(GroupSummary)
+	r.GroupId = m.GroupId
+	r.RepairedBlocks = m.RepairedBlocks
+	r.CopiedBlocks = m.CopiedBlocks
+	r.ScrubbedBlocks = m.ScrubbedBlocks
+	if rhs := m.Classes; rhs != nil {
+		tmpContainer := make([]*ExtentClass, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Classes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GroupSummary) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ExtentClass) CloneVT() *ExtentClass {
+	if m == nil {
+		return (*ExtentClass)(nil)
+	}
+	r := new(ExtentClass)
+	r.State = m.State
+	r.Geometry = m.Geometry
+	r.MissingSlots = m.MissingSlots
+	r.CopiedMoveId = m.CopiedMoveId
+	r.Unrecoverable = m.Unrecoverable
+	r.ExtentCount = m.ExtentCount
+	r.BlockCount = m.BlockCount
+	r.RecordBytes = m.RecordBytes
+	r.GarbageBytes = m.GarbageBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ExtentClass) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Locator) CloneVT() *Locator {
 	if m == nil {
 		return (*Locator)(nil)
@@ -681,9 +734,6 @@ func (this *Site) EqualVT(that *Site) bool {
 	if this.Name != that.Name {
 		return false
 	}
-	if this.DeclaredLost != that.DeclaredLost {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -752,6 +802,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.CompactionGarbagePercent != that.CompactionGarbagePercent {
+		return false
+	}
+	if this.VoterReplacementDelayMs != that.VoterReplacementDelayMs {
+		return false
+	}
+	if this.MaxConcurrentMoves != that.MaxConcurrentMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1215,6 +1271,94 @@ func (this *Extent) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *GroupSummary) EqualVT(that *GroupSummary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.GroupId != that.GroupId {
+		return false
+	}
+	if len(this.Classes) != len(that.Classes) {
+		return false
+	}
+	for i, vx := range this.Classes {
+		vy := that.Classes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ExtentClass{}
+			}
+			if q == nil {
+				q = &ExtentClass{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.RepairedBlocks != that.RepairedBlocks {
+		return false
+	}
+	if this.CopiedBlocks != that.CopiedBlocks {
+		return false
+	}
+	if this.ScrubbedBlocks != that.ScrubbedBlocks {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *GroupSummary) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*GroupSummary)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.State != that.State {
+		return false
+	}
+	if this.Geometry != that.Geometry {
+		return false
+	}
+	if this.MissingSlots != that.MissingSlots {
+		return false
+	}
+	if this.CopiedMoveId != that.CopiedMoveId {
+		return false
+	}
+	if this.Unrecoverable != that.Unrecoverable {
+		return false
+	}
+	if this.ExtentCount != that.ExtentCount {
+		return false
+	}
+	if this.BlockCount != that.BlockCount {
+		return false
+	}
+	if this.RecordBytes != that.RecordBytes {
+		return false
+	}
+	if this.GarbageBytes != that.GarbageBytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ExtentClass) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ExtentClass)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Locator) EqualVT(that *Locator) bool {
 	if this == that {
 		return true
@@ -1535,16 +1679,6 @@ func (m *Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DeclaredLost {
-		i--
-		if m.DeclaredLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -1584,6 +1718,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxConcurrentMoves != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxConcurrentMoves))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.VoterReplacementDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoterReplacementDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.CompactionGarbagePercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompactionGarbagePercent))
@@ -2621,6 +2769,154 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *GroupSummary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *GroupSummary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GroupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScrubbedBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubbedBlocks))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CopiedBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedBlocks))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RepairedBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairedBlocks))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Classes) > 0 {
+		for iNdEx := len(m.Classes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Classes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.GroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ExtentClass) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ExtentClass) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GarbageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RecordBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.BlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ExtentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtentCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Unrecoverable {
+		i--
+		if m.Unrecoverable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CopiedMoveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedMoveId))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MissingSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlots))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Geometry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Geometry))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.State != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Locator) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2843,9 +3139,6 @@ func (m *Site) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DeclaredLost {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2909,6 +3202,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CompactionGarbagePercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompactionGarbagePercent))
+	}
+	if m.VoterReplacementDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoterReplacementDelayMs))
+	}
+	if m.MaxConcurrentMoves != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxConcurrentMoves))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3294,6 +3593,71 @@ func (m *Extent) SizeVT() (n int) {
 	}
 	if m.CopiedMoveId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedMoveId))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *GroupSummary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if len(m.Classes) > 0 {
+		for _, e := range m.Classes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RepairedBlocks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepairedBlocks))
+	}
+	if m.CopiedBlocks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedBlocks))
+	}
+	if m.ScrubbedBlocks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedBlocks))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ExtentClass) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.State != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.Geometry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Geometry))
+	}
+	if m.MissingSlots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlots))
+	}
+	if m.CopiedMoveId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedMoveId))
+	}
+	if m.Unrecoverable {
+		n += 2
+	}
+	if m.ExtentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtentCount))
+	}
+	if m.BlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
+	}
+	if m.RecordBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
+	}
+	if m.GarbageBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4020,26 +4384,6 @@ func (m *Site) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DeclaredLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4430,6 +4774,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CompactionGarbagePercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterReplacementDelayMs", wireType)
+			}
+			m.VoterReplacementDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoterReplacementDelayMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxConcurrentMoves", wireType)
+			}
+			m.MaxConcurrentMoves = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxConcurrentMoves |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6900,6 +7282,390 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiedMoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *GroupSummary) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: GroupSummary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: GroupSummary: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+			}
+			m.GroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Classes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Classes = append(m.Classes, &ExtentClass{})
+			if err := m.Classes[len(m.Classes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedBlocks", wireType)
+			}
+			m.RepairedBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairedBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedBlocks", wireType)
+			}
+			m.CopiedBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubbedBlocks", wireType)
+			}
+			m.ScrubbedBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubbedBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ExtentClass: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ExtentClass: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.State |= Extent_State(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Geometry", wireType)
+			}
+			m.Geometry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Geometry |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlots", wireType)
+			}
+			m.MissingSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingSlots |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedMoveId", wireType)
+			}
+			m.CopiedMoveId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedMoveId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrecoverable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrecoverable = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentCount", wireType)
+			}
+			m.ExtentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockCount", wireType)
+			}
+			m.BlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordBytes", wireType)
+			}
+			m.RecordBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

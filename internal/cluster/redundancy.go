@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// SelectSlots returns the slots of group whose drives satisfy isSelected.
+func SelectSlots(group *clusterpb.Group, isSelected func(driveID uint64) bool) erasure.SlotSet {
+	var slots erasure.SlotSet
+	for slot, driveID := range group.DriveIds {
+		if isSelected(driveID) {
+			slots = slots.With(slot)
+		}
+	}
+	return slots
+}
+
+// FindDarkSites reports, for each site, whether more than half of its nodes are down.
+func (m *Map) FindDarkSites() [SiteCount]bool {
+	var downExcess [SiteCount]int
+	for _, node := range m.Nodes {
+		switch {
+		case node.State == clusterpb.Node_REMOVED:
+		case node.Down:
+			downExcess[node.Site]++
+		default:
+			downExcess[node.Site]--
+		}
+	}
+	var dark [SiteCount]bool
+	for site, excess := range downExcess {
+		dark[site] = excess > 0
+	}
+	return dark
+}
+
+// IsSealedData reports whether the extents of class are sealed and not empty.
+func IsSealedData(class *clusterpb.ExtentClass) bool {
+	return class.State == clusterpb.Extent_SEALED && class.BlockCount > 0
+}
+
+// ComputeClassMargin returns how many more shards the extents of class can lose when only the
+// available slots are readable. The class must satisfy IsSealedData.
+func ComputeClassMargin(class *clusterpb.ExtentClass, available erasure.SlotSet) int {
+	return erasure.Geometry(class.Geometry).Margin(available &^ erasure.SlotSet(class.MissingSlots))
+}
+
+// ComputeGroupMargin returns the lowest margin of the group's recoverable sealed extents and of a
+// fully written three-site stripe, which stands for its open extents. summary may be nil.
+func ComputeGroupMargin(group *clusterpb.Group, summary *clusterpb.GroupSummary, available erasure.SlotSet) int {
+	margin := erasure.DefaultGeometry(len(group.DriveIds)).Margin(available)
+	for _, class := range summary.GetClasses() {
+		if IsSealedData(class) && !class.Unrecoverable {
+			margin = min(margin, ComputeClassMargin(class, available))
+		}
+	}
+	return margin
+}
+
+// CountSlotBlocks returns the number of blocks that one slot of the group holds. summary may be nil.
+func CountSlotBlocks(summary *clusterpb.GroupSummary) uint64 {
+	var blockCount uint64
+	for _, class := range summary.GetClasses() {
+		blockCount += class.BlockCount
+	}
+	return blockCount
+}
+
+// CountMissingBlocks returns the number of shard blocks that repair has to rebuild in a group.
+func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
+	var blockCount uint64
+	for _, class := range summary.GetClasses() {
+		if IsSealedData(class) {
+			blockCount += class.BlockCount * uint64(erasure.SlotSet(class.MissingSlots).Count())
+		}
+	}
+	return blockCount
+}

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	// Node holds the configured fields of the local node: ID, name, site, rack, addresses and roles.
+	Node *clusterpb.Node
+	// Seeds are the nodes of the configuration file. Those with the control role are asked for the leader.
+	Seeds []*clusterpb.Node
+	// FS and Directory locate the file that records the cluster's incarnation. Directory is the parent
+	// of the node's index and control stores. It is empty on a node that has neither.
+	FS        vfs.FS
+	Directory string
+	// WriterID identifies this process as the writer of extents.
+	WriterID uint64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Report is the state of the local roles that a heartbeat carries.
+type Report struct {
+	// Drives lists every configured drive, or none while that is unknown. An entry with neither an
+	// ID nor a failure is a drive that is still starting.
+	Drives []*clusterpb.DriveReport
+	// MinimumEpoch is the lowest epoch of the writer's open or uncommitted extents, or zero.
+	MinimumEpoch uint64
+	// IndexFailure and ControlFailure are set while the local store cannot be used.
+	IndexFailure, ControlFailure error
+}
+
+// Client is a node's connection to the control group. It implements cluster.Source,
+// cluster.ExtentTable and cluster.BucketTable, and is safe for concurrent use.
+type Client struct {
+	config    ClientConfig
+	logger    *slog.Logger
+	transport *rpc.Transport
+	seeds     map[uint32]*clusterpb.Node
+
+	lifetime   context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	currentMap  atomic.Pointer[cluster.Map]
+	incarnation atomic.Uint64
+	report      atomic.Pointer[func() Report]
+	updates     updateCache
+
+	requestOrigin   uint64
+	requestSequence atomic.Uint64
+
+	heartbeatWake chan struct{}
+	refreshWake   chan struct{}
+	mapSources    chan uint32
+	// discoveryToken is held by the one goroutine that searches for the leader.
+	discoveryToken chan struct{}
+	// incarnationToken is held while the incarnation is compared and recorded.
+	incarnationToken chan struct{}
+
+	mutex          sync.Mutex
+	mapChanged     chan struct{}
+	pendingRefresh *mapRefresh
+	leader         *leaderHandle
+	hintAddresses  map[uint32]string
+	heartbeatError error
+	garbageBytes   map[uint64]uint64
+	damagedSlots   map[uint64]uint64
+}
+
+var (
+	_ cluster.Source      = (*Client)(nil)
+	_ cluster.ExtentTable = (*Client)(nil)
+	_ cluster.BucketTable = (*Client)(nil)
+)
+
+// NewClient returns a client with an empty map. Pass ResolveAddress to the transport, then call Start.
+func NewClient(config ClientConfig) (*Client, error) {
+	client := &Client{
+		config:           config,
+		logger:           cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		seeds:            make(map[uint32]*clusterpb.Node, len(config.Seeds)),
+		requestOrigin:    rand.Uint64(),
+		heartbeatWake:    make(chan struct{}, 1),
+		refreshWake:      make(chan struct{}, 1),
+		mapSources:       make(chan uint32, 1),
+		discoveryToken:   make(chan struct{}, 1),
+		incarnationToken: make(chan struct{}, 1),
+		mapChanged:       make(chan struct{}),
+		hintAddresses:    map[uint32]string{},
+		heartbeatError:   errNoHeartbeat,
+		garbageBytes:     map[uint64]uint64{},
+		damagedSlots:     map[uint64]uint64{},
+	}
+	for _, seed := range config.Seeds {
+		client.seeds[seed.Id] = seed
+	}
+	client.currentMap.Store(cluster.NewEmptyMap())
+	if config.Directory != "" {
+		incarnation, err := readIncarnation(config.FS, config.Directory)
+		if err != nil {
+			return nil, fmt.Errorf("read the cluster incarnation: %w", err)
+		}
+		client.incarnation.Store(incarnation)
+	}
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
+	}, func() float64 {
+		if client.HeartbeatError() != nil {
+			return 0
+		}
+		return 1
+	})
+	client.lifetime, client.stop = context.WithCancel(context.Background())
+	return client, nil
+}
+
+// Start begins the heartbeats. It precedes every call that contacts control.
+func (c *Client) Start(transport *rpc.Transport) {
+	c.transport = transport
+	getCachedMapMethod.Handle(transport, c.serveCachedMap)
+	c.goroutines.Go(c.runHeartbeats)
+	c.goroutines.Go(c.runMapRefreshes)
+	c.goroutines.Go(c.runPeerMapFetches)
+	c.goroutines.Go(c.runHintFlushes)
+}
+
+// SetReporter sets the function that each later heartbeat calls. It must not block.
+func (c *Client) SetReporter(report func() Report) {
+	c.report.Store(&report)
+	signal(c.heartbeatWake)
+}
+
+// Close stops the client and fails its pending calls with ErrClosed.
+func (c *Client) Close() {
+	c.stop()
+	if c.transport != nil {
+		getCachedMapMethod.Unregister(c.transport)
+	}
+	c.goroutines.Wait()
+}
+
+// ResolveAddress returns the address of a node, for rpc.Config.Resolve. The configuration file
+// takes precedence for a node that is down, so that voters with new addresses can form a quorum.
+func (c *Client) ResolveAddress(nodeID uint32) (address string, found bool) {
+	node, seed := c.Map().Nodes[nodeID], c.seeds[nodeID]
+	if node != nil && (seed == nil || !node.Down) {
+		return node.Address, true
+	}
+	if seed != nil {
+		return seed.Address, true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	address, found = c.hintAddresses[nodeID]
+	return address, found
+}
+
+// rememberAddress records the address of a node that the local map may not know yet.
+func (c *Client) rememberAddress(node *controlpb.NodeAddress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hintAddresses[node.Id] = node.Address
+}
+
+// GetStatus returns what the leader knows beyond the map. Map is then at least as new as the status.
+func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
+	status, err := callLeader(ctx, c, getStatusMethod, &controlpb.StatusRequest{Incarnation: c.incarnation.Load()})
+	if err != nil {
+		return nil, err
+	}
+	return status, c.requireMapVersion(ctx, status.MapVersion)
+}

@@ -1,0 +1,188 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// probeInterval staggers the probes of a search, so that an unreachable node costs this much time
+	// and a search normally opens two connections.
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// retryInterval separates two searches, and two attempts of a call.
+	retryInterval = 100 * time.Millisecond
+	// attemptTimeout bounds one attempt of a call. An attempt also ends when another leader is found.
+	attemptTimeout = 15 * time.Second
+)
+
+var errNoLeader = errors.New("no control leader is reachable")
+
+// leaderHandle is the presumed leader. Its context ends when another node is found to lead.
+type leaderHandle struct {
+	nodeID    uint32
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isSuspect bool // guarded by Client.mutex
+}
+
+// getLeader returns the presumed leader, after one search if there is none or it is suspect.
+func (c *Client) getLeader(ctx context.Context) (*leaderHandle, error) {
+	if leader := c.getTrustedLeader(); leader != nil {
+		return leader, nil
+	}
+	select {
+	case c.discoveryToken <- struct{}{}:
+		defer func() { <-c.discoveryToken }()
+	case <-ctx.Done():
+		return nil, errNoLeader
+	}
+	if leader := c.getTrustedLeader(); leader != nil {
+		return leader, nil
+	}
+	nodeID := c.searchLeader(ctx)
+	if nodeID == 0 {
+		return nil, errNoLeader
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leader == nil || c.leader.nodeID != nodeID {
+		if c.leader != nil {
+			c.leader.cancel()
+		}
+		c.leader = &leaderHandle{nodeID: nodeID}
+		c.leader.ctx, c.leader.cancel = context.WithCancel(c.lifetime)
+		signal(c.heartbeatWake)
+	}
+	c.leader.isSuspect = false
+	return c.leader, nil
+}
+
+func (c *Client) getTrustedLeader() *leaderHandle {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leader == nil || c.leader.isSuspect {
+		return nil
+	}
+	return c.leader
+}
+
+func (c *Client) suspectLeader(leader *leaderHandle) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	leader.isSuspect = true
+}
+
+// listCandidates returns the voters, starting at one that depends on the local node, then the
+// other nodes with the control role.
+func (c *Client) listCandidates() []uint32 {
+	m := c.Map()
+	voters := m.Header.ControlNodes
+	var candidates []uint32
+	for index := range voters {
+		candidates = append(candidates, voters[(int(c.config.Node.Id)+index)%len(voters)])
+	}
+	for _, seed := range c.config.Seeds {
+		if seed.Roles.GetControl() && m.Nodes[seed.Id] == nil {
+			candidates = append(candidates, seed.Id)
+		}
+	}
+	for _, node := range m.Nodes {
+		if node.Roles.GetControl() && !node.Down && !slices.Contains(voters, node.Id) {
+			candidates = append(candidates, node.Id)
+		}
+	}
+	return candidates
+}
+
+// searchLeader probes the candidates, and the leaders that they name, until one claims to lead.
+// It returns zero if none does.
+func (c *Client) searchLeader(ctx context.Context) uint32 {
+	type answer struct {
+		nodeID   uint32
+		response *controlpb.FindLeaderResponse
+	}
+	queue := c.listCandidates()
+	// Each candidate causes at most two probes: its own, and that of the leader that it names.
+	answers := make(chan answer, 2*len(queue))
+	probed := map[uint32]bool{}
+	for pendingCount := 0; len(queue) > 0 || pendingCount > 0; {
+		if len(queue) > 0 {
+			nodeID := queue[0]
+			if queue = queue[1:]; probed[nodeID] || len(probed) == cap(answers) {
+				continue
+			}
+			probed[nodeID] = true
+			pendingCount++
+			findLeaderMethod.CallAsync(c.transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}, rpc.Payload{}, probeTimeout,
+				func(response *controlpb.FindLeaderResponse, _ rpc.Payload, _ error) {
+					answers <- answer{nodeID, response}
+				})
+		}
+		// Once the candidates are exhausted, unreachable ones must not delay the next search for long.
+		nextProbe := time.After(probeInterval)
+		if len(queue) == 0 {
+			nextProbe = time.After(probeTimeout / 4)
+		}
+		select {
+		case received := <-answers:
+			pendingCount--
+			if received.response.GetIsLeader() {
+				return received.nodeID
+			}
+			if presumed := received.response.GetPresumedLeader(); presumed != nil {
+				c.rememberAddress(presumed)
+				queue = slices.Insert(queue, 0, presumed.Id)
+			}
+		case <-nextProbe:
+			if len(queue) == 0 && pendingCount < len(probed) {
+				return 0
+			}
+		case <-ctx.Done():
+			return 0
+		}
+	}
+	return 0
+}
+
+// attemptCall calls the presumed leader once, and suspects it if the call fails.
+func attemptCall[Request, Response rpc.Message](
+	ctx context.Context, c *Client, method rpc.Method[Request, Response], request Request, timeout time.Duration,
+) (response Response, err error) {
+	leader, err := c.getLeader(ctx)
+	if err != nil {
+		return response, err
+	}
+	attempt, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
+	response, err = method.Call(attempt, c.transport, leader.nodeID, rpc.LaneMetadata, request)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrInvalidRequest) {
+		c.suspectLeader(leader)
+	}
+	return response, err
+}
+
+// callLeader repeats a call until the leader answers it or ctx ends.
+func callLeader[Request, Response rpc.Message](
+	ctx context.Context, c *Client, method rpc.Method[Request, Response], request Request,
+) (Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
+	for {
+		response, err := attemptCall(ctx, c, method, request, attemptTimeout)
+		if err == nil || errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrForeignCluster) {
+			return response, err
+		}
+		if !waitForTimeout(ctx, retryInterval, nil) {
+			return response, fmt.Errorf("call the control leader: %w (last attempt: %s)", context.Cause(ctx), err.Error())
+		}
+	}
+}

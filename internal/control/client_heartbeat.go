@@ -1,0 +1,112 @@
+package control
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+)
+
+const (
+	// heartbeatsPerTimeout is the number of heartbeats that a node sends within the down timeout.
+	heartbeatsPerTimeout = 5
+	maxHeartbeatInterval = time.Second
+	heartbeatTimeout     = 1500 * time.Millisecond
+	// startupIntervalPerNode sets the heartbeat interval of a cluster that has no groups yet.
+	startupIntervalPerNode = 4 * time.Millisecond
+)
+
+var errNoHeartbeat = errors.New("no heartbeat has reached the control leader yet")
+
+// HeartbeatError returns the cause of the failure of the last heartbeat, or nil.
+func (c *Client) HeartbeatError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.heartbeatError
+}
+
+func (c *Client) runHeartbeats() {
+	for failureCount := 0; ; {
+		err := c.sendHeartbeat()
+		if c.lifetime.Err() != nil {
+			return
+		}
+		c.recordHeartbeatResult(err)
+		interval, wake := c.computeHeartbeatInterval(), c.heartbeatWake
+		if err == nil {
+			failureCount = 0
+		} else {
+			failureCount++
+			interval = min(interval, time.Duration(failureCount)*retryInterval)
+		}
+		// The jitter spreads the heartbeats of nodes that reconnected at the same time.
+		if !waitForTimeout(c.lifetime, interval-rand.N(interval/4+1), wake) {
+			return
+		}
+	}
+}
+
+func (c *Client) computeHeartbeatInterval() time.Duration {
+	m := c.Map()
+	interval := min(maxHeartbeatInterval, cluster.Duration(m.Settings().NodeDownTimeoutMs)/heartbeatsPerTimeout)
+	if len(m.Groups) == 0 || !m.Header.IndexBootstrapped && m.Header.Epoch == 1 {
+		return min(interval, time.Duration(max(len(c.seeds), 10))*startupIntervalPerNode)
+	}
+	return interval
+}
+
+func (c *Client) recordHeartbeatResult(err error) {
+	c.mutex.Lock()
+	previous := c.heartbeatError
+	c.heartbeatError = err
+	c.mutex.Unlock()
+	isRefusal := func(err error) bool { return errors.Is(err, ErrForeignCluster) || errors.Is(err, ErrInvalidRequest) }
+	switch {
+	case isRefusal(err) && !isRefusal(previous):
+		c.logger.Error("the control leader refuses this node", "error", err)
+	case err != nil && previous == nil:
+		c.logger.Warn("lost contact with the control leader", "error", err)
+	case err == nil && previous != nil:
+		c.logger.Info("connected to the control leader", "map_version", c.Map().Version)
+	}
+}
+
+func (c *Client) sendHeartbeat() error {
+	m := c.Map()
+	request := &controlpb.HeartbeatRequest{
+		Incarnation: c.incarnation.Load(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
+	}
+	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
+		request.Node = c.config.Node
+	}
+	if reporter := c.report.Load(); reporter != nil {
+		report := (*reporter)()
+		request.Drives = report.Drives
+		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)
+		if report.MinimumEpoch != 0 {
+			request.MinimumEpoch = min(request.MinimumEpoch, report.MinimumEpoch)
+		}
+	}
+	response, err := attemptCall(c.lifetime, c, heartbeatMethod, request, heartbeatTimeout)
+	if err != nil {
+		return err
+	}
+	if source := response.MapSource; source != nil {
+		c.rememberAddress(source)
+		select {
+		case c.mapSources <- source.Id:
+		default:
+		}
+	}
+	return c.applyUpdate(response.MapUpdate)
+}
+
+func formatFailure(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+const (
+	hintFlushInterval = 2 * time.Second
+	// maxPendingHints bounds the extents with unsent hints of each kind. Further hints are dropped.
+	maxPendingHints = 16_384
+)
+
+// ReportDamage implements cluster.ExtentTable.
+func (c *Client) ReportDamage(extentID uint64, slots uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, found := c.damagedSlots[extentID]; found || len(c.damagedSlots) < maxPendingHints {
+		c.damagedSlots[extentID] |= slots
+	}
+}
+
+// ReportGarbage implements cluster.ExtentTable.
+func (c *Client) ReportGarbage(released []*clusterpb.ExtentBytes) {
+	if len(released) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range released {
+		if _, found := c.garbageBytes[entry.ExtentId]; found || len(c.garbageBytes) < maxPendingHints {
+			c.garbageBytes[entry.ExtentId] += entry.Bytes
+		}
+	}
+}
+
+func (c *Client) runHintFlushes() {
+	for waitForTimeout(c.lifetime, hintFlushInterval, nil) {
+		hints := c.takeHints()
+		if len(hints.Garbage)+len(hints.Damage) == 0 {
+			continue
+		}
+		if _, err := c.execute(c.lifetime, &controlpb.Command{Operation: &controlpb.Command_Hints{Hints: hints}}); err != nil {
+			c.logger.Debug("report garbage and damage", "error", err)
+		}
+	}
+}
+
+func (c *Client) takeHints() *controlpb.Hints {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hints := &controlpb.Hints{}
+	for extentID, byteCount := range c.garbageBytes {
+		hints.Garbage = append(hints.Garbage, &clusterpb.ExtentBytes{ExtentId: extentID, Bytes: byteCount})
+	}
+	for extentID, slots := range c.damagedSlots {
+		hints.Damage = append(hints.Damage, &controlpb.Damage{ExtentId: extentID, Slots: slots})
+	}
+	clear(c.garbageBytes)
+	clear(c.damagedSlots)
+	return hints
+}

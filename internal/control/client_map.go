@@ -1,0 +1,209 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// mapRefresh is one linearizable read of the map, shared by the callers that arrived before it began.
+type mapRefresh struct {
+	done chan struct{}
+	err  error
+}
+
+// Map implements cluster.Source.
+func (c *Client) Map() *cluster.Map { return c.currentMap.Load() }
+
+// MapChanged implements cluster.Source.
+func (c *Client) MapChanged() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mapChanged
+}
+
+// RefreshMap implements cluster.Source.
+func (c *Client) RefreshMap(ctx context.Context) (*cluster.Map, error) {
+	c.mutex.Lock()
+	if c.pendingRefresh == nil {
+		c.pendingRefresh = &mapRefresh{done: make(chan struct{})}
+	}
+	refresh := c.pendingRefresh
+	c.mutex.Unlock()
+	signal(c.refreshWake)
+	select {
+	case <-refresh.done:
+		if refresh.err != nil {
+			return nil, refresh.err
+		}
+		return c.Map(), nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("refresh the cluster map: %w", ctx.Err())
+	case <-c.lifetime.Done():
+		return nil, ErrClosed
+	}
+}
+
+// WaitForMap returns the first cached map that satisfies isReady.
+func (c *Client) WaitForMap(ctx context.Context, isReady func(*cluster.Map) bool) (*cluster.Map, error) {
+	for {
+		changed := c.MapChanged()
+		if m := c.Map(); isReady(m) {
+			return m, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for the cluster map: %w", errors.Join(ctx.Err(), c.HeartbeatError()))
+		case <-c.lifetime.Done():
+			return nil, ErrClosed
+		}
+	}
+}
+
+// ChangeMap commits the entities that buildChange returns: modified copies of entities of its
+// argument, and new entities with a zero ModifiedVersion. If one of them has changed meanwhile,
+// buildChange is called again with a newer map. A nil change commits nothing. When ChangeMap returns
+// nil, Map includes the change.
+func (c *Client) ChangeMap(ctx context.Context, buildChange func(*cluster.Map) (*clusterpb.MapUpdate, error)) error {
+	for {
+		m, err := c.RefreshMap(ctx)
+		if err != nil {
+			return err
+		}
+		change, err := buildChange(m)
+		if change == nil || err != nil {
+			return err
+		}
+		_, err = c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
+		if !errors.Is(err, errMapConflict) {
+			return err
+		}
+	}
+}
+
+// MarkIndexBootstrapped records that the first index range exists.
+func (c *Client) MarkIndexBootstrapped(ctx context.Context) error {
+	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		if m.Header.IndexBootstrapped {
+			return nil, nil
+		}
+		header := m.Header.CloneVT()
+		header.IndexBootstrapped = true
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}
+
+func (c *Client) requireMapVersion(ctx context.Context, version uint64) error {
+	if c.Map().Version >= version {
+		return nil
+	}
+	_, err := c.RefreshMap(ctx)
+	return err
+}
+
+func (c *Client) buildMapRequest() *controlpb.MapRequest {
+	return &controlpb.MapRequest{Incarnation: c.incarnation.Load(), BaseVersion: c.Map().Version}
+}
+
+func (c *Client) runMapRefreshes() {
+	for {
+		select {
+		case <-c.refreshWake:
+		case <-c.lifetime.Done():
+			return
+		}
+		c.mutex.Lock()
+		refresh := c.pendingRefresh
+		c.pendingRefresh = nil
+		c.mutex.Unlock()
+		if refresh == nil {
+			continue
+		}
+		response, err := callLeader(c.lifetime, c, getMapMethod, c.buildMapRequest())
+		if refresh.err = err; err == nil {
+			refresh.err = c.applyUpdate(response.MapUpdate)
+		}
+		close(refresh.done)
+	}
+}
+
+// runPeerMapFetches reads large updates from the nodes that the leader names.
+func (c *Client) runPeerMapFetches() {
+	for {
+		select {
+		case nodeID := <-c.mapSources:
+			ctx, cancel := context.WithTimeout(c.lifetime, attemptTimeout)
+			response, err := getCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
+			cancel()
+			if err == nil {
+				err = c.applyUpdate(response.MapUpdate)
+			}
+			if err != nil {
+				c.logger.Debug("fetch the cluster map from a peer", "peer", nodeID, "error", err)
+			}
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (c *Client) serveCachedMap(_ context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+	m := c.Map()
+	if err := checkIncarnation(m, request.Incarnation); err != nil {
+		return nil, err
+	}
+	encoded, err := c.updates.encodeUpdate(m, request.BaseVersion)
+	return &controlpb.MapResponse{MapUpdate: encoded}, err
+}
+
+// applyUpdate publishes the map that results from an encoded update, which may be empty.
+func (c *Client) applyUpdate(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	update := &clusterpb.MapUpdate{}
+	if err := update.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode a map update of %d bytes: %w", len(encoded), err)
+	}
+	if update.Header != nil {
+		if err := c.adoptIncarnation(update.Header.Incarnation); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := c.Map()
+	next, err := current.Apply(update)
+	if err != nil || next == current {
+		return err
+	}
+	c.currentMap.Store(next)
+	close(c.mapChanged)
+	c.mapChanged = make(chan struct{})
+	return nil
+}
+
+// adoptIncarnation records the first incarnation that the node sees, and refuses every other.
+func (c *Client) adoptIncarnation(incarnation uint64) error {
+	c.incarnationToken <- struct{}{}
+	defer func() { <-c.incarnationToken }()
+	switch known := c.incarnation.Load(); {
+	case known == incarnation:
+		return nil
+	case known != 0:
+		return fmt.Errorf("received a map of incarnation %016x, expected %016x: %w", incarnation, known, ErrForeignCluster)
+	}
+	if c.config.Directory != "" {
+		if err := writeIncarnation(c.config.FS, c.config.Directory, incarnation); err != nil {
+			return fmt.Errorf("record the cluster incarnation: %w", err)
+		}
+	}
+	c.incarnation.Store(incarnation)
+	return nil
+}

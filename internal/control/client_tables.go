@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+// execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
+func (c *Client) execute(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	command.Incarnation = c.incarnation.Load()
+	command.RequestId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.requestOrigin), c.requestSequence.Add(1))
+	result, err := callLeader(ctx, c, executeMethod, command)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.requireMapVersion(ctx, result.MapVersion); err != nil {
+		return nil, err
+	}
+	return result, convertResult(result)
+}
+
+func (c *Client) executeOnExtent(ctx context.Context, command *controlpb.Command) (*clusterpb.Extent, error) {
+	result, err := c.execute(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result.Extents[0], nil
+}
+
+// AllocateExtents implements cluster.ExtentTable.
+func (c *Client) AllocateExtents(ctx context.Context, request cluster.AllocationRequest) ([]*clusterpb.Extent, error) {
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Allocate{Allocate: &controlpb.Allocation{
+		WriterId: request.WriterID, Count: uint32(request.Count),
+		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
+	}}})
+	return result.GetExtents(), err
+}
+
+// SealExtent implements cluster.ExtentTable.
+func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
+	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: &clusterpb.Extent{
+		Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount, MissingSlots: seal.MissingSlots,
+	}}})
+}
+
+// UpdateExtent implements cluster.ExtentTable.
+func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
+	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Update{Update: row}})
+}
+
+// DeleteExtent implements cluster.ExtentTable.
+func (c *Client) DeleteExtent(ctx context.Context, extentID uint64) error {
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: extentID}})
+	return err
+}
+
+// GetExtent implements cluster.ExtentTable.
+func (c *Client) GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
+	rows, err := c.readExtents(ctx, &controlpb.ExtentsRequest{ExtentId: extentID})
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, fmt.Errorf("extent %016x: %w", extentID, cluster.ErrExtentNotFound)
+	}
+	return rows[0], nil
+}
+
+// ListExtents implements cluster.ExtentTable.
+func (c *Client) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]*clusterpb.Extent, error) {
+	var rows []*clusterpb.Extent
+	for len(query.GroupIDs) > 0 && len(rows) < query.Limit {
+		pageSize := min(query.Limit-len(rows), maxExtentsPerPage)
+		page, err := c.readExtents(ctx, &controlpb.ExtentsRequest{
+			GroupIds: query.GroupIDs, Filter: uint32(query.Filter), AfterId: query.AfterID, Limit: uint32(pageSize),
+		})
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, page...); len(page) < pageSize {
+			break
+		}
+		query.AfterID = page[len(page)-1].Id
+	}
+	return rows, nil
+}
+
+func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequest) ([]*clusterpb.Extent, error) {
+	request.Incarnation = c.incarnation.Load()
+	response, err := callLeader(ctx, c, listExtentsMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Extents, c.requireMapVersion(ctx, response.MapVersion)
+}
+
+// CreateBucket implements cluster.BucketTable.
+func (c *Client) CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error) {
+	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner}}}
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
+	if err != nil {
+		return nil, err
+	}
+	return c.Map().Buckets[result.CreatedBucketId], nil
+}
+
+// MarkBucketDeleted implements cluster.BucketTable. A bucket that is already deleted is not an error.
+func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
+	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		bucket := m.Buckets[bucketID].CloneVT()
+		if bucket == nil {
+			return nil, fmt.Errorf("delete bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
+		}
+		if bucket.State == clusterpb.Bucket_DELETED {
+			return nil, nil
+		}
+		bucket.State, bucket.CorsXml = clusterpb.Bucket_DELETED, nil
+		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
+	})
+}
+
+// SetBucketCORS implements cluster.BucketTable.
+func (c *Client) SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error {
+	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		bucket := m.Buckets[bucketID].CloneVT()
+		if bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
+			return nil, fmt.Errorf("set the CORS rules of bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
+		}
+		bucket.CorsXml = slices.Clone(corsXML)
+		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
+	})
+}

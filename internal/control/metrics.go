@@ -1,0 +1,90 @@
+package control
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// serverMetrics describes the whole cluster. Only the leader exports the vectors.
+type serverMetrics struct {
+	isLeader                               prometheus.Gauge
+	nodesDown, siteDark, drives            *prometheus.GaugeVec
+	minimumMargin, backlog, writableGroups *prometheus.GaugeVec
+}
+
+func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
+	factory := promauto.With(registerer)
+	newVector := func(name, help string, labels ...string) *prometheus.GaugeVec {
+		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: "tristore_cluster_" + name, Help: help}, labels)
+	}
+	return &serverMetrics{
+		isLeader:       factory.NewGauge(prometheus.GaugeOpts{Name: "tristore_control_leader", Help: "1 on the control leader."}),
+		nodesDown:      newVector("nodes_down", "Nodes whose heartbeats are overdue.", "site"),
+		siteDark:       newVector("site_dark", "1 if more than half of the site's nodes are down.", "site"),
+		drives:         newVector("drives", "Drives by state.", "state", "full"),
+		minimumMargin:  newVector("minimum_margin", "Further drive losses that the least redundant extent survives."),
+		backlog:        newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
+		writableGroups: newVector("writable_groups", "Placement groups that can take new extents."),
+	}
+}
+
+func (s *serverMetrics) reset() {
+	s.isLeader.Set(0)
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.minimumMargin, s.backlog, s.writableGroups} {
+		vector.Reset()
+	}
+}
+
+func (s *serverMetrics) update(observation *schedule.Observation) {
+	m := observation.Map
+	var downCounts [cluster.SiteCount]float64
+	for _, node := range m.Nodes {
+		if node.Down && node.State != clusterpb.Node_REMOVED {
+			downCounts[node.Site]++
+		}
+	}
+	for site, isDark := range m.FindDarkSites() {
+		name, darkValue := m.Header.Sites[site].Name, 0.0
+		if isDark {
+			darkValue = 1
+		}
+		s.nodesDown.WithLabelValues(name).Set(downCounts[site])
+		s.siteDark.WithLabelValues(name).Set(darkValue)
+	}
+	type driveClass struct {
+		state  clusterpb.Drive_State
+		isFull bool
+	}
+	driveCounts := map[driveClass]float64{}
+	for _, entity := range m.Drives {
+		driveCounts[driveClass{entity.State, entity.Full}]++
+	}
+	for state, name := range clusterpb.Drive_State_name {
+		for _, isFull := range []bool{false, true} {
+			s.drives.WithLabelValues(strings.ToLower(name), strconv.FormatBool(isFull)).Set(driveCounts[driveClass{clusterpb.Drive_State(state), isFull}])
+		}
+	}
+	minimumMargin, backlogBlocks, writableCount := erasure.MaxWidth, uint64(0), 0
+	for _, group := range m.Groups {
+		summary := observation.Summaries[group.Id]
+		minimumMargin = min(minimumMargin, cluster.ComputeGroupMargin(group, summary, cluster.SelectSlots(group, m.IsDriveOnline)))
+		backlogBlocks += cluster.CountMissingBlocks(summary)
+		if schedule.IsGroupWritable(m, group) {
+			writableCount++
+		}
+	}
+	if len(m.Groups) > 0 {
+		s.minimumMargin.WithLabelValues().Set(float64(minimumMargin))
+	}
+	s.backlog.WithLabelValues().Set(float64(backlogBlocks * drive.BlockSize))
+	s.writableGroups.WithLabelValues().Set(float64(writableCount))
+}

@@ -1,0 +1,84 @@
+// Package control runs the control group, which holds the cluster map and the extent table, and
+// provides the client through which every node uses it.
+//
+// Invariants:
+//  1. A node belongs to one incarnation of the cluster. It records the incarnation before it
+//     publishes its first map, never accepts a map of another one, and never again helps to create
+//     a control group. A control group that was created anew therefore adopts no drive and no index.
+//  2. A client's map only advances, and is at least as new as every row that a call has returned.
+//  3. Liveness is local to one leader's term and is measured on the monotonic clock. A new or
+//     resumed leader gives every node and writer a full timeout before it judges them.
+//  4. No decision of the leader is unsafe if it is late or wrong: the state machine checks versions,
+//     and drives and index ranges enforce the fences.
+package control
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	controlGroupID         = 1
+	firstReplicationMethod = 200
+	// maxExtentsPerAllocation and maxExtentsPerPage bound the work of one request.
+	maxExtentsPerAllocation = 64
+	maxExtentsPerPage       = 10_000
+)
+
+var (
+	findLeaderMethod   = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader")
+	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.HeartbeatResponse](501, "control.Heartbeat")
+	getMapMethod       = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap")
+	getCachedMapMethod = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap")
+	executeMethod      = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute")
+	listExtentsMethod  = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents")
+	getStatusMethod    = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus")
+)
+
+var (
+	// ErrForeignCluster reports that a node and the control group belong to different incarnations.
+	ErrForeignCluster = rpc.NewError(501, "node belongs to another cluster incarnation")
+	// ErrInvalidRequest reports a request that control rejects whenever it is sent.
+	ErrInvalidRequest = rpc.NewError(502, "invalid control request")
+	// ErrClosed reports a call on a closed Client.
+	ErrClosed = errors.New("control client is closed")
+
+	errNotLeader   = rpc.NewError(500, "not the control leader")
+	errMapConflict = errors.New("map entity changed concurrently")
+)
+
+// convertResult returns the error that result stands for, or nil.
+func convertResult(result *controlpb.Result) error {
+	var cause error
+	switch result.Code {
+	case controlpb.Result_OK:
+		return nil
+	case controlpb.Result_MAP_CONFLICT:
+		cause = errMapConflict
+	case controlpb.Result_BUCKET_EXISTS:
+		cause = cluster.ErrBucketExists
+	case controlpb.Result_TOO_MANY_BUCKETS:
+		cause = cluster.ErrTooManyBuckets
+	case controlpb.Result_EXTENT_NOT_FOUND:
+		cause = cluster.ErrExtentNotFound
+	case controlpb.Result_REVISION_MISMATCH:
+		cause = cluster.ErrRevisionMismatch
+	case controlpb.Result_NO_WRITABLE_GROUP:
+		cause = cluster.ErrNoWritableGroup
+	default:
+		cause = ErrInvalidRequest
+	}
+	return fmt.Errorf("%w: %s", cause, result.Detail)
+}
+
+// checkIncarnation accepts the cluster's incarnation, and zero from a node that has none yet.
+func checkIncarnation(m *cluster.Map, incarnation uint64) error {
+	if incarnation != 0 && incarnation != m.Header.Incarnation {
+		return fmt.Errorf("the caller has incarnation %016x, expected %016x: %w", incarnation, m.Header.Incarnation, ErrForeignCluster)
+	}
+	return nil
+}

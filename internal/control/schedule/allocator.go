@@ -1,0 +1,198 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	// maxSkippedPerSite is the number of drives per site that a write may skip.
+	maxSkippedPerSite = 2
+	// sampleSize is the number of groups compared for one extent.
+	sampleSize = 64
+	// A preferred group is abandoned once it holds this many full extents more than the mean group,
+	// or its drives are this much fuller than the mean.
+	preferredExtentExcess = 4
+	preferredFillExcess   = 0.03
+
+	// The weights of the terms of a group's cost. The load term has weight 1, and is 1 for a group
+	// whose drives have the mean number of open extents.
+	impairedSlotWeight = 2
+	fillWeight         = 10
+	sizeWeight         = 1
+)
+
+type driveLoad struct {
+	openExtentCount int
+	fill            float64
+	slow            bool
+}
+
+type writableGroup struct {
+	id            uint32
+	drives        []*driveLoad
+	impairedSlots int // offline or slow, outside dark sites
+	fill          float64
+	slotBytes     float64
+}
+
+// Allocator chooses the groups of new extents. It is valid for one map version, accounts for its
+// own choices, and is not safe for concurrent use.
+type Allocator struct {
+	random *rand.Rand
+	groups []*writableGroup
+	byID   map[uint32]*writableGroup
+
+	driveCount, openSlotCount int
+	fewestImpairedSlots       int
+	meanFill, meanSlotBytes   float64
+	extentMaxBytes            float64
+}
+
+// NewAllocator returns the allocator for an observation.
+func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
+	allocator := &Allocator{
+		random: random, byID: map[uint32]*writableGroup{}, fewestImpairedSlots: erasure.MaxWidth,
+		extentMaxBytes: float64(o.Map.Settings().ExtentMaxBytes),
+	}
+	loads := make(map[uint64]*driveLoad, len(o.Map.Drives))
+	for _, node := range o.Nodes {
+		for _, report := range node.Heartbeat.GetDrives() {
+			loads[report.Id] = &driveLoad{slow: report.Slow, fill: 1 - float64(report.AvailableBytes)/float64(max(1, report.CapacityBytes))}
+		}
+	}
+	darkSites := o.Map.FindDarkSites()
+	for _, group := range listByID(o.Map.Groups) {
+		summary := o.Summaries[group.Id]
+		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary) * drive.BlockSize)}
+		online, openExtentCount := cluster.SelectSlots(group, o.Map.IsDriveOnline), countOpenExtents(summary)
+		for slot, driveID := range group.DriveIds {
+			if loads[driveID] == nil {
+				loads[driveID] = &driveLoad{}
+			}
+			load := loads[driveID]
+			load.openExtentCount += openExtentCount
+			allocator.openSlotCount += openExtentCount
+			candidate.drives = append(candidate.drives, load)
+			candidate.fill += load.fill / float64(len(group.DriveIds))
+			if (load.slow || !online.Contains(slot)) && !darkSites[erasure.SlotSite(slot)] {
+				candidate.impairedSlots++
+			}
+		}
+		if IsGroupWritable(o.Map, group) {
+			allocator.groups = append(allocator.groups, candidate)
+		}
+	}
+	allocator.driveCount = len(loads)
+	for _, group := range allocator.groups {
+		allocator.byID[group.id] = group
+		allocator.fewestImpairedSlots = min(allocator.fewestImpairedSlots, group.impairedSlots)
+		allocator.meanFill += group.fill / float64(len(allocator.groups))
+		allocator.meanSlotBytes += group.slotBytes / float64(len(allocator.groups))
+	}
+	return allocator
+}
+
+func countOpenExtents(summary *clusterpb.GroupSummary) int {
+	count := 0
+	for _, class := range summary.GetClasses() {
+		if class.State == clusterpb.Extent_OPEN {
+			count += int(class.ExtentCount)
+		}
+	}
+	return count
+}
+
+// IsGroupWritable reports whether group accepts extents, has no full drive, and has the online
+// drives for a durable write in a three-site or a two-site geometry.
+func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
+	online := cluster.SelectSlots(group, m.IsDriveOnline)
+	full := cluster.SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].Full })
+	if !cluster.AcceptsExtents(group) || full&online != 0 {
+		return false
+	}
+	return slices.ContainsFunc(erasure.GroupGeometries(len(group.DriveIds)), func(geometry erasure.Geometry) bool {
+		for site := range erasure.SiteCount {
+			if (geometry.Slots() &^ online).InSite(site).Count() > maxSkippedPerSite {
+				return false
+			}
+		}
+		return geometry.IsDurable(online)
+	})
+}
+
+// ChooseGroups returns one group per requested extent, or none if no group is writable. The groups
+// are distinct as long as enough are writable.
+func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
+	var chosen []uint32
+	for len(a.groups) > 0 && len(chosen) < int(request.Count) {
+		group := a.findPreferredGroup(request, chosen)
+		if group == nil {
+			group = a.findCheapestGroup(request, chosen)
+		}
+		for _, load := range group.drives {
+			load.openExtentCount++
+		}
+		a.openSlotCount += len(group.drives)
+		chosen = append(chosen, group.id)
+	}
+	return chosen
+}
+
+func (a *Allocator) findPreferredGroup(request *controlpb.Allocation, chosen []uint32) *writableGroup {
+	for _, groupID := range request.PreferredGroupIds {
+		group := a.byID[groupID]
+		if group == nil || slices.Contains(chosen, groupID) || slices.Contains(request.AvoidedGroupIds, groupID) {
+			continue
+		}
+		extentSlotBytes := a.extentMaxBytes / float64(len(group.drives)/2)
+		if group.impairedSlots == a.fewestImpairedSlots && group.fill <= a.meanFill+preferredFillExcess &&
+			group.slotBytes <= a.meanSlotBytes+preferredExtentExcess*extentSlotBytes {
+			return group
+		}
+	}
+	return nil
+}
+
+// findCheapestGroup compares a random sample of the groups that are neither avoided nor chosen,
+// and the others only if there is no such group.
+func (a *Allocator) findCheapestGroup(request *controlpb.Allocation, chosen []uint32) *writableGroup {
+	const repeatedCost, avoidedCost = 1e3, 1e6
+	var best *writableGroup
+	var bestCost float64
+	for index, sampledCount := 0, 0; index < len(a.groups) && sampledCount < sampleSize; index++ {
+		other := index + a.random.IntN(len(a.groups)-index)
+		a.groups[index], a.groups[other] = a.groups[other], a.groups[index]
+		group := a.groups[index]
+		cost := a.computeCost(group)
+		switch {
+		case slices.Contains(request.AvoidedGroupIds, group.id):
+			cost += avoidedCost
+		case slices.Contains(chosen, group.id):
+			cost += repeatedCost
+		default:
+			sampledCount++
+		}
+		if best == nil || cost < bestCost {
+			best, bestCost = group, cost
+		}
+	}
+	return best
+}
+
+func (a *Allocator) computeCost(group *writableGroup) float64 {
+	openSlotCount := 0
+	for _, load := range group.drives {
+		openSlotCount += load.openExtentCount
+	}
+	meanLoad := float64(a.openSlotCount) / float64(a.driveCount)
+	load := (1 + float64(openSlotCount)/float64(len(group.drives))) / (1 + meanLoad)
+	size := group.slotBytes / (1 + group.slotBytes + a.meanSlotBytes)
+	return load + impairedSlotWeight*float64(group.impairedSlots) + fillWeight*group.fill + sizeWeight*size
+}

@@ -1,0 +1,47 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+// IsDriveDraining reports whether a usable drive, or its node, is being drained.
+func IsDriveDraining(m *cluster.Map, driveID uint64) bool {
+	entity := m.Drives[driveID]
+	return m.IsDriveUsable(driveID) &&
+		(entity.State == clusterpb.Drive_DRAINING || m.Nodes[entity.NodeId].State == clusterpb.Node_DRAINING)
+}
+
+// isDriveEligible reports whether the drive may receive slots.
+func isDriveEligible(m *cluster.Map, entity *clusterpb.Drive) bool {
+	node := m.Nodes[entity.NodeId]
+	return entity.State == clusterpb.Drive_ACTIVE && node.State == clusterpb.Node_ACTIVE && !node.Down
+}
+
+// BuildLayout returns the placement model of the map. The moves of the groups for which
+// includesMove returns true count as complete.
+func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, includesMove func(groupID uint32) bool, random *rand.Rand) *placement.Layout {
+	drives := make([]placement.Drive, 0, len(m.Drives))
+	for _, entity := range listByID(m.Drives) {
+		node := m.Nodes[entity.NodeId]
+		drives = append(drives, placement.Drive{
+			ID: entity.Id, Node: node.Id, Site: int(node.Site), Rack: node.Rack,
+			CapacityBytes: entity.CapacityBytes, Eligible: isDriveEligible(m, entity), Full: entity.Full,
+		})
+	}
+	groups := make([]placement.Group, 0, len(m.Groups))
+	for _, group := range listByID(m.Groups) {
+		driveIDs := group.DriveIds
+		if group.Move != nil && includesMove(group.Id) {
+			driveIDs = slices.Clone(driveIDs)
+			driveIDs[group.Move.Slot] = group.Move.DestinationDriveId
+		}
+		groups = append(groups, placement.Group{ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize})
+	}
+	return placement.NewLayout(drives, groups, random)
+}

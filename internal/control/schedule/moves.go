@@ -1,0 +1,142 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+const (
+	// moveCancelDelay is the absence of a destination's node after which its moves are cancelled.
+	moveCancelDelay = time.Minute
+	// initialGroupsTimeout is how long a new cluster waits for the last quarter of a site's storage nodes.
+	initialGroupsTimeout = time.Minute
+)
+
+// CountPausableGroups returns how many groups may refuse new extents at once for one reason: a
+// fence or a move. The others continue to take writes.
+func CountPausableGroups(m *cluster.Map) int { return max(1, len(m.Groups)/4) }
+
+// PlanGrowth cancels moves that cannot complete, starts moves that drain drives or balance them,
+// and creates groups once no move is left. Existing data is spread over added drives first, so that
+// new groups do not concentrate on those drives.
+func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
+	var changed []*clusterpb.Group
+	moveCount := 0
+	for _, group := range o.Map.Groups {
+		if group.Move == nil {
+			continue
+		}
+		moveCount++
+		if !o.canReceiveMove(group.Move.DestinationDriveId) {
+			next := group.CloneVT()
+			next.Move = nil
+			changed = append(changed, next)
+		}
+	}
+	darkSites := o.Map.FindDarkSites()
+	if len(changed) > 0 || slices.Contains(darkSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+		return changed
+	}
+	layout := BuildLayout(o.Map, o.Summaries, func(uint32) bool { return true }, random)
+	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
+	for _, move := range o.planMoves(layout, limit) {
+		next := o.Map.Groups[move.Group].CloneVT()
+		next.Generation++
+		next.Move = &clusterpb.SlotMove{Id: next.Generation, Slot: uint32(move.Slot), DestinationDriveId: move.Destination}
+		changed = append(changed, next)
+	}
+	if moveCount+len(changed) > 0 {
+		return changed
+	}
+	width := o.chooseGroupWidth()
+	// A site with too few eligible drives gets no group until it has more; the health report says so.
+	created, _ := layout.CreateGroups(uint32(len(o.Map.Groups)+1), layout.CountMissingGroups(width), width)
+	for _, group := range created {
+		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives})
+	}
+	return changed
+}
+
+func (o *Observation) canReceiveMove(driveID uint64) bool {
+	drive := o.Map.Drives[driveID]
+	return o.Map.IsDriveUsable(driveID) && !drive.Full && !IsDriveDraining(o.Map, driveID) &&
+		o.Nodes[drive.NodeId].Silence < moveCancelDelay
+}
+
+// planMoves returns at most limit moves: those of draining drives if there are any, otherwise those
+// that balance the drives.
+func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement.Move {
+	var moves []placement.Move
+	for _, group := range listByID(o.Map.Groups) {
+		if len(moves) >= limit {
+			return moves
+		}
+		if !cluster.AcceptsExtents(group) {
+			continue
+		}
+		for slot := range cluster.SelectSlots(group, func(driveID uint64) bool { return IsDriveDraining(o.Map, driveID) }).All() {
+			if destination, err := layout.ReplaceSlot(group.Id, slot); err == nil {
+				moves = append(moves, placement.Move{Group: group.Id, Slot: slot, Destination: destination})
+				break
+			}
+		}
+	}
+	if len(moves) > 0 {
+		return moves
+	}
+	return layout.PlanMoves(limit, func(groupID uint32) bool { return o.isGroupHealthy(o.Map.Groups[groupID]) })
+}
+
+func (o *Observation) isGroupHealthy(group *clusterpb.Group) bool {
+	return cluster.AcceptsExtents(group) && cluster.SelectSlots(group, o.Map.IsDriveOnline).Count() == len(group.DriveIds) &&
+		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
+			return cluster.IsSealedData(class) && class.MissingSlots != 0
+		})
+}
+
+// areDrivesRegistered reports whether a new cluster knows enough of its drives to create groups.
+func (o *Observation) areDrivesRegistered() bool {
+	var storageCounts, pendingCounts [cluster.SiteCount]int
+	for _, node := range o.Map.Nodes {
+		if !node.Roles.GetStorage() || node.State != clusterpb.Node_ACTIVE {
+			continue
+		}
+		storageCounts[node.Site]++
+		reports := o.getCurrentHeartbeat(node.Id).GetDrives()
+		if node.Down || len(reports) == 0 || slices.ContainsFunc(reports, func(report *clusterpb.DriveReport) bool {
+			return isStarting(report) || isWorking(report) && o.Map.Drives[report.Id] == nil
+		}) {
+			pendingCounts[node.Site]++
+		}
+	}
+	for site, pendingCount := range pendingCounts {
+		if pendingCount > 0 && (o.TermDuration < initialGroupsTimeout || 4*pendingCount > storageCounts[site]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *Observation) chooseGroupWidth() int {
+	if width := o.Map.Settings().GroupWidth; width != 0 {
+		return int(width)
+	}
+	driveCounts := map[uint32]int{}
+	for _, drive := range o.Map.Drives {
+		if isDriveEligible(o.Map, drive) {
+			driveCounts[drive.NodeId]++
+		}
+	}
+	var topology placement.Topology
+	for nodeID, driveCount := range driveCounts {
+		node := DescribeNode(o.Map.Nodes[nodeID])
+		node.DriveCount = driveCount
+		topology.Nodes = append(topology.Nodes, node)
+	}
+	return topology.DefaultGroupWidth()
+}

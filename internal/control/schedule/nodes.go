@@ -1,0 +1,43 @@
+package schedule
+
+import (
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// PlanNodes registers new and reconfigured nodes, and marks nodes down and up.
+func PlanNodes(o *Observation) []*clusterpb.Node {
+	timeout := cluster.Duration(o.Map.Settings().NodeDownTimeoutMs)
+	var changed []*clusterpb.Node
+	for nodeID, observed := range o.Nodes {
+		current := o.Map.Nodes[nodeID]
+		next := current
+		if configured := observed.Heartbeat.GetNode(); configured != nil {
+			next = MergeConfiguration(current, configured)
+		}
+		switch {
+		case next == nil:
+		case !next.Down && observed.Silence >= timeout:
+			next = next.CloneVT()
+			next.Down, next.DownSinceMs = true, o.NowMs
+		case next.Down && o.getCurrentHeartbeat(nodeID) != nil:
+			next = next.CloneVT()
+			next.Down, next.DownSinceMs = false, 0
+		}
+		if !next.EqualVT(current) {
+			changed = append(changed, next)
+		}
+	}
+	return changed
+}
+
+// MergeConfiguration returns configured with the fields that control maintains taken from current,
+// which may be nil.
+func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
+	merged := configured.CloneVT()
+	merged.ModifiedVersion = current.GetModifiedVersion()
+	merged.State = current.GetState()
+	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
+	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
+	return merged
+}

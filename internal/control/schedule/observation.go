@@ -1,0 +1,72 @@
+// Package schedule computes the control leader's decisions from an Observation. It performs no I/O.
+// Each result is a set of replacement entities that carry the versions they were derived from, so
+// a decision based on a stale map is rejected by the state machine.
+//
+// Invariants:
+//  1. The drives and voters of a dark site are never replaced, unless an operator removed them.
+//  2. A slot is not taken from a drive whose return would make an unreadable extent readable.
+//  3. A drain or a rebalance keeps the old drive in its group until every extent is copied.
+//  4. A voter is replaced only by a live spare in its own site.
+package schedule
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+// NodeObservation is what the current leader has seen of one node.
+type NodeObservation struct {
+	// Heartbeat is the last one received, or nil.
+	Heartbeat *controlpb.HeartbeatRequest
+	// HeartbeatAge is the time since Heartbeat arrived.
+	HeartbeatAge time.Duration
+	// Silence is the time for which the node could have reached this leader and has not.
+	Silence time.Duration
+}
+
+// Observation is the input of every decision. Its durations come from a monotonic clock.
+type Observation struct {
+	Map       *cluster.Map
+	Summaries map[uint32]*clusterpb.GroupSummary
+	Nodes     map[uint32]NodeObservation
+	NowMs     int64
+	// TermDuration is the time since this leader took office.
+	TermDuration time.Duration
+	// SinceDark is the time since each site was last dark, at most TermDuration.
+	SinceDark [cluster.SiteCount]time.Duration
+}
+
+// isAbsent reports whether node has been down for delay, not counting an outage of its site, and
+// is not in maintenance.
+func (o *Observation) isAbsent(node *clusterpb.Node, delay time.Duration) bool {
+	absence := min(o.Nodes[node.Id].Silence, o.SinceDark[node.Site])
+	return node.Down && absence > delay && !o.isInMaintenance(node)
+}
+
+func (o *Observation) isInMaintenance(node *clusterpb.Node) bool {
+	return node.MaintenanceUntilMs > o.NowMs
+}
+
+// getCurrentHeartbeat returns the last heartbeat of a node that is not overdue, or nil.
+func (o *Observation) getCurrentHeartbeat(nodeID uint32) *controlpb.HeartbeatRequest {
+	node := o.Nodes[nodeID]
+	if node.HeartbeatAge >= cluster.Duration(o.Map.Settings().NodeDownTimeoutMs) {
+		return nil
+	}
+	return node.Heartbeat
+}
+
+// listByID returns the values of entities in ascending order of their keys.
+func listByID[Key cmp.Ordered, Entity any](entities map[Key]Entity) []Entity {
+	list := make([]Entity, 0, len(entities))
+	for _, key := range slices.Sorted(maps.Keys(entities)) {
+		list = append(list, entities[key])
+	}
+	return list
+}

@@ -1,0 +1,111 @@
+package schedule
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// PlanSlotChanges returns, lowest margin first, the selected groups as they should be after a fence:
+// in state ACTIVE, with new drives in the slots of lost drives and of completed moves. A group in
+// state FENCING that needs no change is returned with its current drives.
+func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, random *rand.Rand) []*clusterpb.Group {
+	type candidate struct {
+		group     *clusterpb.Group
+		margin    int
+		lostSlots erasure.SlotSet
+	}
+	lostDrives := o.findLostDrives()
+	var candidates []candidate
+	hasLostSlots := map[uint32]bool{}
+	for _, group := range o.Map.Groups {
+		lostSlots := cluster.SelectSlots(group, func(driveID uint64) bool { return lostDrives[driveID] })
+		if lostSlots == 0 && group.Move == nil && group.State != clusterpb.Group_FENCING || !isSelected(group) {
+			continue
+		}
+		online := cluster.SelectSlots(group, o.Map.IsDriveOnline)
+		for slot := range lostSlots.All() {
+			if o.isSlotIrreplaceable(group, slot, online) {
+				lostSlots = lostSlots.Without(slot)
+			}
+		}
+		if erasure.IsGroupFenced(len(group.DriveIds), online) {
+			candidates = append(candidates, candidate{group, cluster.ComputeGroupMargin(group, o.Summaries[group.Id], online), lostSlots})
+			if lostSlots != 0 {
+				hasLostSlots[group.Id] = true
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.margin, b.margin), cmp.Compare(a.group.Id, b.group.Id))
+	})
+	var replaceSlot func(groupID uint32, slot int) (uint64, error)
+	if len(hasLostSlots) > 0 {
+		replaceSlot = BuildLayout(o.Map, o.Summaries, func(groupID uint32) bool { return !hasLostSlots[groupID] }, random).ReplaceSlot
+	}
+	var changed []*clusterpb.Group
+	for _, candidate := range candidates {
+		group, next := candidate.group, candidate.group.CloneVT()
+		next.State = clusterpb.Group_ACTIVE
+		for slot := range candidate.lostSlots.All() {
+			// A site without a spare drive keeps the slot as it is; the health report says so.
+			if driveID, err := replaceSlot(group.Id, slot); err == nil {
+				next.DriveIds[slot], next.Move = driveID, nil
+			}
+		}
+		if next.Move != nil && o.isMoveComplete(group) {
+			next.DriveIds[next.Move.Slot], next.Move = next.Move.DestinationDriveId, nil
+		}
+		if !next.EqualVT(group) {
+			changed = append(changed, next)
+		}
+	}
+	return changed
+}
+
+// findLostDrives returns the drives whose slots should be rebuilt elsewhere.
+func (o *Observation) findLostDrives() map[uint64]bool {
+	delay := cluster.Duration(o.Map.Settings().RebuildDelayMs)
+	lost := map[uint64]bool{}
+	for _, drive := range o.Map.Drives {
+		node := o.Map.Nodes[drive.NodeId]
+		isFailed := drive.State == clusterpb.Drive_FAILED && !o.isInMaintenance(node) && o.SinceDark[node.Site] > 0
+		if isFailed || drive.State == clusterpb.Drive_REMOVED || o.isAbsent(node, delay) {
+			lost[drive.Id] = true
+		}
+	}
+	return lost
+}
+
+// isSlotIrreplaceable reports whether an extent that cannot be decoded without the slot's drive,
+// and without the others in the same condition, could be decoded if they returned. Replacing the
+// slot would discard that shard.
+func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, online erasure.SlotSet) bool {
+	existing := cluster.SelectSlots(group, func(driveID uint64) bool { return o.Map.Drives[driveID].State != clusterpb.Drive_REMOVED })
+	available := online
+	if !o.Map.IsDriveUsable(group.DriveIds[slot]) {
+		available = cluster.SelectSlots(group, o.Map.IsDriveUsable)
+	}
+	return existing.Contains(slot) && slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
+		geometry := erasure.Geometry(class.Geometry)
+		if class.State == clusterpb.Extent_OPEN {
+			geometry = erasure.DefaultGeometry(len(group.DriveIds))
+		} else if !cluster.IsSealedData(class) {
+			return false
+		}
+		stored := geometry.Slots() &^ erasure.SlotSet(class.MissingSlots)
+		return stored.Contains(slot) && geometry.Margin(stored&available) < 0 && geometry.Margin(stored&existing) >= 0
+	})
+}
+
+// isMoveComplete reports whether the destination is online and has every extent of the group.
+func (o *Observation) isMoveComplete(group *clusterpb.Group) bool {
+	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) &&
+		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
+			return class.State == clusterpb.Extent_OPEN || cluster.IsSealedData(class) && class.CopiedMoveId != group.Move.Id
+		})
+}

@@ -1,0 +1,92 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+// DescribeNode converts a node of the map for the placement package, with a DriveCount of zero.
+func DescribeNode(node *clusterpb.Node) placement.Node {
+	return placement.Node{
+		ID: node.Id, Name: node.Name, Site: int(node.Site), Rack: node.Rack,
+		Gateway: node.Roles.GetGateway(), Index: node.Roles.GetIndex(), Control: node.Roles.GetControl(),
+	}
+}
+
+// hasStoreFunc reports whether a node has the role of a voter set, and no report that its store failed.
+type hasStoreFunc func(node *clusterpb.Node) bool
+
+// PlanControlVoters returns the desired voters of the control group.
+func PlanControlVoters(o *Observation) []uint32 {
+	hasStore := func(node *clusterpb.Node) bool {
+		return node.Roles.GetControl() && o.Nodes[node.Id].Heartbeat.GetControlFailure() == ""
+	}
+	spares := o.listSpares(hasStore, o.Map.Header.ControlNodes)
+	voters, _ := o.replaceVoters(o.Map.Header.ControlNodes, spares, hasStore)
+	return voters
+}
+
+// PlanCells replaces lost and draining members of index cells, and forms new cells from surplus spares.
+func PlanCells(o *Observation) []*clusterpb.Cell {
+	hasStore := func(node *clusterpb.Node) bool {
+		return node.Roles.GetIndex() && o.Nodes[node.Id].Heartbeat.GetIndexFailure() == ""
+	}
+	cells := listByID(o.Map.Cells)
+	var assigned []uint32
+	for _, cell := range cells {
+		assigned = append(assigned, cell.NodeIds...)
+	}
+	spares := o.listSpares(hasStore, assigned)
+	var changed []*clusterpb.Cell
+	for _, cell := range cells {
+		next := cell.CloneVT()
+		if next.NodeIds, spares = o.replaceVoters(cell.NodeIds, spares, hasStore); !next.EqualVT(cell) {
+			changed = append(changed, next)
+		}
+	}
+	for index, members := range placement.FormCells(spares, len(cells)) {
+		changed = append(changed, &clusterpb.Cell{Id: uint32(len(cells) + index + 1), NodeIds: placement.CollectIDs(members)})
+	}
+	return changed
+}
+
+// listSpares returns the live, active nodes that have a working store and are not assigned.
+func (o *Observation) listSpares(hasStore hasStoreFunc, assigned []uint32) []placement.Node {
+	isAssigned := make(map[uint32]bool, len(assigned))
+	for _, nodeID := range assigned {
+		isAssigned[nodeID] = true
+	}
+	var spares []placement.Node
+	for _, node := range o.Map.Nodes {
+		if node.State == clusterpb.Node_ACTIVE && !isAssigned[node.Id] && hasStore(node) &&
+			o.getCurrentHeartbeat(node.Id) != nil && !o.isInMaintenance(node) {
+			spares = append(spares, DescribeNode(node))
+		}
+	}
+	return spares
+}
+
+// replaceVoters returns voterIDs with a spare in the position of each voter that must leave, as far
+// as its site has spares, and the spares that remain.
+func (o *Observation) replaceVoters(voterIDs []uint32, spares []placement.Node, hasStore hasStoreFunc) ([]uint32, []placement.Node) {
+	delay := cluster.Duration(o.Map.Settings().VoterReplacementDelayMs)
+	voters := make([]placement.Node, len(voterIDs))
+	for index, voterID := range voterIDs {
+		voters[index] = DescribeNode(o.Map.Nodes[voterID])
+	}
+	for index, voterID := range voterIDs {
+		node := o.Map.Nodes[voterID]
+		if node.State == clusterpb.Node_ACTIVE && hasStore(node) && !o.isAbsent(node, delay) {
+			continue
+		}
+		others := slices.Delete(slices.Clone(voters), index, index+1)
+		if spare, err := placement.ChooseVoter(int(node.Site), others, spares); err == nil {
+			voters[index] = spare
+			spares = slices.DeleteFunc(spares, func(other placement.Node) bool { return other.ID == spare.ID })
+		}
+	}
+	return placement.CollectIDs(voters), spares
+}

@@ -1,0 +1,229 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	reopenInterval = 5 * time.Second
+	cacheBytes     = 64 << 20
+	memTableBytes  = 8 << 20
+)
+
+// The steps of a slot change.
+const (
+	FaultBeforeFence fault.Point = "slot_change.before_fence"
+	FaultAfterFence  fault.Point = "slot_change.after_fence"
+)
+
+// FaultPoints lists the fault points of the package.
+var FaultPoints = []fault.Point{FaultBeforeFence, FaultAfterFence}
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	// Client is the node's started client. Its seeds are the nodes of a new cluster.
+	Client *Client
+	// FS and Directory locate the control store.
+	FS        vfs.FS
+	Directory string
+
+	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
+	// the cluster exists. Nil Settings select the defaults.
+	SiteNames  [cluster.SiteCount]string
+	Settings   *clusterpb.Settings
+	AccessKeys []*clusterpb.AccessKey
+
+	// FenceGroup fences the group's reachable drives at its generation. It returns nil only if no
+	// write of an earlier generation can still be acknowledged.
+	FenceGroup func(ctx context.Context, group *clusterpb.Group) error
+
+	// Now is the wall clock; the default is time.Now.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	FaultHook  fault.Hook
+}
+
+// Server runs the control role of one node: a replica of the control group if the node is a voter,
+// and the leader's services and schedulers while it leads.
+type Server struct {
+	config    ServerConfig
+	logger    *slog.Logger
+	transport *rpc.Transport
+	metrics   *serverMetrics
+
+	stop          context.CancelFunc
+	done          chan struct{}
+	replicaChange chan struct{}
+
+	machine atomic.Pointer[state.Machine]
+	host    atomic.Pointer[replication.Host]
+	leader  atomic.Pointer[leader]
+	failure atomic.Pointer[error]
+}
+
+// OpenServer opens the control store, creates the control group if the cluster is new, and serves.
+func OpenServer(config ServerConfig) (*Server, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	server := &Server{
+		config:        config,
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		transport:     config.Client.transport,
+		metrics:       newServerMetrics(config.Registerer),
+		done:          make(chan struct{}),
+		replicaChange: make(chan struct{}, 1),
+	}
+	if err := server.openHost(config.Registerer); err != nil {
+		return nil, err
+	}
+	server.registerHandlers()
+	ctx, stop := context.WithCancel(context.Background())
+	server.stop = stop
+	go server.run(ctx)
+	return server, nil
+}
+
+// Err returns the cause of a failure of the control store that persists after reopening it, or nil.
+func (s *Server) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// HandOffLeadership transfers the leadership to another voter. Call it before Close for a graceful shutdown.
+func (s *Server) HandOffLeadership(ctx context.Context) error {
+	return s.host.Load().HandOffLeadership(ctx)
+}
+
+// AttestStore applies replication.Host.AttestStore to the control store.
+func (s *Server) AttestStore() { s.host.Load().AttestStore() }
+
+// Close stops the server and closes its store.
+func (s *Server) Close() {
+	s.unregisterHandlers()
+	s.stop()
+	<-s.done
+}
+
+func (s *Server) openHost(registerer prometheus.Registerer) error {
+	host, err := replication.Open(replication.Config{
+		Name: "control", FS: s.config.FS, Directory: s.config.Directory,
+		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
+		OnReplicaChange:  func(replication.ReplicaStatus) { signal(s.replicaChange) },
+		OnReplicaRemoved: func(uint64) { signal(s.replicaChange) },
+		CacheBytes:       cacheBytes, MemTableBytes: memTableBytes,
+		Logger: s.logger, Registerer: registerer, FaultHook: s.config.FaultHook,
+	})
+	if err != nil {
+		return fmt.Errorf("open the control store in %s: %w", s.config.Directory, err)
+	}
+	s.host.Store(host)
+	return nil
+}
+
+// run serves the store until ctx ends, and reopens it after each failure.
+func (s *Server) run(ctx context.Context) {
+	defer close(s.done)
+	for {
+		host := s.host.Load()
+		s.serveHost(ctx, host)
+		cause := host.Err()
+		if err := host.Close(); err != nil {
+			s.logger.Warn("close the control store", "error", err)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.logger.Error("the control store failed", "error", cause)
+		// The first host has registered the metrics, and a registry accepts each name once.
+		for err := s.openHost(nil); err != nil; err = s.openHost(nil) {
+			s.failure.Store(&cause)
+			s.logger.Error("reopen the control store", "error", err)
+			if !waitForTimeout(ctx, reopenInterval, nil) {
+				return
+			}
+		}
+		s.failure.Store(nil)
+	}
+}
+
+// serveHost runs one leader for each term in which the local replica leads, until ctx ends or the store fails.
+func (s *Server) serveHost(ctx context.Context, host *replication.Host) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	goroutines.Go(func() { s.bootstrapGroup(ctx, host) })
+
+	var leaderTerm uint64
+	stopLeader := func() {}
+	defer func() { stopLeader() }()
+	for {
+		status, _ := host.Status(controlGroupID)
+		term := status.Term
+		if !status.IsLeader {
+			term = 0
+		}
+		if term != leaderTerm {
+			stopLeader()
+			if leaderTerm, stopLeader = term, func() {}; term != 0 {
+				stopLeader = s.startLeader(ctx, host)
+			}
+		}
+		select {
+		case <-s.replicaChange:
+		case <-host.Failed():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// application adapts a Server to replication.Application.
+type application struct{ server *Server }
+
+func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
+	machine, err := state.Load(view)
+	if err != nil {
+		return nil, err
+	}
+	a.server.machine.Store(machine)
+	return machine, nil
+}
+
+func (application) RowSpans(_, _ []byte) []replication.Span {
+	return []replication.Span{state.AllRows()}
+}
+
+func (a application) DesiredVoters(*replication.Descriptor) []replication.Member {
+	machine := a.server.machine.Load()
+	if machine == nil {
+		return nil
+	}
+	m := machine.Map()
+	var members []replication.Member
+	for _, nodeID := range m.Header.ControlNodes {
+		members = append(members, replication.Member{NodeID: nodeID, Site: int(m.Nodes[nodeID].Site)})
+	}
+	return members
+}

@@ -1,0 +1,145 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// leaderRequest is a request that only the leader of the sender's incarnation may serve.
+type leaderRequest interface {
+	rpc.Message
+	GetIncarnation() uint64
+}
+
+func handleOnLeader[Request leaderRequest, Response rpc.Message](
+	s *Server, method rpc.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
+) {
+	method.Handle(s.transport, func(ctx context.Context, request Request) (response Response, err error) {
+		leader := s.leader.Load()
+		if leader == nil {
+			return response, errNotLeader
+		}
+		if err := checkIncarnation(leader.getMap(), request.GetIncarnation()); err != nil {
+			return response, err
+		}
+		return handler(leader, ctx, request)
+	})
+}
+
+func (s *Server) registerHandlers() {
+	findLeaderMethod.Handle(s.transport, s.findLeader)
+	handleOnLeader(s, heartbeatMethod, (*leader).receiveHeartbeat)
+	handleOnLeader(s, getMapMethod, (*leader).readMap)
+	handleOnLeader(s, executeMethod, (*leader).executeRequest)
+	handleOnLeader(s, listExtentsMethod, (*leader).listExtents)
+	handleOnLeader(s, getStatusMethod, (*leader).getStatus)
+}
+
+func (s *Server) unregisterHandlers() {
+	findLeaderMethod.Unregister(s.transport)
+	heartbeatMethod.Unregister(s.transport)
+	getMapMethod.Unregister(s.transport)
+	executeMethod.Unregister(s.transport)
+	listExtentsMethod.Unregister(s.transport)
+	getStatusMethod.Unregister(s.transport)
+}
+
+func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
+	client := s.config.Client
+	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, Incarnation: client.incarnation.Load()}
+	status, _ := s.host.Load().Status(controlGroupID)
+	leaderID := status.LeaderNodeID
+	if trusted := client.getTrustedLeader(); leaderID == 0 && trusted != nil {
+		leaderID = trusted.nodeID
+	}
+	if address, found := client.ResolveAddress(leaderID); found {
+		response.PresumedLeader = &controlpb.NodeAddress{Id: leaderID, Address: address}
+	}
+	return response, nil
+}
+
+func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.HeartbeatResponse, error) {
+	m, nodeID := l.getMap(), rpc.PeerFromContext(ctx)
+	if err := checkRegistration(m, nodeID, request); err != nil {
+		return nil, err
+	}
+	l.liveness.recordHeartbeat(nodeID, request)
+	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
+		signal(l.membershipWake)
+	}
+	update, err := l.updates.encodeUpdate(m, request.MapVersion)
+	if err != nil || l.updateBudget.admit(len(update)) {
+		return &controlpb.HeartbeatResponse{MapUpdate: update}, err
+	}
+	response := &controlpb.HeartbeatResponse{}
+	if source := l.liveness.chooseMapSource(m, nodeID, request.MapVersion); source != nil {
+		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
+	}
+	return response, nil
+}
+
+// checkRegistration refuses a heartbeat whose description of its node cannot enter the map.
+func checkRegistration(m *cluster.Map, nodeID uint32, request *controlpb.HeartbeatRequest) error {
+	configured, known := request.Node, m.Nodes[nodeID]
+	var reason string
+	switch {
+	case configured == nil && known == nil:
+		reason = "is unknown and sent no description"
+	case configured == nil:
+		return nil
+	case configured.Id != nodeID || configured.Site >= cluster.SiteCount:
+		reason = fmt.Sprintf("describes itself with ID %d and site %d", configured.Id, configured.Site)
+	case known != nil && known.Name != configured.Name:
+		reason = fmt.Sprintf("is named %q, but node %q has the same ID; rename it", configured.Name, known.Name)
+	case known != nil && known.Site != configured.Site:
+		reason = fmt.Sprintf("is configured in site %d but registered in site %d; a node that changes sites needs a new name", configured.Site, known.Site)
+	default:
+		return nil
+	}
+	return fmt.Errorf("node %d %s: %w", nodeID, reason, ErrInvalidRequest)
+}
+
+func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	update, err := l.updates.encodeUpdate(l.getMap(), request.BaseVersion)
+	return &controlpb.MapResponse{MapUpdate: update}, err
+}
+
+func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	if allocation := command.GetAllocate(); allocation != nil {
+		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
+		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
+		allocation.GroupIds = l.chooseGroups(allocation)
+	}
+	return l.propose(ctx, command)
+}
+
+func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
+	filter := cluster.ExtentFilter(request.Filter)
+	if filter > cluster.UncopiedExtents || request.Limit > maxExtentsPerPage {
+		return nil, fmt.Errorf("list extents with filter %d and limit %d: %w", filter, request.Limit, ErrInvalidRequest)
+	}
+	response := &controlpb.ExtentsResponse{}
+	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
+		response.MapVersion = lister.Map.Version
+		if request.ExtentId == 0 {
+			response.Extents, err = lister.ListExtents(cluster.ExtentQuery{
+				GroupIDs: request.GroupIds, Filter: filter, AfterID: request.AfterId, Limit: int(request.Limit),
+			})
+			return err
+		}
+		row, err := state.ReadExtent(lister.Reader, request.ExtentId)
+		if row != nil {
+			response.Extents = append(response.Extents, row)
+		}
+		return err
+	})
+	return response, err
+}

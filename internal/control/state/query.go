@@ -1,0 +1,190 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// workIndex names a secondary index of the extent table. Within a group, its entries are ordered
+// by a rank, and the extents that need work are those up to a rank that the settings determine.
+type workIndex byte
+
+const (
+	openIndex       workIndex = 'o' // rank 0
+	degradedIndex   workIndex = 'd' // rank 0
+	judgmentIndex   workIndex = 'j' // time of the last judgment; 0 if the extent needs one now
+	garbageIndex    workIndex = 'g' // percentage of live bytes
+	quarantineIndex workIndex = 'q' // time of the quarantine
+	scrubIndex      workIndex = 's' // time of the seal or of the last scrub
+)
+
+var errStopScan = errors.New("scan stopped")
+
+// listWorkKeys returns the keys of the index entries of row.
+func listWorkKeys(row *clusterpb.Extent) [][]byte {
+	var keys [][]byte
+	addKey := func(index workIndex, rank int64) {
+		keys = append(keys, buildWorkKey(index, cluster.ExtentGroupID(row.Id), uint64(max(0, rank)), row.Id))
+	}
+	switch row.State {
+	case clusterpb.Extent_OPEN:
+		addKey(openIndex, 0)
+	case clusterpb.Extent_QUARANTINED:
+		addKey(quarantineIndex, row.QuarantinedMs)
+	case clusterpb.Extent_SEALED:
+		if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite {
+			addKey(judgmentIndex, 0)
+		} else {
+			addKey(judgmentIndex, row.JudgedMs)
+		}
+		if row.GarbageBytes > 0 && row.RecordBytes > 0 {
+			addKey(garbageIndex, 100-int64(min(row.GarbageBytes, row.RecordBytes)*100/row.RecordBytes))
+		}
+		if row.MissingSlots != 0 {
+			addKey(degradedIndex, 0)
+		}
+		if row.BlockCount > 0 {
+			addKey(scrubIndex, max(row.SealedMs, row.ScrubbedMs))
+		}
+	}
+	return keys
+}
+
+// Lister answers queries of the extent table.
+type Lister struct {
+	Reader       Reader
+	Map          *cluster.Map
+	NowMs        int64
+	IsWriterDead func(writerID uint64) bool
+}
+
+// ListExtents returns the first query.Limit selected rows.
+func (l Lister) ListExtents(query cluster.ExtentQuery) ([]*clusterpb.Extent, error) {
+	groupIDs := slices.Sorted(slices.Values(query.GroupIDs))
+	var rows []*clusterpb.Extent
+	collect := func(row *clusterpb.Extent) error {
+		if rows = append(rows, row); len(rows) >= query.Limit {
+			return errStopScan
+		}
+		return nil
+	}
+	for _, groupID := range slices.Compact(groupIDs) {
+		group := l.Map.Groups[groupID]
+		if group == nil || groupID < cluster.ExtentGroupID(query.AfterID) {
+			continue
+		}
+		if err := l.visitGroup(group, query, collect); errors.Is(err, errStopScan) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, visit func(*clusterpb.Extent) error) error {
+	header, settings := l.Map.Header, l.Map.Settings()
+	isSelected := func(*clusterpb.Extent) bool { return true }
+	visitIfSelected := func(row *clusterpb.Extent) error {
+		if !isSelected(row) {
+			return nil
+		}
+		return visit(row)
+	}
+	var maxRanks map[workIndex]int64
+	switch query.Filter {
+	case cluster.AllExtents:
+		return scanGroup(l.Reader, group.Id, query.AfterID, visit)
+	case cluster.UncopiedExtents:
+		if group.Move == nil {
+			return nil
+		}
+		isSelected = func(row *clusterpb.Extent) bool {
+			return row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 && row.CopiedMoveId != group.Move.Id
+		}
+		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
+	case cluster.AbandonedExtents:
+		maxRanks = map[workIndex]int64{openIndex: 0}
+		// The epoch test finds the allocations whose response a live writer never received.
+		isSelected = func(row *clusterpb.Extent) bool {
+			return row.GroupGeneration < group.Generation || row.Epoch <= header.CollectableEpoch || l.IsWriterDead(row.WriterId)
+		}
+	case cluster.DegradedExtents:
+		maxRanks = map[workIndex]int64{degradedIndex: 0}
+	case cluster.CollectableExtents:
+		maxRanks = map[workIndex]int64{
+			judgmentIndex:   l.NowMs - settings.AuditPeriodMs,
+			garbageIndex:    100 - int64(settings.CompactionGarbagePercent),
+			quarantineIndex: l.NowMs - settings.QuarantinePeriodMs,
+		}
+		isSelected = func(row *clusterpb.Extent) bool { return row.Epoch <= header.CollectableEpoch }
+	case cluster.UnscrubbedExtents:
+		maxRanks = map[workIndex]int64{scrubIndex: l.NowMs - settings.ScrubPeriodMs}
+	default:
+		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
+	}
+	return l.visitIndexed(group.Id, maxRanks, query.AfterID, visitIfSelected)
+}
+
+// visitIndexed visits, in ID order, the rows above afterID that have an entry in one of the
+// indexes of maxRanks with at most that rank.
+func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, afterID uint64, visit func(*clusterpb.Extent) error) error {
+	var extentIDs []uint64
+	for index, maxRank := range maxRanks {
+		err := l.Reader.Scan(buildWorkSpan(index, groupID, maxRank), func(key, _ []byte) error {
+			if _, extentID := parseWorkKey(key); extentID > afterID {
+				extentIDs = append(extentIDs, extentID)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("scan work index %q of group %d: %w", rune(index), groupID, err)
+		}
+	}
+	slices.Sort(extentIDs)
+	for _, extentID := range slices.Compact(extentIDs) {
+		row, err := ReadExtent(l.Reader, extentID)
+		if err != nil {
+			return err
+		}
+		if row == nil {
+			return fmt.Errorf("a work index of group %d names extent %016x, which has no row", groupID, extentID)
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildWorkSpan(index workIndex, groupID uint32, maxRank int64) replication.Span {
+	return replication.Span{
+		Start: buildWorkKey(index, groupID, 0, 0),
+		End:   buildWorkKey(index, groupID, uint64(max(0, maxRank))+1, 0),
+	}
+}
+
+// FindOldestScrub returns the earliest time since which a sealed extent has not been scrubbed, or
+// zero if there is no such extent.
+func (l Lister) FindOldestScrub() (int64, error) {
+	var oldestMs int64
+	for groupID := range l.Map.Groups {
+		err := l.Reader.Scan(buildWorkSpan(scrubIndex, groupID, math.MaxInt64), func(key, _ []byte) error {
+			if rank, _ := parseWorkKey(key); oldestMs == 0 || int64(rank) < oldestMs {
+				oldestMs = int64(rank)
+			}
+			return errStopScan
+		})
+		if err != nil && !errors.Is(err, errStopScan) {
+			return 0, fmt.Errorf("scan the scrub index of group %d: %w", groupID, err)
+		}
+	}
+	return oldestMs, nil
+}

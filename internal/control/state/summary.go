@@ -1,0 +1,68 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// getMutableSummary returns the unpublished summary of the group of extentID.
+func (m *Machine) getMutableSummary(extentID uint64) *clusterpb.GroupSummary {
+	groupID := cluster.ExtentGroupID(extentID)
+	if m.dirtySummaries[groupID] == nil {
+		// Only Commit, which is never concurrent with this call, writes m.summaries.
+		m.dirtySummaries[groupID] = cmp.Or(m.summaries[groupID].CloneVT(), &clusterpb.GroupSummary{GroupId: groupID})
+	}
+	return m.dirtySummaries[groupID]
+}
+
+// addToSummary adds row to its class if sign is 1, and subtracts it if sign is -1.
+func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
+	summary := m.getMutableSummary(row.Id)
+	class := &clusterpb.ExtentClass{
+		State: row.State, Geometry: row.Geometry, MissingSlots: row.MissingSlots,
+		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable,
+	}
+	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
+	if found {
+		class = summary.Classes[index]
+	} else {
+		summary.Classes = slices.Insert(summary.Classes, index, class)
+	}
+	factor := uint64(sign) // The products wrap around to a subtraction.
+	class.ExtentCount += factor
+	class.BlockCount += factor * uint64(row.BlockCount)
+	class.RecordBytes += factor * row.RecordBytes
+	class.GarbageBytes += factor * row.GarbageBytes
+	if class.ExtentCount == 0 {
+		summary.Classes = slices.Delete(summary.Classes, index, index+1)
+	}
+}
+
+func compareClasses(a, b *clusterpb.ExtentClass) int {
+	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
+		cmp.Compare(a.MissingSlots, b.MissingSlots), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId))
+	switch {
+	case order != 0 || a.Unrecoverable == b.Unrecoverable:
+		return order
+	case a.Unrecoverable:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// recordProgress counts the background work that an update of a row reports.
+func (m *Machine) recordProgress(previous, next *clusterpb.Extent) {
+	summary, blockCount := m.getMutableSummary(next.Id), uint64(next.BlockCount)
+	summary.RepairedBlocks += blockCount * uint64(erasure.SlotSet(previous.MissingSlots&^next.MissingSlots).Count())
+	if next.CopiedMoveId != previous.CopiedMoveId {
+		summary.CopiedBlocks += blockCount
+	}
+	if next.ScrubbedMs != previous.ScrubbedMs && blockCount > 0 {
+		summary.ScrubbedBlocks += blockCount * uint64(erasure.Geometry(next.Geometry).Slots().Count())
+	}
+}
