@@ -39,6 +39,12 @@ func (c *Client) SplitAtIndexKeys(ctx context.Context, sortedKeys [][]byte, reas
 	return nil
 }
 
+// Move assigns the range that owns key to a cell. Its replicas then move in the background.
+func (c *Client) Move(ctx context.Context, key Key, cellID uint32) error {
+	_, err := c.command(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_MOVE, Key: key.encode(), Arguments: &indexpb.Arguments{CellId: cellID}})
+	return err
+}
+
 // Locate returns the route of the range that owns key. The caller does not modify it.
 func (c *Client) Locate(ctx context.Context, key Key) (*indexpb.Route, error) {
 	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET_EPOCH_FLOOR, Key: key.encode()})

@@ -123,7 +123,10 @@ const (
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
 	Mutation_DECIDE_BUCKET_DELETION Mutation_Kind = 35
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
-	Mutation_SPLIT                  Mutation_Kind = 37 // Executed by the leader, and never part of a Command.
+	Mutation_RECORD_SPLIT           Mutation_Kind = 37 // row is a SplitRecord.
+	// The leader executes the last two, which are never part of a Command.
+	Mutation_SPLIT Mutation_Kind = 38
+	Mutation_MOVE  Mutation_Kind = 39
 )
 
 // Enum value maps for Mutation_Kind.
@@ -143,7 +146,9 @@ var (
 		34: "CLOSE_BUCKET",
 		35: "DECIDE_BUCKET_DELETION",
 		36: "FINISH_BUCKET_DELETION",
-		37: "SPLIT",
+		37: "RECORD_SPLIT",
+		38: "SPLIT",
+		39: "MOVE",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"UNSPECIFIED":            0,
@@ -160,7 +165,9 @@ var (
 		"CLOSE_BUCKET":           34,
 		"DECIDE_BUCKET_DELETION": 35,
 		"FINISH_BUCKET_DELETION": 36,
-		"SPLIT":                  37,
+		"RECORD_SPLIT":           37,
+		"SPLIT":                  38,
+		"MOVE":                   39,
 	}
 )
 
@@ -414,6 +421,7 @@ type Arguments struct {
 	Marker        *BucketMarker          `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
 	SplitKeys     [][]byte               `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
 	SplitReason   SplitRecord_Reason     `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
+	CellId        uint32                 `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +531,13 @@ func (x *Arguments) GetSplitReason() SplitRecord_Reason {
 		return x.SplitReason
 	}
 	return SplitRecord_MANUAL
+}
+
+func (x *Arguments) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
 }
 
 // ETag matches an object with this digest and part count. An empty digest matches any object.
@@ -1540,6 +1555,7 @@ type SplitRecord struct {
 	RangeCount             uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"` // The ranges that resulted.
 	OfferedWritesPerSecond float64                `protobuf:"fixed64,4,opt,name=offered_writes_per_second,json=offeredWritesPerSecond,proto3" json:"offered_writes_per_second,omitempty"`
 	ParentRangeId          uint64                 `protobuf:"fixed64,5,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"`
+	ParentGeneration       uint64                 `protobuf:"varint,6,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1609,6 +1625,58 @@ func (x *SplitRecord) GetParentRangeId() uint64 {
 	return 0
 }
 
+func (x *SplitRecord) GetParentGeneration() uint64 {
+	if x != nil {
+		return x.ParentGeneration
+	}
+	return 0
+}
+
+// SplitHistory is the latest splits of a range and its ancestors, oldest first.
+type SplitHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*SplitRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitHistory) Reset() {
+	*x = SplitHistory{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitHistory) ProtoMessage() {}
+
+func (x *SplitHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
+func (*SplitHistory) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SplitHistory) GetRecords() []*SplitRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // StoreLoad is what a store tells the other stores about itself.
 type StoreLoad struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1622,7 +1690,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1702,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1715,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreLoad) GetLedWritesPerSecond() float64 {
@@ -1682,7 +1750,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x84\x04\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xa0\x04\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1690,7 +1758,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x127\n" +
 	"\targuments\x18\x06 \x01(\v2\x19.tristore.index.ArgumentsR\targuments\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\"\x9f\x02\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\"\xbb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -1706,8 +1774,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
 	"\x16DECIDE_BUCKET_DELETION\x10#\x12\x1a\n" +
-	"\x16FINISH_BUCKET_DELETION\x10$\x12\t\n" +
-	"\x05SPLIT\x10%\"\xfd\x03\n" +
+	"\x16FINISH_BUCKET_DELETION\x10$\x12\x10\n" +
+	"\fRECORD_SPLIT\x10%\x12\t\n" +
+	"\x05SPLIT\x10&\x12\b\n" +
+	"\x04MOVE\x10'\"\x96\x04\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -1725,7 +1795,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18\n" +
 	" \x03(\fR\tsplitKeys\x12E\n" +
-	"\fsplit_reason\x18\v \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\vsplitReason\"=\n" +
+	"\fsplit_reason\x18\v \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\vsplitReason\x12\x17\n" +
+	"\acell_id\x18\f \x01(\rR\x06cellId\"=\n" +
 	"\x04ETag\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -1816,20 +1887,23 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x06 \x01(\x01R\x0ereadsPerSecond\x12%\n" +
 	"\x0esplit_obstacle\x18\a \x01(\tR\rsplitObstacle\x123\n" +
 	"\x06splits\x18\b \x03(\v2\x1b.tristore.index.SplitRecordR\x06splits\x12(\n" +
-	"\x10reporter_node_id\x18\t \x01(\rR\x0ereporterNodeId\"\x9e\x02\n" +
+	"\x10reporter_node_id\x18\t \x01(\rR\x0ereporterNodeId\"\xcb\x02\n" +
 	"\vSplitRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12:\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\x06reason\x12\x1f\n" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
 	"rangeCount\x129\n" +
 	"\x19offered_writes_per_second\x18\x04 \x01(\x01R\x16offeredWritesPerSecond\x12&\n" +
-	"\x0fparent_range_id\x18\x05 \x01(\x06R\rparentRangeId\"6\n" +
+	"\x0fparent_range_id\x18\x05 \x01(\x06R\rparentRangeId\x12+\n" +
+	"\x11parent_generation\x18\x06 \x01(\x04R\x10parentGeneration\"6\n" +
 	"\x06Reason\x12\n" +
 	"\n" +
 	"\x06MANUAL\x10\x00\x12\b\n" +
 	"\x04LOAD\x10\x01\x12\b\n" +
 	"\x04SIZE\x10\x02\x12\f\n" +
-	"\bPRESPLIT\x10\x03\"\xb5\x01\n" +
+	"\bPRESPLIT\x10\x03\"E\n" +
+	"\fSplitHistory\x125\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xb5\x01\n" +
 	"\tStoreLoad\x121\n" +
 	"\x15led_writes_per_second\x18\x01 \x01(\x01R\x12ledWritesPerSecond\x129\n" +
 	"\x19applied_writes_per_second\x18\x02 \x01(\x01R\x16appliedWritesPerSecond\x12\x1d\n" +
@@ -1867,7 +1941,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -1891,50 +1965,52 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*RangeStatusList)(nil),       // 19: tristore.index.RangeStatusList
 	(*RangeStatus)(nil),           // 20: tristore.index.RangeStatus
 	(*SplitRecord)(nil),           // 21: tristore.index.SplitRecord
-	(*StoreLoad)(nil),             // 22: tristore.index.StoreLoad
-	(*clusterpb.Locator)(nil),     // 23: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 24: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 25: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 26: tristore.index.Upload
-	(*Part)(nil),                  // 27: tristore.index.Part
+	(*SplitHistory)(nil),          // 22: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 23: tristore.index.StoreLoad
+	(*clusterpb.Locator)(nil),     // 24: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 25: tristore.index.BucketMarker
+	(*clusterpb.ExtentBytes)(nil), // 26: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 27: tristore.index.Upload
+	(*Part)(nil),                  // 28: tristore.index.Part
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	5,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	6,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	7,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	23, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	23, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	24, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	24, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	24, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	25, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	4,  // 8: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	8,  // 9: tristore.index.Command.batches:type_name -> tristore.index.WriterBatch
 	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
 	10, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status
-	25, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	26, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
 	13, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
-	24, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	23, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	26, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	27, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
+	25, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	24, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	27, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	28, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
 	14, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
 	15, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
 	17, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
-	26, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	23, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	26, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	27, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	24, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	27, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
 	12, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
 	17, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
 	20, // 27: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
 	17, // 28: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
 	21, // 29: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
 	3,  // 30: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 31: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -1949,7 +2025,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,6 +64,7 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.VersionId = m.VersionId
 	r.Marker = m.Marker.CloneVT()
 	r.SplitReason = m.SplitReason
+	r.CellId = m.CellId
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -561,6 +562,7 @@ func (m *SplitRecord) CloneVT() *SplitRecord {
 	r.RangeCount = m.RangeCount
 	r.OfferedWritesPerSecond = m.OfferedWritesPerSecond
 	r.ParentRangeId = m.ParentRangeId
+	r.ParentGeneration = m.ParentGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -569,6 +571,29 @@ func (m *SplitRecord) CloneVT() *SplitRecord {
 }
 
 func (m *SplitRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SplitHistory) CloneVT() *SplitHistory {
+	if m == nil {
+		return (*SplitHistory)(nil)
+	}
+	r := new(SplitHistory)
+	if rhs := m.Records; rhs != nil {
+		tmpContainer := make([]*SplitRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Records = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SplitHistory) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -694,6 +719,9 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		}
 	}
 	if this.SplitReason != that.SplitReason {
+		return false
+	}
+	if this.CellId != that.CellId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1360,11 +1388,47 @@ func (this *SplitRecord) EqualVT(that *SplitRecord) bool {
 	if this.ParentRangeId != that.ParentRangeId {
 		return false
 	}
+	if this.ParentGeneration != that.ParentGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SplitRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SplitRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SplitHistory) EqualVT(that *SplitHistory) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Records) != len(that.Records) {
+		return false
+	}
+	for i, vx := range this.Records {
+		vy := that.Records[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SplitRecord{}
+			}
+			if q == nil {
+				q = &SplitRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SplitHistory) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SplitHistory)
 	if !ok {
 		return false
 	}
@@ -1509,6 +1573,11 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CellId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.SplitReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitReason))
@@ -2659,6 +2728,11 @@ func (m *SplitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ParentGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ParentRangeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ParentRangeId))
@@ -2685,6 +2759,51 @@ func (m *SplitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SplitHistory) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SplitHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SplitHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Records) > 0 {
+		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -2844,6 +2963,9 @@ func (m *Arguments) SizeVT() (n int) {
 	}
 	if m.SplitReason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitReason))
+	}
+	if m.CellId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3275,6 +3397,25 @@ func (m *SplitRecord) SizeVT() (n int) {
 	}
 	if m.ParentRangeId != 0 {
 		n += 9
+	}
+	if m.ParentGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParentGeneration))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SplitHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Records) > 0 {
+		for _, e := range m.Records {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3887,6 +4028,25 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SplitReason |= SplitRecord_Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
+			}
+			m.CellId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6398,6 +6558,110 @@ func (m *SplitRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ParentRangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentGeneration", wireType)
+			}
+			m.ParentGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParentGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SplitHistory) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SplitHistory: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SplitHistory: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Records = append(m.Records, &SplitRecord{})
+			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

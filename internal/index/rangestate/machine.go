@@ -122,6 +122,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	if mutation.Kind == indexpb.Mutation_RAISE_EPOCH_FLOOR {
 		return c.raiseEpochFloor(), nil
 	}
+	if mutation.Kind == indexpb.Mutation_RECORD_SPLIT {
+		return c.recordSplit()
+	}
 	if len(mutation.Key) < indexkey.BucketIDSize {
 		return indexpb.Status_INVALID, nil
 	}

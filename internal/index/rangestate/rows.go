@@ -24,6 +24,7 @@ const (
 	localBucketMarker = 'b' // + bucket ID
 	localCheckpoint   = 'c'
 	localEpochFloor   = 'f'
+	localSplitHistory = 'h'
 	localJournal      = 'j' // + slot
 )
 

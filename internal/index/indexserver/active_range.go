@@ -1,0 +1,165 @@
+package indexserver
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/splitpolicy"
+)
+
+const (
+	// maxPendingMutations bounds the mutations of one range between admission and their results.
+	maxPendingMutations = 32768
+	// writeLimitBurst is the unused time of the write limit that a range can make up for.
+	writeLimitBurst = 100 * time.Millisecond
+)
+
+// activeRange is the leader's volatile state of a range that has recently had requests.
+type activeRange struct {
+	id           uint64
+	proposals    *batching.Queue[*submission]
+	pendingCount atomic.Int64
+	readCount    atomic.Uint64 // Since the last measurement.
+	writtenBytes atomic.Uint64 // Since the last size check.
+	isSplitting  atomic.Bool
+
+	mutex         sync.Mutex
+	tokens        float64
+	lastRefill    time.Time
+	detector      splitpolicy.Detector
+	offeredCount  int // Since the last measurement.
+	admittedCount int
+	lastKey       []byte
+	rates         rangeRates
+	obstacle      string // Of the last split by size, or the error of the last split.
+	presplitKey   []byte // The boundary for tomorrow that exists or is being created.
+
+	// These belong to the maintenance goroutine.
+	idleTickCount int
+	busyTickCount int
+}
+
+// rangeRates are per second.
+type rangeRates struct{ offered, admitted, reads float64 }
+
+func (s *Server) findActiveRange(rangeID uint64) *activeRange {
+	s.mutex.RLock()
+	active := s.activeRanges[rangeID]
+	s.mutex.RUnlock()
+	if active != nil {
+		return active
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if active = s.activeRanges[rangeID]; active == nil {
+		active = &activeRange{id: rangeID}
+		active.proposals = batching.NewQueue(func(submissions []*submission, finish func()) { s.propose(active, submissions, finish) })
+		s.activeRanges[rangeID] = active
+	}
+	return active
+}
+
+func (s *Server) listActiveRanges() []*activeRange {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.activeRanges))
+}
+
+// getCapacity returns the writes per second that one range is planned for.
+func getCapacity(writeLimit uint32) float64 {
+	if writeLimit == 0 {
+		return splitpolicy.DefaultCapacity
+	}
+	return min(float64(writeLimit), splitpolicy.DefaultCapacity)
+}
+
+// admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the
+// offered load calls for a split.
+func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, isSpaceLow bool) ([]int, *splitpolicy.Plan) {
+	now, queueRoom := time.Now(), maxPendingMutations-int(r.pendingCount.Load())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	limit := float64(writeLimit)
+	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*limit, max(1, writeLimitBurst.Seconds()*limit))
+	r.lastRefill = now
+	plan := r.detector.Evaluate(now, getCapacity(writeLimit))
+
+	admitted := indexes[:0]
+	for _, i := range indexes {
+		mutation := mutations[i]
+		if mutation.Kind.HasIdentity() {
+			if !mutation.Retry {
+				r.detector.RecordWrite(mutation.Key)
+				r.offeredCount++
+				r.lastKey = mutation.Key
+			}
+			if len(admitted) >= queueRoom || (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind)) {
+				continue
+			}
+			r.tokens = max(0, r.tokens-1)
+			r.admittedCount++
+		}
+		admitted = append(admitted, i)
+	}
+	r.pendingCount.Add(int64(len(admitted)))
+	return admitted, plan
+}
+
+// addsData reports whether a store that is low on space refuses mutations of that kind (I12).
+func addsData(kind indexpb.Mutation_Kind) bool {
+	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_CREATE_UPLOAD || kind == indexpb.Mutation_PUT_PART
+}
+
+// measureRates returns the rates since the last call, elapsed ago.
+func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	seconds := elapsed.Seconds()
+	r.rates = rangeRates{float64(r.offeredCount) / seconds, float64(r.admittedCount) / seconds, float64(r.readCount.Swap(0)) / seconds}
+	r.offeredCount, r.admittedCount = 0, 0
+	return r.rates
+}
+
+// describe returns the last measured rates, and the reason why the range cannot split.
+func (r *activeRange) describe() (rates rangeRates, obstacle string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if obstacle := r.detector.Obstacle(); obstacle != "" && r.rates.offered > 0 {
+		return r.rates, obstacle
+	}
+	return r.rates, r.obstacle
+}
+
+func (r *activeRange) setObstacle(obstacle string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.obstacle = obstacle
+}
+
+// resetDetector discards the samples from before a split.
+func (r *activeRange) resetDetector() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.detector = splitpolicy.Detector{}
+}
+
+func (r *activeRange) getLastKey() []byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastKey
+}
+
+// swapPresplitKey stores key, and reports whether it differs from the stored one.
+func (r *activeRange) swapPresplitKey(key []byte) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.presplitKey
+	r.presplitKey = key
+	return !bytes.Equal(previous, key)
+}

@@ -1,0 +1,43 @@
+package indexserver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	admittedMutations prometheus.Counter
+	refusedMutations  prometheus.Counter
+	reads             prometheus.Counter
+	splits            *prometheus.CounterVec
+	moves             prometheus.Counter
+	sizeBytes         prometheus.Gauge
+	obstructedRanges  prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		admittedMutations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_admitted_mutations_total", Help: "Mutations that this store proposed as a leader.",
+		}),
+		refusedMutations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_refused_mutations_total", Help: "Attempts refused for the write limit, a full queue or low space.",
+		}),
+		reads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_reads_total", Help: "Reads that this store served as a leader.",
+		}),
+		splits: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tristore_index_splits_total", Help: "Splits that this store committed, by reason.",
+		}, []string{"reason"}),
+		moves: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tristore_index_moves_total", Help: "Ranges that this store assigned to another cell.",
+		}),
+		sizeBytes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tristore_index_size_bytes", Help: "Size of the store's rows on disk.",
+		}),
+		obstructedRanges: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tristore_index_obstructed_ranges", Help: "Ranges led by this store that need a split and cannot split.",
+		}),
+	}
+}

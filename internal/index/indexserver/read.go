@@ -1,0 +1,77 @@
+package indexserver
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
+)
+
+// maxResponseBytes bounds a response, apart from its last result. The client repeats the other reads.
+const maxResponseBytes = 8 << 20
+
+func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+	type confirmation struct {
+		share *rangeShare
+		err   error
+	}
+	response := newResponse(len(request.Reads))
+	shares := divideByRange(s.host, request.Reads)
+	confirmations := make(chan confirmation, len(shares))
+	for _, share := range shares {
+		setStatus(response, share.indexes, indexpb.Status_UNKNOWN)
+		s.host.ReadIndexAsync(share.descriptor.GroupId, func(err error) { confirmations <- confirmation{share, err} })
+	}
+	timer := startReplyTimer(ctx)
+	defer timer.Stop()
+	remainingBytes := maxResponseBytes
+	for pendingCount := len(shares); pendingCount > 0; pendingCount-- {
+		select {
+		case confirmed := <-confirmations:
+			if confirmed.err != nil {
+				setStatus(response, confirmed.share.indexes, convertError(confirmed.err))
+			} else if err := s.readShare(request, confirmed.share, response, &remainingBytes); err != nil {
+				s.config.Logger.Error("index read failed", "range", confirmed.share.descriptor.GroupId, "error", err)
+				return nil, err
+			}
+		case <-timer.C:
+			pendingCount = 0
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	addRoutes(s.host, request.Reads, response)
+	return response, nil
+}
+
+func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {
+	rangeID := share.descriptor.GroupId
+	view, err := s.host.ReadLocal(rangeID)
+	if err != nil {
+		setStatus(response, share.indexes, convertError(err))
+		return nil
+	}
+	defer view.Close()
+	s.findActiveRange(rangeID).readCount.Add(uint64(len(share.indexes)))
+	s.metrics.reads.Add(float64(len(share.indexes)))
+	reader := rangestate.NewReader(view)
+	for _, i := range share.indexes {
+		read, result := request.Reads[i], response.Results[i]
+		if *remainingBytes <= 0 {
+			result.Status = indexpb.Status_OVERLOADED
+			continue
+		}
+		if err := reader.Read(read, result); err != nil {
+			return fmt.Errorf("%v of key %s: %w", read.Kind, indexkey.Format(read.Key), err)
+		}
+		if read.Kind == indexpb.Read_GET_EPOCH_FLOOR && result.Status == indexpb.Status_OK {
+			status, _ := s.host.Status(rangeID)
+			status.Descriptor = view.Descriptor()
+			result.Details.Route = buildRoute(status)
+		}
+		*remainingBytes -= len(result.Row) + result.Details.SizeVT()
+	}
+	return nil
+}

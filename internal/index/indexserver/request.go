@@ -1,0 +1,118 @@
+package indexserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// keyed is a mutation or a read.
+type keyed interface{ GetKey() []byte }
+
+// rangeShare is the part of a request that one range serves.
+type rangeShare struct {
+	descriptor *replication.Descriptor
+	indexes    []int // Into the request and the response.
+}
+
+// newResponse returns a response in which every result is WRONG_OWNER.
+func newResponse(resultCount int) *indexpb.Response {
+	results := make([]indexpb.Result, resultCount)
+	response := &indexpb.Response{Results: make([]*indexpb.Result, resultCount)}
+	for i := range results {
+		results[i].Status = indexpb.Status_WRONG_OWNER
+		response.Results[i] = &results[i]
+	}
+	return response
+}
+
+func setStatus(response *indexpb.Response, indexes []int, status indexpb.Status) {
+	for _, i := range indexes {
+		response.Results[i].Status = status
+	}
+}
+
+// divideByRange returns the shares of the ranges that this store leads.
+func divideByRange[Item keyed](host *replication.Host, items []Item) []*rangeShare {
+	var shares []*rangeShare
+	sharesByID := make(map[uint64]*rangeShare)
+	for i, item := range items {
+		status, found := host.Lookup(item.GetKey())
+		if !found || !status.IsLeader {
+			continue
+		}
+		share := sharesByID[status.Descriptor.GroupId]
+		if share == nil {
+			share = &rangeShare{descriptor: status.Descriptor}
+			sharesByID[status.Descriptor.GroupId] = share
+			shares = append(shares, share)
+		}
+		share.indexes = append(share.indexes, i)
+	}
+	return shares
+}
+
+// addRoutes tells the client what this store knows about the keys that it did not serve.
+func addRoutes[Item keyed](host *replication.Host, items []Item, response *indexpb.Response) {
+	var keys [][]byte
+	for i, result := range response.Results {
+		if result.Status == indexpb.Status_WRONG_OWNER {
+			keys = append(keys, items[i].GetKey())
+		}
+	}
+	response.Routes = findRoutes(host, keys)
+}
+
+func findRoutes(host *replication.Host, keys [][]byte) []*indexpb.Route {
+	var routes []*indexpb.Route
+	isIncluded := make(map[uint64]bool)
+	for _, key := range keys {
+		if status, found := host.Lookup(key); found && !isIncluded[status.Descriptor.GroupId] {
+			isIncluded[status.Descriptor.GroupId] = true
+			routes = append(routes, buildRoute(status))
+		}
+	}
+	return routes
+}
+
+func buildRoute(status replication.ReplicaStatus) *indexpb.Route {
+	descriptor := status.Descriptor
+	route := &indexpb.Route{
+		RangeId: descriptor.GroupId, Generation: descriptor.Generation, StartKey: descriptor.StartKey, EndKey: descriptor.EndKey,
+		LeaderNodeId: status.LeaderNodeID, Term: status.Term,
+	}
+	for _, replica := range descriptor.Replicas {
+		route.NodeIds = append(route.NodeIds, replica.NodeId)
+	}
+	return route
+}
+
+func (s *Server) handleLookup(_ context.Context, request *indexpb.LookupRequest) (*indexpb.Response, error) {
+	return &indexpb.Response{Routes: findRoutes(s.host, request.Keys)}, nil
+}
+
+// startReplyTimer returns a timer that fires shortly before the client's timeout, so that a range
+// without a quorum does not cost the client the results of the other ranges.
+func startReplyTimer(ctx context.Context) *time.Timer {
+	const defaultTimeout = 10 * time.Second
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return time.NewTimer(defaultTimeout)
+	}
+	return time.NewTimer(time.Until(deadline) * 3 / 4)
+}
+
+// convertError converts the error of a proposal or a ReadIndex request.
+func convertError(err error) indexpb.Status {
+	switch {
+	case errors.Is(err, replication.ErrOutcomeUnknown):
+		return indexpb.Status_UNKNOWN
+	case errors.Is(err, replication.ErrOverloaded):
+		return indexpb.Status_OVERLOADED
+	default:
+		return indexpb.Status_WRONG_OWNER
+	}
+}

@@ -1,0 +1,175 @@
+// Package indexserver is an index store: it serves the ranges that its replication host leads, and
+// decides their splits, their leaders and their cells.
+//
+// Invariants:
+//  1. A status other than UNKNOWN is exact: WRONG_OWNER and OVERLOADED mean that the attempt will
+//     never take effect.
+//  2. A read is served from a view taken after a ReadIndex that began after the request arrived (I8).
+//  3. Only a range that has recently had requests has state or work here.
+package indexserver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// The steps of a commit and of a split.
+const (
+	PointCommitBeforeReply  fault.Point = "index_commit.before_reply"
+	PointSplitBeforePropose fault.Point = "index_split.before_propose"
+	PointSplitAfterCommit   fault.Point = "index_split.after_commit"
+)
+
+// FaultPoints lists the points that a Server reaches, apart from those of its replication host.
+var FaultPoints = []fault.Point{PointCommitBeforeReply, PointSplitBeforePropose, PointSplitAfterCommit}
+
+const firstReplicationMethod = 100
+
+// Config configures a Server.
+type Config struct {
+	Transport *rpc.Transport
+	Source    cluster.Source
+	// FS and Directory locate the store, which is created if absent.
+	FS        vfs.FS
+	Directory string
+	// MarkBootstrapped sets Header.IndexBootstrapped in control. The leader of the first range calls
+	// it until the map shows the flag.
+	MarkBootstrapped func(ctx context.Context) error
+
+	// CacheBytes and MemTableBytes are those of replication.Config.
+	CacheBytes    int64
+	MemTableBytes uint64
+	// Now is the wall clock of the split history. The default is time.Now.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	FaultHook  fault.Hook
+}
+
+// Server is one index store.
+type Server struct {
+	config      Config
+	host        *replication.Host
+	client      *index.Client // For changes to ranges that other stores lead.
+	presplitter *splitpolicy.Presplitter
+	metrics     *metrics
+
+	appliedCount atomic.Uint64
+	load         atomic.Pointer[indexpb.StoreLoad]
+
+	mutex        sync.RWMutex // Also orders the start of tasks with Close.
+	activeRanges map[uint64]*activeRange
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+// Open opens the store and starts serving. The map need not be known yet.
+func Open(config Config) (*Server, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
+	s.load.Store(new(indexpb.StoreLoad))
+	host, err := replication.Open(replication.Config{
+		Name: "index", NodeID: config.Transport.NodeID(), FS: config.FS, Directory: config.Directory,
+		FirstMethod: firstReplicationMethod, Application: application{s},
+		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes,
+		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)
+	}
+	s.host, s.metrics = host, newMetrics(config.Registerer)
+	s.client = index.NewClient(index.ClientConfig{Transport: config.Transport, Source: config.Source})
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+
+	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
+	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
+	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
+	indexpb.ListRangesMethod.Handle(config.Transport, s.handleListRanges)
+	indexpb.GetLoadMethod.Handle(config.Transport, func(context.Context, *rpc.Empty) (*indexpb.StoreLoad, error) { return s.load.Load(), nil })
+	s.tasks.Go(s.runBootstrap)
+	s.tasks.Go(s.runMaintenance)
+	return s, nil
+}
+
+// Host returns the replication host, for its Failed, Err and HandOffLeadership methods and for
+// operator commands. After a failure, close the Server and open a new one.
+func (s *Server) Host() *replication.Host { return s.host }
+
+// Close stops serving and closes the store.
+func (s *Server) Close() error {
+	indexpb.MutateMethod.Unregister(s.config.Transport)
+	indexpb.ReadMethod.Unregister(s.config.Transport)
+	indexpb.LookupMethod.Unregister(s.config.Transport)
+	indexpb.ListRangesMethod.Unregister(s.config.Transport)
+	indexpb.GetLoadMethod.Unregister(s.config.Transport)
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.client.Close()
+	s.tasks.Wait()
+	return s.host.Close()
+}
+
+// startTask runs task, with a timeout, on a goroutine that Close waits for.
+func (s *Server) startTask(task func(ctx context.Context)) {
+	const taskTimeout = 20 * time.Second
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, taskTimeout)
+		defer cancel()
+		task(ctx)
+	})
+}
+
+// application implements replication.Application.
+type application struct{ server *Server }
+
+func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
+	return rangestate.Load(view, &a.server.appliedCount)
+}
+
+func (application) RowSpans(startKey, endKey []byte) []replication.Span {
+	return rangestate.GetRowSpans(indexkey.Span{Start: startKey, End: endKey})
+}
+
+func (a application) DesiredVoters(descriptor *replication.Descriptor) []replication.Member {
+	clusterMap := a.server.config.Source.Map()
+	return listMembers(clusterMap, clusterMap.Cells[descriptor.CellId])
+}
+
+func listMembers(clusterMap *cluster.Map, cell *clusterpb.Cell) []replication.Member {
+	var members []replication.Member
+	for _, nodeID := range cell.GetNodeIds() {
+		members = append(members, replication.Member{NodeID: nodeID, Site: int(clusterMap.Nodes[nodeID].GetSite())})
+	}
+	return members
+}

@@ -1,0 +1,179 @@
+package indexserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const obstacleIndivisibleSize = "the range exceeds range_max_bytes, but has too few objects to divide"
+
+var errSplitInProgress = fmt.Errorf("another split is in progress: %w", replication.ErrOverloaded)
+
+// splitRequest describes one multi-way split.
+type splitRequest struct {
+	keys        [][]byte // Those that are not strictly inside the range are ignored.
+	reason      indexpb.SplitRecord_Reason
+	offeredRate float64
+	// leaderID leads the children if it is a live voter; otherwise they are spread over the cell.
+	leaderID uint32
+}
+
+// executeRangeChange serves a SPLIT or MOVE request.
+func (s *Server) executeRangeChange(ctx context.Context, descriptor *replication.Descriptor, mutation *indexpb.Mutation, result *indexpb.Result) {
+	var err error
+	switch arguments := mutation.Arguments; {
+	case mutation.Kind == indexpb.Mutation_SPLIT && len(arguments.GetSplitKeys()) < splitpolicy.MaxRangeCount:
+		request := splitRequest{keys: arguments.GetSplitKeys(), reason: arguments.GetSplitReason()}
+		if request.reason == indexpb.SplitRecord_PRESPLIT {
+			// Tomorrow's load is then spread like today's.
+			request.leaderID = rpc.PeerFromContext(ctx)
+		}
+		err = s.split(ctx, descriptor, request)
+	case mutation.Kind == indexpb.Mutation_MOVE && s.config.Source.Map().Cells[arguments.GetCellId()] != nil:
+		err = s.move(ctx, descriptor, arguments.GetCellId())
+	default:
+		result.Status = indexpb.Status_INVALID
+		return
+	}
+	if err != nil {
+		result.Status = convertError(err)
+		return
+	}
+	result.Status, result.Details = indexpb.Status_OK, &indexpb.Details{NextKey: descriptor.EndKey}
+}
+
+func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, request splitRequest) error {
+	span := rangestate.GetSpan(descriptor)
+	keys := slices.DeleteFunc(slices.Clone(request.keys), func(key []byte) bool {
+		return len(key) < indexkey.BucketIDSize || !span.Contains(key) || bytes.Equal(key, span.Start)
+	})
+	slices.SortFunc(keys, bytes.Compare)
+	if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) == 0 {
+		return nil
+	}
+	active := s.findActiveRange(descriptor.GroupId)
+	if active.isSplitting.Swap(true) {
+		return errSplitInProgress
+	}
+	defer active.isSplitting.Store(false)
+
+	children := make([]replication.SplitChild, len(keys))
+	for i, leaderID := range s.chooseChildLeaders(descriptor, len(keys), request) {
+		children[i] = replication.SplitChild{GroupID: firstRangeID + 1 + rand.Uint64N(math.MaxInt64), StartKey: keys[i], LeaderNodeID: leaderID}
+	}
+	s.config.FaultHook.Reach(PointSplitBeforePropose)
+	if err := s.proposeSplitRecord(descriptor, request, len(children)+1); err != nil {
+		return err
+	}
+	if err := s.host.Split(ctx, descriptor, children); err != nil {
+		return fmt.Errorf("split range %d into %d ranges: %w", descriptor.GroupId, len(children)+1, err)
+	}
+	s.config.FaultHook.Reach(PointSplitAfterCommit)
+	active.resetDetector()
+	active.setObstacle("")
+	s.metrics.splits.WithLabelValues(request.reason.String()).Inc()
+	s.config.Logger.Info("index range split", "range", descriptor.GroupId, "reason", request.reason.String(), "range_count", len(children)+1,
+		"offered_writes_per_second", int(request.offeredRate), "first_key", indexkey.Format(keys[0]))
+	return nil
+}
+
+// proposeSplitRecord does not wait: the history only informs operators, and must not delay a split.
+func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, rangeCount int) error {
+	record := &indexpb.SplitRecord{
+		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(rangeCount), OfferedWritesPerSecond: request.offeredRate,
+		ParentRangeId: descriptor.GroupId, ParentGeneration: descriptor.Generation,
+	}
+	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RECORD_SPLIT, Key: descriptor.StartKey, Row: indexpb.EncodeRow(record)}
+	command, err := rangestate.EncodeCommand([]*indexpb.WriterBatch{{Mutations: []*indexpb.Mutation{mutation}}})
+	if err == nil {
+		s.host.ProposeAsync(descriptor.GroupId, command, func(any, error) {})
+	}
+	return err
+}
+
+// noteSplitError keeps the error of an automatic split for operators. The next check tries again.
+func (s *Server) noteSplitError(active *activeRange, err error) {
+	if err != nil && !errors.Is(err, errSplitInProgress) && s.ctx.Err() == nil {
+		active.setObstacle(err.Error())
+		s.config.Logger.Info("index range did not split", "range", active.id, "error", err)
+	}
+}
+
+func (s *Server) splitByLoad(ctx context.Context, active *activeRange, plan *splitpolicy.Plan) {
+	if status, found := s.host.Status(active.id); found {
+		s.noteSplitError(active, s.split(ctx, status.Descriptor, splitRequest{keys: plan.Keys, reason: indexpb.SplitRecord_LOAD, offeredRate: plan.OfferedRate}))
+	}
+}
+
+// splitBySize divides a range that exceeds maxBytes into ranges of about half that size.
+func (s *Server) splitBySize(ctx context.Context, active *activeRange, descriptor *replication.Descriptor, maxBytes uint64) error {
+	size, err := s.host.EstimateDiskUsage(descriptor)
+	if err != nil || size <= maxBytes {
+		return err
+	}
+	keys, err := s.findKeysBySize(descriptor, size, min(2*size/maxBytes, splitpolicy.MaxRangeCount))
+	if err != nil {
+		return err
+	}
+	if len(keys) == 0 {
+		active.setObstacle(obstacleIndivisibleSize)
+		return nil
+	}
+	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE})
+}
+
+func (s *Server) findKeysBySize(descriptor *replication.Descriptor, size, rangeCount uint64) ([][]byte, error) {
+	view, err := s.host.ReadLocal(descriptor.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	var keys [][]byte
+	for i := uint64(1); i < rangeCount; i++ {
+		key, err := rangestate.FindKeyAtSize(view, size*i/rangeCount, func(key []byte) (uint64, error) {
+			return s.host.EstimateDiskUsage(&replication.Descriptor{StartKey: descriptor.StartKey, EndKey: key})
+		})
+		if key == nil || err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// startPresplit creates the counterpart of a busy range in tomorrow's date prefix, in the same cell.
+func (s *Server) startPresplit(active *activeRange, descriptor *replication.Descriptor) {
+	lastKey := active.getLastKey()
+	if len(lastKey) < indexkey.BucketIDSize {
+		return
+	}
+	keys := s.presplitter.ChooseKeys(rangestate.GetSpan(descriptor), lastKey)
+	if len(keys) == 0 || !active.swapPresplitKey(keys[0]) {
+		return
+	}
+	s.startTask(func(ctx context.Context) {
+		for _, key := range keys {
+			err := s.client.SplitAtIndexKeys(ctx, [][]byte{key}, indexpb.SplitRecord_PRESPLIT)
+			if err == nil {
+				err = s.client.Move(ctx, index.Key{BucketID: indexkey.BucketID(key), Name: string(indexkey.Name(key))}, descriptor.CellId)
+			}
+			if err != nil {
+				active.swapPresplitKey(nil)
+				s.config.Logger.Debug("pre-split failed", "key", indexkey.Format(key), "error", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package indexserver
+
+import (
+	"context"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// handleListRanges reports every local replica, so that a range without a leader is listed too.
+func (s *Server) handleListRanges(context.Context, *rpc.Empty) (*indexpb.RangeStatusList, error) {
+	list := new(indexpb.RangeStatusList)
+	for _, replica := range s.host.ListReplicas() {
+		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
+		if replica.IsLeader {
+			if err := s.addLeaderStatus(replica.Descriptor, status); err != nil {
+				s.config.Logger.Debug("status of an index range is incomplete", "range", replica.Descriptor.GroupId, "error", err)
+			}
+		}
+		list.Ranges = append(list.Ranges, status)
+	}
+	return list, nil
+}
+
+func (s *Server) addLeaderStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) (err error) {
+	s.mutex.RLock()
+	active := s.activeRanges[descriptor.GroupId]
+	s.mutex.RUnlock()
+	if active != nil {
+		var rates rangeRates
+		rates, status.SplitObstacle = active.describe()
+		status.OfferedWritesPerSecond, status.AdmittedWritesPerSecond, status.ReadsPerSecond = rates.offered, rates.admitted, rates.reads
+	}
+	if status.SizeBytes, err = s.host.EstimateDiskUsage(descriptor); err != nil {
+		return err
+	}
+	view, err := s.host.ReadLocal(descriptor.GroupId)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	status.Splits, err = rangestate.ReadSplitHistory(view)
+	return err
+}
