@@ -94,7 +94,7 @@ func Open(config Config) (*Server, error) {
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
-		Name: "index", NodeID: config.Transport.NodeID(), FS: config.FS, Directory: config.Directory,
+		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory,
 		FirstMethod: firstReplicationMethod, Application: application{s},
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
