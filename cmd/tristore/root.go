@@ -19,6 +19,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newInitCommand())
 
+	root.AddCommand(newBenchCommand(), newCheckCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }
