@@ -81,7 +81,7 @@ func (w *Writer) Close() error {
 }
 
 func (w *Writer) writeBlock(data []byte) {
-	frame := w.compressor.EncodeAll(data, make([]byte, 4, len(data)))
+	frame := w.compressor.EncodeAll(data, make([]byte, 4, 4+len(data)))
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
 	w.write(frame)
 }
