@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
@@ -80,6 +81,9 @@ func (m *Map) Settings() *clusterpb.Settings { return m.Header.Settings }
 
 // FindBucket returns the undeleted bucket with that name, or nil.
 func (m *Map) FindBucket(name string) *clusterpb.Bucket { return m.bucketsByName[name] }
+
+// ListGroupIDs returns the IDs of all placement groups in ascending order.
+func (m *Map) ListGroupIDs() []uint32 { return slices.Sorted(maps.Keys(m.Groups)) }
 
 // CountBuckets returns the number of undeleted buckets.
 func (m *Map) CountBuckets() int { return len(m.bucketsByName) }

@@ -222,7 +222,7 @@ func (c *Cluster) BuildTopology() placement.Topology {
 	topology := placement.Topology{SiteNames: [placement.SiteCount]string(siteNames)}
 	for _, node := range c.Nodes {
 		topology.Nodes = append(topology.Nodes, placement.Node{
-			ID: node.ID(), Name: node.Name, Site: slices.Index(siteNames, node.Site), Rack: node.Rack,
+			ID: node.ID(), Name: node.Name, Site: slices.Index(siteNames, node.Site), Rack: node.Rack, Machine: node.Machine,
 			Gateway: node.HasRole(RoleGateway), Index: node.HasRole(RoleIndex), Control: node.HasRole(RoleControl),
 			DriveCount: len(node.Drives),
 		})

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	reopenInterval = 5 * time.Second
-	cacheBytes     = 64 << 20
-	memTableBytes  = 8 << 20
+	reopenInterval       = 5 * time.Second
+	defaultCacheBytes    = 64 << 20
+	defaultMemTableBytes = 8 << 20
 )
 
 // The steps of a slot change.
@@ -42,6 +42,9 @@ type ServerConfig struct {
 	// FS and Directory locate the control store.
 	FS        vfs.FS
 	Directory string
+	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
+	CacheBytes    int64
+	MemTableBytes uint64
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
 	// the cluster exists. Nil Settings select the defaults.
@@ -115,7 +118,7 @@ func (s *Server) HandOffLeadership(ctx context.Context) error {
 }
 
 // AttestStore applies replication.Host.AttestStore to the control store.
-func (s *Server) AttestStore() { s.host.Load().AttestStore() }
+func (s *Server) AttestStore() (int, error) { return s.host.Load().AttestStore() }
 
 // Close stops the server and closes its store.
 func (s *Server) Close() {
@@ -130,8 +133,9 @@ func (s *Server) openHost(registerer prometheus.Registerer) error {
 		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
 		OnReplicaChange:  func(replication.ReplicaStatus) { signal(s.replicaChange) },
 		OnReplicaRemoved: func(uint64) { signal(s.replicaChange) },
-		CacheBytes:       cacheBytes, MemTableBytes: memTableBytes,
-		Logger: s.logger, Registerer: registerer, FaultHook: s.config.FaultHook,
+		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),
+		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
+		Logger:           s.logger, Registerer: registerer, FaultHook: s.config.FaultHook,
 	})
 	if err != nil {
 		return fmt.Errorf("open the control store in %s: %w", s.config.Directory, err)

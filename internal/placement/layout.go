@@ -10,7 +10,7 @@ import (
 // Drive describes one data drive.
 type Drive struct {
 	ID            uint64
-	Node          uint32
+	Machine       MachineID
 	Site          int
 	Rack          string
 	CapacityBytes uint64
@@ -71,11 +71,11 @@ func NewLayout(drives []Drive, groups []Group, random *rand.Rand) *Layout {
 		drives: make(map[uint64]*driveState, len(drives)),
 		groups: make(map[uint32]*Group, len(groups)),
 	}
-	machines, racks := map[uint32]*failureDomain{}, map[rackKey]*failureDomain{}
+	machines, racks := map[MachineID]*failureDomain{}, map[rackKey]*failureDomain{}
 	for _, drive := range drives {
 		state := &driveState{
 			Drive:   drive,
-			machine: getOrCreateDomain(machines, drive.Node),
+			machine: getOrCreateDomain(machines, drive.Machine),
 			rack:    getOrCreateDomain(racks, rackKey{drive.Site, drive.Rack}),
 			jitter:  random.Float64(),
 		}

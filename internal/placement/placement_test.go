@@ -31,7 +31,7 @@ func buildDrives(topology Topology, getCapacity func(Node) uint64) []Drive {
 	for _, node := range topology.Nodes {
 		for index := range node.DriveCount {
 			drives = append(drives, Drive{
-				ID: uint64(node.ID)<<8 | uint64(index), Node: node.ID, Site: node.Site, Rack: node.Rack,
+				ID: uint64(node.ID)<<8 | uint64(index), Machine: node.IdentifyMachine(), Site: node.Site, Rack: node.Rack,
 				CapacityBytes: getCapacity(node), Eligible: true,
 			})
 		}

@@ -42,18 +42,34 @@ const (
 // ErrInvalidTopology is wrapped by every error of Topology.Validate.
 var ErrInvalidTopology = errors.New("the topology cannot survive the loss of one site plus one drive")
 
-// Node describes one machine.
+// Node describes one process.
 type Node struct {
-	ID   uint32
-	Name string
-	Site int    // 0 to SiteCount-1
-	Rack string // may be empty; scoped to the site
+	ID      uint32
+	Name    string
+	Site    int    // 0 to SiteCount-1
+	Rack    string // may be empty; scoped to the site
+	Machine string // empty if the node has a machine of its own
 
 	Gateway, Index, Control bool
 	DriveCount              int // data drives
 }
 
-// Topology describes the machines of a cluster.
+// MachineID is equal for the nodes of one machine.
+type MachineID struct {
+	site   int
+	name   string
+	nodeID uint32
+}
+
+// IdentifyMachine returns the machine of the node.
+func (n Node) IdentifyMachine() MachineID {
+	if n.Machine == "" {
+		return MachineID{nodeID: n.ID}
+	}
+	return MachineID{site: n.Site, name: n.Machine}
+}
+
+// Topology describes the nodes of a cluster.
 type Topology struct {
 	SiteNames [SiteCount]string // used in messages only
 	Nodes     []Node
@@ -61,19 +77,21 @@ type Topology struct {
 
 // siteInventory counts the resources of one site.
 type siteInventory struct {
-	gateways, indexNodes, controlNodes, storageNodes, drives int
+	gateways, indexNodes, controlNodes, storageMachines, drives int
 }
 
 func (t Topology) countResources() [SiteCount]siteInventory {
 	var sites [SiteCount]siteInventory
+	countedMachines := map[MachineID]bool{}
 	for _, node := range t.Nodes {
 		if !isValidSite(node.Site) {
 			continue
 		}
 		site := &sites[node.Site]
 		site.drives += node.DriveCount
-		if node.DriveCount > 0 {
-			site.storageNodes++
+		if machine := node.IdentifyMachine(); node.DriveCount > 0 && !countedMachines[machine] {
+			countedMachines[machine] = true
+			site.storageMachines++
 		}
 		if node.Gateway {
 			site.gateways++
@@ -96,9 +114,9 @@ func (t Topology) DefaultGroupWidth() int {
 	width := WideWidth
 	for _, site := range t.countResources() {
 		switch {
-		case site.drives < mediumWidthMinimumDrives || site.storageNodes < MediumWidth/SiteCount:
+		case site.drives < mediumWidthMinimumDrives || site.storageMachines < MediumWidth/SiteCount:
 			width = NarrowWidth
-		case site.drives < wideWidthMinimumDrives || site.storageNodes < WideWidth/SiteCount:
+		case site.drives < wideWidthMinimumDrives || site.storageMachines < WideWidth/SiteCount:
 			width = min(width, MediumWidth)
 		}
 	}

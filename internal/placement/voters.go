@@ -14,11 +14,12 @@ var ErrNoCandidate = errors.New("no eligible candidate")
 const nodesPerSpare = 16
 
 // ChooseVoter returns the candidate in site that should join members: the first by name among
-// those whose rack holds the fewest members. Candidates that are already members are skipped.
+// those whose machine, and then whose rack, holds the fewest members. Candidates that are already members are skipped.
 func ChooseVoter(site int, members, candidates []Node) (Node, error) {
-	memberCountByRack := map[string]int{}
+	memberCountByMachine, memberCountByRack := map[MachineID]int{}, map[string]int{}
 	for _, member := range members {
 		if member.Site == site {
+			memberCountByMachine[member.IdentifyMachine()]++
 			memberCountByRack[member.Rack]++
 		}
 	}
@@ -27,7 +28,8 @@ func ChooseVoter(site int, members, candidates []Node) (Node, error) {
 		return Node{}, fmt.Errorf("choose a voter in site %d: %w", site, ErrNoCandidate)
 	}
 	return slices.MinFunc(eligible, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(memberCountByRack[a.Rack], memberCountByRack[b.Rack]), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(memberCountByMachine[a.IdentifyMachine()], memberCountByMachine[b.IdentifyMachine()]),
+			cmp.Compare(memberCountByRack[a.Rack], memberCountByRack[b.Rack]), cmp.Compare(a.Name, b.Name))
 	}), nil
 }
 

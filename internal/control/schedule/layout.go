@@ -30,7 +30,7 @@ func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, i
 	for _, entity := range listByID(m.Drives) {
 		node := m.Nodes[entity.NodeId]
 		drives = append(drives, placement.Drive{
-			ID: entity.Id, Node: node.Id, Site: int(node.Site), Rack: node.Rack,
+			ID: entity.Id, Machine: DescribeNode(node).IdentifyMachine(), Site: int(node.Site), Rack: node.Rack,
 			CapacityBytes: entity.CapacityBytes, Eligible: isDriveEligible(m, entity), Full: entity.Full,
 		})
 	}

@@ -11,7 +11,7 @@ import (
 // DescribeNode converts a node of the map for the placement package, with a DriveCount of zero.
 func DescribeNode(node *clusterpb.Node) placement.Node {
 	return placement.Node{
-		ID: node.Id, Name: node.Name, Site: int(node.Site), Rack: node.Rack,
+		ID: node.Id, Name: node.Name, Site: int(node.Site), Rack: node.Rack, Machine: node.Machine,
 		Gateway: node.Roles.GetGateway(), Index: node.Roles.GetIndex(), Control: node.Roles.GetControl(),
 	}
 }
