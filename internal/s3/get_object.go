@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/object"
 )
+
+const maxReadAttempts = 3
 
 // objectResponse is the response to GetObject or HeadObject. It sends its headers at the first
 // Write, so that a storage failure before the first verified byte still becomes an S3 error.
@@ -27,6 +30,16 @@ func (r *request) getObject() error {
 	if err != nil {
 		return err
 	}
+	// The version that was found may be overwritten and reclaimed before its first byte is read.
+	for range maxReadAttempts {
+		if err := r.sendObject(overrides); r.status != 0 || !errors.Is(err, object.ErrConflict) {
+			return err
+		}
+	}
+	return errSlowDown
+}
+
+func (r *request) sendObject(overrides []object.Header) error {
 	current, isAnswered, err := r.getConditionally()
 	if err != nil || isAnswered {
 		return err

@@ -9,7 +9,6 @@ const (
 	maxStoredHeaderBytes = 8 << 10
 	maxRequestHeadBytes  = 32 << 10
 	maxFormFieldBytes    = 32 << 10
-	maxPartNumber        = 10000
 	maxPageEntries       = 1000
 	maxBucketPageEntries = 10000
 	maxDeleteKeys        = 1000

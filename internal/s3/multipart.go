@@ -56,8 +56,8 @@ func (r *request) newUploadDocument(root string, extraBytes int) *xmlDocument {
 func (r *request) parsePartNumber() (int, error) {
 	text := r.query.Get("partNumber")
 	number, err := strconv.Atoi(text)
-	if err != nil || number < 1 || number > maxPartNumber {
-		return 0, errInvalidArgument.withMessage("partNumber is %.32q, expected an integer from 1 to %d.", text, maxPartNumber)
+	if err != nil || number < 1 || number > object.MaxPartCount {
+		return 0, errInvalidArgument.withMessage("partNumber is %.32q, expected an integer from 1 to %d.", text, object.MaxPartCount)
 	}
 	return number, nil
 }
@@ -151,8 +151,8 @@ type completedPart struct {
 
 func (c *completedPart) convert() (object.Part, error) {
 	part := object.Part{Number: c.PartNumber, ETag: unquoteETag(c.ETag)}
-	if part.Number < 1 || part.Number > maxPartNumber {
-		return part, errInvalidPart.withMessage("PartNumber is %d, expected 1 to %d.", part.Number, maxPartNumber)
+	if part.Number < 1 || part.Number > object.MaxPartCount {
+		return part, errInvalidPart.withMessage("PartNumber is %d, expected 1 to %d.", part.Number, object.MaxPartCount)
 	}
 	// The order is that of checksum.Algorithms.
 	for index, encoded := range [...]string{c.ChecksumCRC32, c.ChecksumCRC32C, c.ChecksumCRC64NVME, c.ChecksumSHA1, c.ChecksumSHA256} {
