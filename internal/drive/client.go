@@ -119,6 +119,22 @@ func (c *Client) Delete(ctx context.Context, shard Shard) error {
 	return c.Trim(ctx, shard, 0)
 }
 
+// DeleteStale removes a shard file that the drive need not hold at the given group generation. It fails
+// with ErrFenced if the drive has a later group fence, because the drive may have rejoined the group.
+func (c *Client) DeleteStale(ctx context.Context, shard Shard, generation uint64) error {
+	request := newShardRequest(ClassRepair, shard, 0, 0)
+	request.Generation = generation
+	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request)
+	return annotateError(shard, err)
+}
+
+// Sync makes the file durable, including blocks that a crashed process wrote and did not sync. It
+// returns the file's length as ShardFile.BlockCount defines it, or zero if there is no file.
+func (c *Client) Sync(ctx context.Context, shard Shard) (blockCount uint32, err error) {
+	response, err := syncMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, newShardRequest(ClassRepair, shard, 0, 0))
+	return response.GetBlockCount(), annotateError(shard, err)
+}
+
 // ListShardFiles returns the drive's shard files of one group, ordered by extent ID and slot.
 func (c *Client) ListShardFiles(ctx context.Context, address Address, groupID uint32) ([]ShardFile, error) {
 	response, err := listShardFilesMethod.Call(ctx, c.transport, address.NodeID, rpc.LaneRepair, &drivepb.GroupRequest{DriveId: address.DriveID, GroupId: groupID})

@@ -121,7 +121,7 @@ func isResourceShortage(err error) bool {
 // the cause is a lack of space or of process resources.
 func (d *drive) classifyWriteError(err error) error {
 	switch {
-	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrUnavailable), isResourceShortage(err):
+	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrFenced), errors.Is(err, ErrUnavailable), isResourceShortage(err):
 		return err
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)

@@ -1,23 +1,27 @@
 package drive
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/drive/drivefs"
 )
 
 // checkFencesLocked decides whether an append is admitted. A fence is set under the same mutex and
 // then queues behind the admitted appends, so each append is either rejected or awaited.
 func (d *drive) checkFencesLocked(key fileKey, generation uint64) error {
-	if minimum := d.fences.GroupGenerations[key.groupID()]; generation < minimum {
-		return fmt.Errorf("%w: generation %d of group %d is below %d", ErrFenced, generation, key.groupID(), minimum)
+	if err := d.checkGroupFenceLocked(key.groupID(), generation); err != nil {
+		return err
 	}
 	if _, isFenced := d.fences.ExtentGenerations[key.extentID]; isFenced {
 		return ErrFenced
+	}
+	return nil
+}
+
+func (d *drive) checkGroupFenceLocked(groupID uint32, generation uint64) error {
+	if minimum := d.fences.GroupGenerations[groupID]; generation < minimum {
+		return fmt.Errorf("%w: generation %d of group %d is below %d", ErrFenced, generation, groupID, minimum)
 	}
 	return nil
 }
@@ -32,21 +36,8 @@ func (d *drive) fenceExtent(key fileKey, generation uint64) (blockCount uint32, 
 	if err := d.persistFences(); err != nil {
 		return 0, err
 	}
-	// An earlier process may have written blocks without syncing them. The sealer will count them.
-	err = d.runOnFile(key, func(writer *fileWriter) error {
-		if err := writer.openFile(drivefs.ModeWrite); err != nil {
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		}
-		blockCount = uint32(writer.writtenSize / BlockSize)
-		return errors.Join(writer.syncFile(), writer.closeFile())
-	})
-	if err != nil {
-		return 0, err
-	}
-	return blockCount, d.checkDirectory()
+	// An earlier process may have written blocks without syncing them, and the sealer will count them.
+	return d.sync(key)
 }
 
 func (d *drive) fenceGroup(groupID uint32, generation uint64) error {

@@ -15,11 +15,12 @@ var (
 	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read")
 	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable")
 	verifyMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](404, "drive.Verify")
-	fenceExtentMethod    = rpc.NewMethod[drivepb.ShardRequest, drivepb.FenceResponse](405, "drive.FenceExtent")
+	fenceExtentMethod    = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](405, "drive.FenceExtent")
 	fenceGroupMethod     = rpc.NewMethod[drivepb.GroupRequest, rpc.Empty](406, "drive.FenceGroup")
 	trimMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](407, "drive.Trim")
 	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles")
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups")
+	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync")
 )
 
 // shardCall is a validated ShardRequest.
@@ -75,12 +76,16 @@ func (s *Service) registerHandlers() {
 	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)
 	})
-	handleShardMethod(s, fenceExtentMethod, func(_ context.Context, call shardCall) (*drivepb.FenceResponse, rpc.Payload, error) {
+	handleShardMethod(s, fenceExtentMethod, func(_ context.Context, call shardCall) (*drivepb.FileLength, rpc.Payload, error) {
 		blockCount, err := call.drive.fenceExtent(call.key, call.Generation)
-		return &drivepb.FenceResponse{BlockCount: blockCount}, rpc.Payload{}, err
+		return &drivepb.FileLength{BlockCount: blockCount}, rpc.Payload{}, err
+	})
+	handleShardMethod(s, syncMethod, func(_ context.Context, call shardCall) (*drivepb.FileLength, rpc.Payload, error) {
+		blockCount, err := call.drive.sync(call.key)
+		return &drivepb.FileLength{BlockCount: blockCount}, rpc.Payload{}, err
 	})
 	handleShardMethod(s, trimMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount, call.Generation)
 	})
 	handleGroupMethod(s, fenceGroupMethod, func(target *drive, request *drivepb.GroupRequest) (*rpc.Empty, error) {
 		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation)

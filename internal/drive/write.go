@@ -78,13 +78,35 @@ func (d *drive) runOnFile(key fileKey, action func(*fileWriter) error) error {
 	return <-result
 }
 
-// trim shortens a file to blockCount blocks, or deletes it if blockCount is zero.
-func (d *drive) trim(key fileKey, blockCount uint32) error {
+// runOnExistingFile is runOnFile with the file open. It does nothing if the file does not exist.
+func (d *drive) runOnExistingFile(key fileKey, action func(*fileWriter) error) error {
 	return d.runOnFile(key, func(writer *fileWriter) error {
 		if err := writer.openFile(drivefs.ModeWrite); err != nil {
 			if errors.Is(err, fs.ErrNotExist) {
-				return nil
+				return d.checkDirectory()
 			}
+			return err
+		}
+		return action(writer)
+	})
+}
+
+func (d *drive) sync(key fileKey) (blockCount uint32, err error) {
+	err = d.runOnExistingFile(key, func(writer *fileWriter) error {
+		blockCount = uint32(writer.writtenSize / BlockSize)
+		return errors.Join(writer.syncFile(), writer.closeFile(), d.checkDirectory())
+	})
+	return blockCount, err
+}
+
+// trim shortens a file to blockCount blocks, or deletes it if blockCount is zero. A generation other
+// than zero makes it subject to the group fence.
+func (d *drive) trim(key fileKey, blockCount uint32, generation uint64) error {
+	return d.runOnExistingFile(key, func(writer *fileWriter) error {
+		d.mutex.Lock()
+		err := d.checkGroupFenceLocked(key.groupID(), generation)
+		d.mutex.Unlock()
+		if err != nil && generation != 0 {
 			return err
 		}
 		writer.writtenSize = min(writer.writtenSize, int64(blockCount)*BlockSize)

@@ -30,7 +30,7 @@ type ShardRequest struct {
 	Class         uint32                 `protobuf:"varint,4,opt,name=class,proto3" json:"class,omitempty"` // A drive.Class.
 	FirstBlock    uint32                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
 	BlockCount    uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"` // Of a read, or of the file after a trim.
-	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                   // The extent's group generation, for an append or a fence.
+	Generation    uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                   // The extent's group generation, for an append or a fence; optional for a trim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,27 +158,27 @@ func (x *BlockStates) GetStates() []byte {
 	return nil
 }
 
-type FenceResponse struct {
+type FileLength struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BlockCount    uint32                 `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FenceResponse) Reset() {
-	*x = FenceResponse{}
+func (x *FileLength) Reset() {
+	*x = FileLength{}
 	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceResponse) String() string {
+func (x *FileLength) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceResponse) ProtoMessage() {}
+func (*FileLength) ProtoMessage() {}
 
-func (x *FenceResponse) ProtoReflect() protoreflect.Message {
+func (x *FileLength) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -190,12 +190,12 @@ func (x *FenceResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceResponse.ProtoReflect.Descriptor instead.
-func (*FenceResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use FileLength.ProtoReflect.Descriptor instead.
+func (*FileLength) Descriptor() ([]byte, []int) {
 	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *FenceResponse) GetBlockCount() uint32 {
+func (x *FileLength) GetBlockCount() uint32 {
 	if x != nil {
 		return x.BlockCount
 	}
@@ -429,8 +429,9 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\"%\n" +
 	"\vBlockStates\x12\x16\n" +
-	"\x06states\x18\x01 \x01(\fR\x06states\"0\n" +
-	"\rFenceResponse\x12\x1f\n" +
+	"\x06states\x18\x01 \x01(\fR\x06states\"-\n" +
+	"\n" +
+	"FileLength\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\rR\n" +
 	"blockCount\"d\n" +
 	"\fGroupRequest\x12\x19\n" +
@@ -465,7 +466,7 @@ var file_internal_drive_drivepb_drive_proto_msgTypes = make([]protoimpl.MessageI
 var file_internal_drive_drivepb_drive_proto_goTypes = []any{
 	(*ShardRequest)(nil),  // 0: tristore.drive.ShardRequest
 	(*BlockStates)(nil),   // 1: tristore.drive.BlockStates
-	(*FenceResponse)(nil), // 2: tristore.drive.FenceResponse
+	(*FileLength)(nil),    // 2: tristore.drive.FileLength
 	(*GroupRequest)(nil),  // 3: tristore.drive.GroupRequest
 	(*ShardFileList)(nil), // 4: tristore.drive.ShardFileList
 	(*ShardFile)(nil),     // 5: tristore.drive.ShardFile

@@ -64,11 +64,11 @@ func (m *BlockStates) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FenceResponse) CloneVT() *FenceResponse {
+func (m *FileLength) CloneVT() *FileLength {
 	if m == nil {
-		return (*FenceResponse)(nil)
+		return (*FileLength)(nil)
 	}
-	r := new(FenceResponse)
+	r := new(FileLength)
 	r.BlockCount = m.BlockCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -77,7 +77,7 @@ func (m *FenceResponse) CloneVT() *FenceResponse {
 	return r
 }
 
-func (m *FenceResponse) CloneMessageVT() proto.Message {
+func (m *FileLength) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -219,7 +219,7 @@ func (this *BlockStates) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *FenceResponse) EqualVT(that *FenceResponse) bool {
+func (this *FileLength) EqualVT(that *FileLength) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -231,8 +231,8 @@ func (this *FenceResponse) EqualVT(that *FenceResponse) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *FenceResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FenceResponse)
+func (this *FileLength) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FileLength)
 	if !ok {
 		return false
 	}
@@ -456,7 +456,7 @@ func (m *BlockStates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FenceResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *FileLength) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -469,12 +469,12 @@ func (m *FenceResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FenceResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FileLength) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FileLength) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -735,7 +735,7 @@ func (m *BlockStates) SizeVT() (n int) {
 	return n
 }
 
-func (m *FenceResponse) SizeVT() (n int) {
+func (m *FileLength) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1070,7 +1070,7 @@ func (m *BlockStates) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceResponse) UnmarshalVT(dAtA []byte) error {
+func (m *FileLength) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1093,10 +1093,10 @@ func (m *FenceResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FenceResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: FileLength: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FileLength: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -1,0 +1,69 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	// fenceGracePeriod is how long a sufficient fence waits for the remaining drives.
+	fenceGracePeriod = 2 * time.Second
+	fenceTimeout     = 15 * time.Second
+)
+
+// GroupFencer fences a placement group before control changes one of its slots.
+type GroupFencer struct {
+	drives *drive.Client
+	source cluster.Source
+}
+
+// NewGroupFencer returns a GroupFencer, which has no background work.
+func NewGroupFencer(drives *drive.Client, source cluster.Source) *GroupFencer {
+	return &GroupFencer{drives: drives, source: source}
+}
+
+// FenceGroup fences every reachable drive of group at group.Generation. It returns nil only if no append
+// of an older generation can be acknowledged any more, even if one drive loses its fence.
+func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) error {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	type result struct {
+		slot int
+		err  error
+	}
+	clusterMap, width := f.source.Map(), len(group.DriveIds)
+	results := make(chan result, width)
+	var awaited, fenced erasure.SlotSet
+	for slot, driveID := range group.DriveIds {
+		address := drive.LocateDrive(clusterMap, driveID)
+		if clusterMap.IsDriveOnline(driveID) && f.drives.IsReachable(address.NodeID) {
+			awaited = awaited.With(slot)
+		}
+		go func() { results <- result{slot, f.drives.FenceGroup(ctx, address, group.Id, group.Generation)} }()
+	}
+	var lastErr error
+	gracePeriod := time.After(fenceGracePeriod)
+	for answerCount := 0; awaited != 0 || !erasure.IsGroupFenced(width, fenced); {
+		if answerCount == width {
+			return fmt.Errorf("fence group %d at generation %d: slots %v of %d are too few: %w", group.Id, group.Generation, fenced, width, lastErr)
+		}
+		select {
+		case <-gracePeriod:
+			awaited = 0
+		case answer := <-results:
+			answerCount++
+			if awaited = awaited.Without(answer.slot); answer.err == nil {
+				fenced = fenced.With(answer.slot)
+			} else {
+				lastErr = answer.err
+			}
+		}
+	}
+	return nil
+}
