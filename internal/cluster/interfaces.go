@@ -36,6 +36,8 @@ type AllocationRequest struct {
 	PreferredGroups []uint32
 	// AvoidedGroups are used only if no other group is writable.
 	AvoidedGroups []uint32
+	// UseReserve admits groups whose drives are full for clients, for the rewrites that free space.
+	UseReserve bool
 }
 
 // Seal is the final shape of an extent.

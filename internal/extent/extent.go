@@ -1,0 +1,130 @@
+// Package extent stores records in erasure-coded stripes, reads them, and seals extents.
+// docs/formats/stripe.md describes the format.
+//
+// Invariants:
+//  1. A record is acknowledged only after its stripe, and every earlier stripe of its extent,
+//     satisfies the durability rule with at most two slots skipped in each site.
+//  2. A block of a shard file is written with one content only. A stripe that fails is written again
+//     in another extent, and nothing more is acknowledged in its own.
+//  3. A seal keeps every stripe that may have been acknowledged. A recovery seal fences the writer first.
+//  4. A read returns only bytes that match the checksums computed when the record arrived.
+//  5. Timeouts choose where to write and read. They never decide what is durable.
+package extent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
+)
+
+var (
+	// ErrUnavailable reports that the durability rule cannot be met, or that too few drives answer a
+	// read. The request may be retried later: it maps to SlowDown.
+	ErrUnavailable = errors.New("too few drives are available")
+	// ErrNoSpace reports that the drives are full. It maps to SlowDown.
+	ErrNoSpace = errors.New("drives are full")
+	// ErrExtentGone reports that the extent was deleted. The caller resolves the key again.
+	ErrExtentGone = errors.New("extent was deleted")
+	// ErrCorrupt reports stored bytes that fail their checksums and cannot be decoded from other slots.
+	ErrCorrupt = errors.New("stripe is corrupt")
+	// ErrSealUndecided reports that a recovery seal must wait for unreachable drives.
+	ErrSealUndecided = errors.New("extent cannot be sealed until more drives answer")
+	// ErrClosed reports a call on a closed Writer or a released Upload.
+	ErrClosed = errors.New("extent writer is closed")
+)
+
+// The steps at which a test can crash or pause a node.
+const (
+	PointBeforeAppend       fault.Point = "stripe.before_append"
+	PointDuringAppend       fault.Point = "stripe.during_append" // After half of the units were sent.
+	PointBeforeSeal         fault.Point = "seal.before_record"
+	PointAfterSeal          fault.Point = "seal.after_record"
+	PointRecoveryAfterFence fault.Point = "seal.recovery_after_fence"
+)
+
+// FaultPoints lists the package's fault points.
+var FaultPoints = []fault.Point{PointBeforeAppend, PointDuringAppend, PointBeforeSeal, PointAfterSeal, PointRecoveryAfterFence}
+
+// controlTimeout bounds one call to control, which is then retried or given up.
+const controlTimeout = 5 * time.Second
+
+// Dependencies are shared by Writer, Reader and Sealer.
+type Dependencies struct {
+	Source cluster.Source
+	Table  cluster.ExtentTable
+	Drives *drive.Client
+	Site   int // Of this node.
+	Logger *slog.Logger
+	// Registerer may be nil. Any number of Writers and Readers may share one.
+	Registerer prometheus.Registerer
+	Hook       fault.Hook
+}
+
+func (d Dependencies) applyDefaults() Dependencies {
+	if d.Logger == nil {
+		d.Logger = slog.New(slog.DiscardHandler)
+	}
+	return d
+}
+
+// selectClass returns the I/O class of client or background work.
+func selectClass(background bool) drive.Class {
+	if background {
+		return drive.ClassRepair
+	}
+	return drive.ClassClient
+}
+
+// locateShards returns the shards of an extent by slot, or nil if clusterMap lacks its group.
+func locateShards(clusterMap *cluster.Map, extentID uint64) []drive.Shard {
+	var shards []drive.Shard
+	for slot := range clusterMap.Groups[cluster.ExtentGroupID(extentID)].GetDriveIds() {
+		shards = append(shards, drive.LocateShard(clusterMap, extentID, slot))
+	}
+	return shards
+}
+
+// runForSlots calls function for all slots concurrently and waits for the calls.
+func runForSlots(slots erasure.SlotSet, function func(slot int)) {
+	var calls sync.WaitGroup
+	for slot := range slots.All() {
+		calls.Go(func() { function(slot) })
+	}
+	calls.Wait()
+}
+
+// sleepContext waits for duration and reports whether ctx is still active.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// notify makes a wakeup channel of capacity one readable.
+func notify(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// updateAverage returns an exponentially weighted moving average after one more sample.
+func updateAverage(average, sample time.Duration) time.Duration {
+	if average == 0 {
+		return sample
+	}
+	return average + (sample-average)/8
+}

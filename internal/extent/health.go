@@ -1,0 +1,129 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	// A drive is stalled when it has answered none of its requests for minStallTimeout plus
+	// stallLatencyFactor times the average latency of all drives, so overload alone stalls no drive.
+	minStallTimeout    = time.Second
+	stallLatencyFactor = 4
+
+	minErrorBackoff = 250 * time.Millisecond
+	maxErrorBackoff = 8 * time.Second
+
+	// Limits on the units that are still being written after their stripe was acknowledged.
+	maxDriveStragglerBytes = 8 << 20
+	maxTotalStragglerBytes = 64 << 20
+)
+
+// driveHealth decides which drives to avoid, from the cluster map, the transport and the outcomes of
+// its owner's requests. Every local verdict expires, after which the next request is the probe.
+type driveHealth struct {
+	client *drive.Client
+
+	mutex          sync.Mutex
+	drives         map[uint64]*driveActivity
+	averageLatency time.Duration
+	stragglerBytes int
+}
+
+type driveActivity struct {
+	requestCount   int       // Outstanding.
+	progressTime   time.Time // Of the last answer, or of the request that ended an idle period.
+	retryTime      time.Time // The drive is avoided until then, after an error.
+	backoff        time.Duration
+	isFull         bool // The error was lack of space.
+	stragglerBytes int
+}
+
+func newDriveHealth(client *drive.Client) *driveHealth {
+	return &driveHealth{client: client, drives: map[uint64]*driveActivity{}}
+}
+
+// startRequest returns the start time to pass to finishRequest.
+func (h *driveHealth) startRequest(driveID uint64) time.Time {
+	now := time.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	activity := h.findActivityLocked(driveID)
+	if activity.requestCount == 0 {
+		activity.progressTime = now
+	}
+	activity.requestCount++
+	return now
+}
+
+func (h *driveHealth) finishRequest(driveID uint64, startTime time.Time, err error) {
+	now := time.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	activity := h.drives[driveID]
+	activity.requestCount--
+	switch {
+	case err == nil:
+		activity.progressTime, activity.backoff = now, 0
+		// One slow drive must not raise the timeout by which it is judged.
+		h.averageLatency = updateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
+	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced):
+		activity.progressTime = now
+	case errors.Is(err, context.Canceled):
+	case !startTime.Before(activity.retryTime): // Requests that fail together extend the backoff once.
+		activity.backoff = min(max(2*activity.backoff, minErrorBackoff), maxErrorBackoff)
+		activity.retryTime, activity.isFull = now.Add(activity.backoff), errors.Is(err, drive.ErrNoSpace)
+	}
+}
+
+// addStragglerBytes accounts for a unit that outlives its stripe's acknowledgment; delta may be negative.
+func (h *driveHealth) addStragglerBytes(driveID uint64, delta int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.findActivityLocked(driveID).stragglerBytes += delta
+	h.stragglerBytes += delta
+}
+
+func (h *driveHealth) findActivityLocked(driveID uint64) *driveActivity {
+	activity := h.drives[driveID]
+	if activity == nil {
+		activity = &driveActivity{}
+		h.drives[driveID] = activity
+	}
+	return activity
+}
+
+// assessSlots returns which of the given slots to avoid, and which of those refused a write for lack of space.
+func (h *driveHealth) assessSlots(clusterMap *cluster.Map, driveIDs []uint64, slots erasure.SlotSet) (unavailable, full erasure.SlotSet) {
+	for slot := range slots.All() {
+		if driveID := driveIDs[slot]; !clusterMap.IsDriveOnline(driveID) || !h.client.IsReachable(clusterMap.Drives[driveID].NodeId) {
+			unavailable = unavailable.With(slot)
+		}
+	}
+	now := time.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stallTimeout := minStallTimeout + stallLatencyFactor*h.averageLatency
+	for slot := range (slots &^ unavailable).All() {
+		activity := h.drives[driveIDs[slot]]
+		if activity == nil {
+			continue
+		}
+		hasFailed := now.Before(activity.retryTime)
+		isStalled := activity.requestCount > 0 && now.Sub(activity.progressTime) > stallTimeout
+		isLagging := activity.stragglerBytes > maxDriveStragglerBytes || activity.stragglerBytes > 0 && h.stragglerBytes > maxTotalStragglerBytes
+		if hasFailed || isStalled || isLagging {
+			unavailable = unavailable.With(slot)
+		}
+		if hasFailed && activity.isFull {
+			full = full.With(slot)
+		}
+	}
+	return unavailable, full
+}

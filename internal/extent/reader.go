@@ -1,0 +1,180 @@
+package extent
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// ReaderConfig configures a Reader.
+type ReaderConfig struct {
+	Dependencies
+	// CacheBytes bounds the record cache; zero disables it.
+	CacheBytes int64
+	// Background selects the repair I/O class and disables early hedging.
+	Background bool
+}
+
+// Reader reads and verifies records. It is safe for concurrent use.
+type Reader struct {
+	config  ReaderConfig
+	class   drive.Class
+	health  *driveHealth
+	hedging hedgingPolicy
+	cache   *recordCache
+	damage  *damageReporter
+	metrics readerMetrics
+
+	ctx    context.Context // Of drive requests, which outlive a read so that a stalled drive is noticed.
+	cancel context.CancelFunc
+}
+
+// NewReader returns a Reader.
+func NewReader(config ReaderConfig) *Reader {
+	config.Dependencies = config.applyDefaults()
+	r := &Reader{config: config, health: newDriveHealth(config.Drives), cache: newRecordCache(config.CacheBytes)}
+	r.class = selectClass(config.Background)
+	r.metrics = newReaderMetrics(config.Registerer, r.class)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.damage = &damageReporter{reader: r, suspects: map[drive.Shard]struct{}{}}
+	return r
+}
+
+// Close cancels the Reader's drive requests and background work.
+func (r *Reader) Close() { r.cancel() }
+
+// Data is a verified byte range of a record. Bytes is read-only, and valid until Release.
+type Data struct {
+	Bytes []byte
+	owner *buffer.Buffer
+}
+
+// Release frees the bytes. The zero Data is ignored.
+func (d Data) Release() { d.owner.Release() }
+
+// Read returns length object bytes of the record at locator, starting at offset.
+func (r *Reader) Read(ctx context.Context, locator *clusterpb.Locator, offset, length int) (Data, error) {
+	if offset < 0 || length < 0 || offset+length > int(locator.Length) {
+		return Data{}, fmt.Errorf("read %d bytes at offset %d of a record of %d bytes", length, offset, locator.Length)
+	}
+	if length == 0 {
+		return Data{}, nil
+	}
+	r.metrics.reads.Inc()
+	if cached := r.cache.get(locator); cached != nil {
+		r.metrics.cacheHits.Inc()
+		return Data{cached.Bytes[offset : offset+length], cached}, nil
+	}
+	firstChunk := offset / ChunkSize
+	chunks, err := r.readChunks(ctx, locator, firstChunk, countChunks(offset+length), nil)
+	if err != nil {
+		return Data{}, err
+	}
+	if len(chunks.Bytes) == int(locator.Length) {
+		r.cache.add(locator, chunks)
+	}
+	return Data{chunks.Bytes[offset-firstChunk*ChunkSize:][:length], chunks}, nil
+}
+
+// ReadRecord returns a whole record with its stored checksums, ready for Upload.Append. The caller
+// releases Record.Data.
+func (r *Reader) ReadRecord(ctx context.Context, entry DirectoryEntry) (Record, error) {
+	checksums := make([]uint32, countChunks(min(int(entry.Locator.Length), MaxRecordSize)))
+	data, err := r.readChunks(ctx, entry.Locator, 0, len(checksums), checksums)
+	if err != nil {
+		return Record{}, err
+	}
+	return Record{entry.Owner, data, Checksums{entry.Locator.ChecksumSeed, checksums}}, nil
+}
+
+// readChunks returns the verified object bytes of the chunks from firstChunk to before endChunk. If
+// checksums is not nil, it receives their checksums by chunk index.
+func (r *Reader) readChunks(ctx context.Context, locator *clusterpb.Locator, firstChunk, endChunk int, checksums []uint32) (*buffer.Buffer, error) {
+	layout, err := parseLocator(locator)
+	if err != nil {
+		return nil, err
+	}
+	length := min(endChunk*ChunkSize, int(locator.Length)) - firstChunk*ChunkSize
+	output := buffer.Get(length)
+	err = r.readPayload(ctx, locator.ExtentId, layout, int(locator.Offset)+firstChunk*storedChunkSize, computeStoredSize(length), func(cursor *payloadCursor) error {
+		var stored [checksumSize]byte
+		for index := firstChunk; index < endChunk; index++ {
+			chunk := getChunk(output.Bytes, index-firstChunk)
+			cursor.read(chunk)
+			cursor.read(stored[:])
+			actual, expected := computeChunkChecksum(locator.ChecksumSeed, index, chunk), binary.LittleEndian.Uint32(stored[:])
+			if actual != expected {
+				return fmt.Errorf("%w: chunk %d of the record at offset %d has checksum %08x, expected %08x", ErrCorrupt, index, locator.Offset, actual, expected)
+			}
+			if checksums != nil {
+				checksums[index] = expected
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		output.Release()
+		return nil, err
+	}
+	return output, nil
+}
+
+func parseLocator(locator *clusterpb.Locator) (stripeLayout, error) {
+	layout := stripeLayout{erasure.Geometry(locator.Geometry), blockRange{locator.StripeBlock, locator.StripeBlock + locator.UnitBlockCount}}
+	err := layout.validate()
+	if length := int(locator.Length); err == nil && (length == 0 || length > MaxRecordSize || int(locator.Offset)+computeStoredSize(length) > layout.capacity()) {
+		err = fmt.Errorf("%d bytes at offset %d do not fit capacity %d", length, locator.Offset, layout.capacity())
+	}
+	if err != nil {
+		return layout, fmt.Errorf("%w: locator in extent %#x: %w", ErrCorrupt, locator.ExtentId, err)
+	}
+	return layout, nil
+}
+
+// readPayload gives consume a cursor over length payload bytes from offset. consume verifies them. If
+// it fails, or the needed blocks cannot be read, it is called again with the whole recovered stripe.
+func (r *Reader) readPayload(ctx context.Context, extentID uint64, layout stripeLayout, offset, length int, consume func(*payloadCursor) error) error {
+	err := r.readSegments(ctx, extentID, layout.geometry, layout.findSegments(offset, length), func(windows []blockWindow) error {
+		return consume(&payloadCursor{layout, windows, offset})
+	})
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if err = r.checkExtentExists(ctx, extentID); err != nil {
+		return err
+	}
+	err = r.recoverSegments(ctx, extentID, layout, layout.findSegments(offset, length), func(windows []blockWindow) error {
+		return consume(&payloadCursor{layout, windows, offset})
+	})
+	if err == nil {
+		return nil
+	}
+	// The deletion of the shard files may have begun after the first check.
+	if goneErr := r.checkExtentExists(ctx, extentID); goneErr != nil {
+		return goneErr
+	}
+	r.metrics.failedReads.Inc()
+	return fmt.Errorf("read the stripe at block %d of extent %#x: %w", layout.blocks.start, extentID, err)
+}
+
+// checkExtentExists returns ErrExtentGone if control says so, and brings the cached map up to date. If
+// control does not answer, the drives are still worth another attempt.
+func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) error {
+	controlContext, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	row, err := r.config.Table.GetExtent(controlContext, extentID)
+	if errors.Is(err, cluster.ErrExtentNotFound) || row.GetState() == clusterpb.Extent_QUARANTINED {
+		return fmt.Errorf("read extent %#x: %w", extentID, ErrExtentGone)
+	}
+	if _, err := r.config.Source.RefreshMap(controlContext); err != nil {
+		r.config.Logger.Debug("cluster map was not refreshed after a failed read", "extent", extentID, "error", err)
+	}
+	return ctx.Err()
+}

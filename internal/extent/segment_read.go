@@ -1,0 +1,256 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// readTimeout ends a request to a drive that never answers. Hedging does not wait for it.
+const readTimeout = 10 * time.Second
+
+// fetch is one read request to a drive.
+type fetch struct {
+	segment
+	isFinished bool // Its result was received.
+	isLate     bool // It was unanswered when the hedge timer expired.
+	result     *buffer.Buffer
+	err        error
+}
+
+// segmentRead obtains segments of one extent. It asks their own slots first. Segments whose slot is
+// unavailable, fails or is late are decoded from the same blocks of k other slots, whichever is first.
+type segmentRead struct {
+	reader     *Reader
+	clusterMap *cluster.Map
+	extentID   uint64
+	geometry   erasure.Geometry
+	driveIDs   []uint64
+
+	unresolved []segment
+	windows    []blockWindow // By slot, for the resolved segments.
+	fetches    []*fetch
+	answers    chan *fetch
+	returned   chan struct{} // Closed when nobody receives answers any more.
+	failed     erasure.SlotSet
+	decoded    []*buffer.Buffer
+}
+
+// readSegments calls consume with windows that contain segments, which are in distinct slots. The
+// windows are valid only during the call. Decoded blocks have undefined trailers.
+func (r *Reader) readSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []segment, consume func([]blockWindow) error) error {
+	clusterMap := r.config.Source.Map()
+	driveIDs := clusterMap.Groups[cluster.ExtentGroupID(extentID)].GetDriveIds()
+	if len(driveIDs) != geometry.Width() {
+		return fmt.Errorf("%w: the group of extent %#x has %d drives in the map, expected %d", ErrUnavailable, extentID, len(driveIDs), geometry.Width())
+	}
+	read := &segmentRead{
+		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs,
+		unresolved: segments, windows: make([]blockWindow, geometry.Width()),
+		answers: make(chan *fetch, len(segments)), returned: make(chan struct{}),
+	}
+	defer read.release()
+	if err := read.run(ctx); err != nil {
+		return err
+	}
+	for _, finished := range read.fetches {
+		if finished.isFinished && finished.err != nil {
+			r.damage.reportReadError(drive.LocateShard(clusterMap, extentID, finished.slot), finished.blocks, finished.err)
+		}
+	}
+	return consume(read.windows)
+}
+
+func (s *segmentRead) run(ctx context.Context) error {
+	r := s.reader
+	var slots erasure.SlotSet
+	blockCount := uint32(0)
+	for _, needed := range s.unresolved {
+		slots, blockCount = slots.With(needed.slot), blockCount+needed.blocks.count()
+	}
+	unavailable, _ := r.health.assessSlots(s.clusterMap, s.driveIDs, slots)
+	for _, needed := range s.unresolved {
+		if !unavailable.Contains(needed.slot) {
+			s.startFetch(needed)
+		}
+	}
+
+	delay := r.hedging.computeDelay(slots, blockCount, r.config.Background)
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	hasHedgeToken := false
+	for {
+		if err := s.resolveSegments(); err != nil {
+			return err
+		}
+		if len(s.unresolved) == 0 {
+			if hasHedgeToken && len(s.decoded) > 0 {
+				r.hedging.returnToken()
+			}
+			return nil
+		}
+		select {
+		case answered := <-s.answers:
+			answered.isFinished = true
+			if answered.err != nil {
+				s.failed = s.failed.With(answered.slot)
+			}
+		case <-timer.C:
+			if hasHedgeToken = hasHedgeToken || r.hedging.takeToken(); hasHedgeToken || delay >= maxHedgeDelay {
+				r.metrics.hedgedReads.Inc()
+				for _, outstanding := range s.fetches {
+					outstanding.isLate = true
+				}
+				delay = min(2*delay, maxHedgeDelay)
+			} else {
+				delay = maxHedgeDelay
+			}
+			timer.Reset(delay)
+		case <-ctx.Done():
+			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
+		}
+	}
+}
+
+// findFetches returns the slots whose fetches of all of blocks have succeeded, are outstanding and
+// on time, and are outstanding and late. If windows is not nil, it receives the successful results.
+func (s *segmentRead) findFetches(blocks blockRange, windows []blockWindow) (succeeded, timely, late erasure.SlotSet) {
+	for _, candidate := range s.fetches {
+		switch {
+		case !candidate.blocks.contains(blocks):
+		case !candidate.isFinished && candidate.isLate:
+			late = late.With(candidate.slot)
+		case !candidate.isFinished:
+			timely = timely.With(candidate.slot)
+		case candidate.err == nil:
+			succeeded = succeeded.With(candidate.slot)
+			if windows != nil {
+				windows[candidate.slot] = blockWindow{candidate.blocks.start, candidate.result.Bytes}
+			}
+		}
+	}
+	return succeeded, timely, late
+}
+
+// resolveSegments uses the answers so far, and starts the fetches that the remaining segments need.
+func (s *segmentRead) resolveSegments() error {
+	var troubled []segment
+	var columns blockRange
+	s.unresolved = slices.DeleteFunc(s.unresolved, func(needed segment) bool {
+		isExpected := false
+		for _, candidate := range s.fetches {
+			if candidate.slot != needed.slot || !candidate.blocks.contains(needed.blocks) {
+				continue
+			}
+			if candidate.isFinished && candidate.err == nil {
+				s.windows[needed.slot] = blockWindow{candidate.blocks.start, candidate.result.Bytes}
+				return true
+			}
+			isExpected = isExpected || !candidate.isFinished && !candidate.isLate
+		}
+		if !isExpected {
+			troubled, columns = append(troubled, needed), columns.extend(needed.blocks)
+		}
+		return false
+	})
+	if len(troubled) == 0 {
+		return nil
+	}
+
+	sources := make([]blockWindow, s.geometry.Width())
+	succeeded, timely, late := s.findFetches(columns, sources)
+	if s.geometry.Margin(succeeded) >= 0 {
+		s.reader.metrics.degradedReads.Inc()
+		return s.decodeSegments(troubled, sources, succeeded)
+	}
+	if shortage := -s.geometry.Margin(succeeded | timely); shortage > 0 {
+		for _, slot := range s.chooseSources(s.geometry.Slots()&^(succeeded|timely|late|s.failed), shortage) {
+			s.startFetch(segment{slot, columns})
+		}
+	}
+	if !slices.ContainsFunc(s.fetches, func(candidate *fetch) bool { return !candidate.isFinished }) {
+		return fmt.Errorf("%w: blocks %d to %d of extent %#x failed in slots %v: %w", ErrUnavailable, columns.start, columns.end, s.extentID, s.failed, s.joinErrors())
+	}
+	return nil
+}
+
+// chooseSources returns up to count of candidates: first available ones in this node's site, then other
+// available ones, then the rest. Equals are chosen at random, which spreads the load of an outage.
+func (s *segmentRead) chooseSources(candidates erasure.SlotSet, count int) []int {
+	unavailable, _ := s.reader.health.assessSlots(s.clusterMap, s.driveIDs, candidates)
+	available, site := candidates&^unavailable, s.reader.config.Site
+	var chosen []int
+	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), unavailable} {
+		slots := slices.Collect(tier.All())
+		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+		chosen = append(chosen, slots...)
+	}
+	return chosen[:min(count, len(chosen))]
+}
+
+func (s *segmentRead) decodeSegments(segments []segment, sources []blockWindow, available erasure.SlotSet) error {
+	shards := make([][]byte, s.geometry.Width())
+	for _, needed := range segments {
+		for slot := range available.All() {
+			shards[slot] = sources[slot].slice(needed.blocks)
+		}
+		output := buffer.Get(int(needed.blocks.count()) * drive.BlockSize)
+		s.decoded, shards[needed.slot] = append(s.decoded, output), output.Bytes
+		if err := s.geometry.Reconstruct(shards, available, erasure.SlotSetOf(needed.slot)); err != nil {
+			return err
+		}
+		s.windows[needed.slot] = blockWindow{needed.blocks.start, output.Bytes}
+	}
+	s.unresolved = slices.DeleteFunc(s.unresolved, func(needed segment) bool { return slices.Contains(segments, needed) })
+	return nil
+}
+
+func (s *segmentRead) startFetch(requested segment) {
+	r, started := s.reader, &fetch{segment: requested}
+	s.fetches = append(s.fetches, started)
+	shard := drive.Shard{Address: drive.LocateDrive(s.clusterMap, s.driveIDs[requested.slot]), ExtentID: s.extentID, Slot: requested.slot}
+	go func() {
+		ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
+		defer cancel()
+		startTime := r.health.startRequest(shard.DriveID)
+		started.result, started.err = r.config.Drives.Read(ctx, r.class, shard, requested.blocks.start, requested.blocks.count())
+		r.health.finishRequest(shard.DriveID, startTime, started.err)
+		if started.err == nil {
+			r.hedging.recordLatency(requested.slot, time.Since(startTime))
+		}
+		select {
+		case s.answers <- started:
+		case <-s.returned:
+			started.result.Release()
+		}
+	}()
+}
+
+func (s *segmentRead) joinErrors() error {
+	var errs []error
+	for _, finished := range s.fetches {
+		errs = append(errs, finished.err)
+	}
+	return errors.Join(errs...)
+}
+
+// release frees the buffers. An answer that is left in the channel goes to the garbage collector.
+func (s *segmentRead) release() {
+	close(s.returned)
+	for _, started := range s.fetches {
+		if started.isFinished {
+			started.result.Release()
+		}
+	}
+	for _, output := range s.decoded {
+		output.Release()
+	}
+}

@@ -1,0 +1,178 @@
+package extent
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// appendTimeout ends an append to a drive that never answers. Failover does not wait for it.
+const appendTimeout = 15 * time.Second
+
+type stripeState int
+
+const (
+	stripeInFlight stripeState = iota
+	stripeAcknowledged
+	stripeAborted
+)
+
+// stripe tracks the units of one stripe. writer.mutex guards the variable fields.
+type stripe struct {
+	extent       *openExtent
+	blocks       blockRange
+	payloadBytes int
+	closeTime    time.Time
+
+	state   stripeState
+	synced  erasure.SlotSet
+	pending erasure.SlotSet  // Sent, or about to be, and not yet answered.
+	records []*PendingRecord // While in flight.
+	entries []DirectoryEntry // While in flight.
+}
+
+func (s *stripe) unitBytes() int { return int(s.blocks.count()) * drive.BlockSize }
+
+// appendStripeLocked assigns the extent's next blocks to a stripe of batch, and starts to send it.
+func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.SlotSet, now time.Time) {
+	w := e.writer
+	records := make([]Record, len(batch))
+	for index, pending := range batch {
+		records[index] = pending.record
+		pending.record.Data.Retain() // The record may be completed elsewhere before it is encoded here.
+	}
+	header, entries := planStripe(e.row.Id, e.geometry, e.nextBlock, records)
+	s := &stripe{
+		extent: e, blocks: header.layout().blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
+		pending: targets, records: batch, entries: entries,
+	}
+	e.nextBlock = s.blocks.end
+	e.payloadBytes += uint64(s.payloadBytes)
+	e.inFlight = append(e.inFlight, s)
+	e.stream.policy.recordClose(now, s.payloadBytes)
+
+	encoder := w.findEncoderLocked(e.geometry)
+	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })
+}
+
+func (s *stripe) send(encoder *erasure.Encoder, header UnitHeader, entries []DirectoryEntry, records []Record, targets erasure.SlotSet) {
+	e, w := s.extent, s.extent.writer
+	units := encodeStripe(encoder, header, entries, records)
+	for _, record := range records {
+		record.Data.Release()
+	}
+	w.config.Hook.Reach(PointBeforeAppend)
+	sentCount := 0
+	for slot := range targets.All() {
+		shard, unit := e.shards[slot], units[slot]
+		startTime := w.health.startRequest(shard.DriveID)
+		w.config.Drives.Append(w.class, shard, e.row.GroupGeneration, s.blocks.start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
+			w.health.finishRequest(shard.DriveID, startTime, err)
+			s.handleAnswer(slot, err)
+		})
+		if sentCount++; sentCount == targets.Count()/2 {
+			w.config.Hook.Reach(PointDuringAppend)
+		}
+	}
+	for _, unit := range units {
+		unit.Release()
+	}
+
+	w.metrics.stripeRecords.Observe(float64(len(records)))
+	w.metrics.payloadBytes.Add(float64(s.payloadBytes))
+	w.metrics.unitBytes.Add(float64(s.unitBytes() * sentCount))
+	w.metrics.skippedUnits.Add(float64(e.geometry.Slots().Count() - sentCount))
+	if _, excluded := e.geometry.ExcludedSite(); excluded {
+		w.metrics.twoSiteStripes.Inc()
+	}
+}
+
+func (s *stripe) handleAnswer(slot int, err error) {
+	e, w := s.extent, s.extent.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	s.pending = s.pending.Without(slot)
+	if err == nil {
+		s.synced = s.synced.With(slot)
+	}
+	if s.state != stripeInFlight {
+		s.finishStragglerLocked(slot)
+		return
+	}
+	switch {
+	case err == nil:
+		if !e.acknowledgeStripesLocked() {
+			return
+		}
+	case errors.Is(err, drive.ErrFenced):
+		// The fence may be the group's, or this writer was declared dead: either way its spares there are void.
+		w.pool.discard(func(spare allocation) bool { return spare.groupID() == e.groupID() })
+		e.failOverLocked(err, erasure.SlotSetOf(slot))
+	case !canAcknowledge(e.geometry, s.synced|s.pending):
+		e.failOverLocked(err, e.geometry.Slots()&^(s.synced|s.pending))
+	default:
+		return
+	}
+	e.stream.dispatchLocked()
+}
+
+// acknowledgeStripesLocked acknowledges the longest durable prefix of the stripes in flight, and
+// reports whether there is one.
+func (e *openExtent) acknowledgeStripesLocked() bool {
+	count := 0
+	for ; count < len(e.inFlight) && canAcknowledge(e.geometry, e.inFlight[count].synced); count++ {
+		e.inFlight[count].acknowledgeLocked()
+	}
+	e.inFlight = slices.Delete(e.inFlight, 0, count)
+	if e.isRetired {
+		e.retireLocked()
+	}
+	return count > 0
+}
+
+func (s *stripe) acknowledgeLocked() {
+	e, now := s.extent, time.Now()
+	for index, pending := range s.records {
+		pending.upload.addStripeLocked(s)
+		pending.complete(s.entries[index].Locator, nil)
+	}
+	e.acknowledgedBlocks = s.blocks.end
+	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
+	if s.pending != 0 {
+		e.stragglers[s] = struct{}{}
+	}
+	e.stream.progressTime = now
+	e.stream.policy.recordAcknowledgment(now.Sub(s.closeTime))
+	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
+	s.finishLocked(stripeAcknowledged)
+}
+
+// finishLocked takes the stripe out of the window. Its unanswered units become stragglers.
+func (s *stripe) finishLocked(state stripeState) {
+	s.state, s.records, s.entries = state, nil, nil
+	s.extent.stream.policy.recordFinish(s.payloadBytes)
+	for slot := range s.pending.All() {
+		s.extent.writer.health.addStragglerBytes(s.extent.driveIDs[slot], s.unitBytes())
+	}
+}
+
+func (s *stripe) finishStragglerLocked(slot int) {
+	e := s.extent
+	e.writer.health.addStragglerBytes(e.driveIDs[slot], -s.unitBytes())
+	if s.state == stripeAborted {
+		return
+	}
+	if !s.synced.Contains(slot) {
+		e.missing = e.missing.With(slot)
+	}
+	if s.pending == 0 {
+		delete(e.stragglers, s)
+		if len(e.stragglers) == 0 {
+			notify(e.stragglersFinished)
+		}
+	}
+}

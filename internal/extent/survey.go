@@ -1,0 +1,123 @@
+package extent
+
+import (
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// blockSurvey is what the fenced drives of an open extent hold. Its methods perform no I/O.
+type blockSurvey struct {
+	states      []drive.BlockStates // By slot. Blocks beyond the end are absent.
+	unreachable erasure.SlotSet     // They may hold any block, and may return.
+	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and will not return.
+}
+
+// blockEvidence classifies the slots of one block index. The remaining slots never synced that block.
+type blockEvidence struct {
+	valid, unreachable, lost erasure.SlotSet
+}
+
+// verdict is what a seal does with a stripe. The highest verdict of its blocks applies.
+type verdict int
+
+const (
+	verdictKeep verdict = iota
+	verdictWait
+	verdictDrop
+)
+
+func (s *blockSurvey) getState(slot int, block uint32) drive.BlockState {
+	if int(block) >= len(s.states[slot]) {
+		return drive.BlockAbsent
+	}
+	return s.states[slot][block]
+}
+
+func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
+	evidence := blockEvidence{unreachable: s.unreachable, lost: s.lost}
+	for slot := range s.states {
+		switch s.getState(slot, block) {
+		case drive.BlockValid:
+			evidence.valid = evidence.valid.With(slot)
+		case drive.BlockCorrupt: // A torn write looks like a synced block that has rotted.
+			evidence.lost = evidence.lost.With(slot)
+		}
+	}
+	return evidence
+}
+
+// judge decides the fate of the stripe that contains the block.
+func (e blockEvidence) judge(geometry erasure.Geometry) verdict {
+	isDecodable := func(slots erasure.SlotSet) bool { return geometry.Margin(slots) >= 0 }
+	possible := e.valid | e.unreachable | e.lost
+	mayBecomeDecodable := isDecodable(e.valid | e.unreachable)
+	switch {
+	case isDecodable(e.valid):
+		return verdictKeep
+	case !isDecodable(possible):
+		return verdictDrop
+	case mayBecomeDecodable && e.valid != 0:
+		return verdictWait
+	case !mayHaveBeenAcknowledged(geometry, possible):
+		return verdictDrop
+	case mayBecomeDecodable:
+		return verdictWait
+	default:
+		// The stripe is lost, but later stripes may have been acknowledged and must stay.
+		return verdictKeep
+	}
+}
+
+// mayHaveBeenAcknowledged allows for one more drive that synced the block and was rolled back.
+func mayHaveBeenAcknowledged(geometry erasure.Geometry, possible erasure.SlotSet) bool {
+	for slot := range geometry.Slots().All() {
+		if geometry.IsDurable(possible.With(slot)) {
+			return true
+		}
+	}
+	return false
+}
+
+// findSeal walks the stripes from block zero and returns the seal that ends before the first one that
+// is proved unacknowledged. Stripes are acknowledged in order, so no later one was acknowledged either.
+func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (UnitHeader, error)) (cluster.Seal, error) {
+	seal := cluster.Seal{ExtentID: extentID}
+	geometries := erasure.GroupGeometries(len(s.states))
+	for {
+		start := seal.BlockCount
+		first := s.assessBlock(start)
+		if first.valid == 0 {
+			for _, geometry := range geometries {
+				if first.judge(geometry) != verdictDrop {
+					return seal, fmt.Errorf("%w: slots %v of extent %#x may hold a stripe at block %d", ErrSealUndecided, first.unreachable|first.lost, extentID, start)
+				}
+			}
+			return seal, nil
+		}
+		header, err := readHeader(start)
+		if err != nil {
+			return seal, fmt.Errorf("%w: %w", ErrSealUndecided, err)
+		}
+		if header.Geometry.Width() != len(s.states) || start > 0 && header.Geometry != geometries[0] {
+			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x has geometry %v, expected %v", ErrCorrupt, start, extentID, header.Geometry, geometries)
+		}
+		geometries = []erasure.Geometry{header.Geometry}
+
+		outcome, complete := verdictKeep, header.Geometry.Slots()
+		for block := start; block < start+header.BlockCount; block++ {
+			evidence := s.assessBlock(block)
+			outcome, complete = max(outcome, evidence.judge(header.Geometry)), complete&evidence.valid
+		}
+		switch outcome {
+		case verdictDrop:
+			return seal, nil
+		case verdictWait:
+			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", ErrSealUndecided, start, extentID, complete, s.unreachable)
+		}
+		seal.Geometry, seal.BlockCount = uint32(header.Geometry), start+header.BlockCount
+		seal.MissingSlots |= uint64(header.Geometry.Slots() &^ complete)
+	}
+}

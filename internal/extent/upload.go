@@ -1,0 +1,162 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// Upload holds the epoch lease of the records of one index commit. It is safe for concurrent use.
+type Upload struct {
+	writer *Writer
+
+	// Guarded by writer.mutex.
+	stripes    []*stripe // Those that hold its acknowledged records.
+	epoch      uint64    // The minimum of their extents.
+	isReleased bool
+}
+
+// PendingRecord is a record that was appended to an Upload.
+type PendingRecord struct {
+	record       Record
+	payloadShare int
+	upload       *Upload
+	appendTime   time.Time
+
+	done    chan struct{}
+	locator *clusterpb.Locator
+	err     error
+}
+
+// NewUpload returns the handle for the records of one index commit.
+func (w *Writer) NewUpload() *Upload { return &Upload{writer: w} }
+
+// Append queues record and returns at once. It takes its own reference to record.Data, which must not
+// be modified or resliced afterwards. The caller bounds the memory of its unacknowledged records.
+func (u *Upload) Append(record Record) *PendingRecord {
+	size := len(record.Data.Bytes)
+	if size == 0 || size > MaxRecordSize || len(record.Checksums.Chunks) != countChunks(size) || len(record.Key) > maxKeySize {
+		panic(fmt.Sprintf("extent: record of %d bytes with %d checksums and a key of %d bytes", size, len(record.Checksums.Chunks), len(record.Key)))
+	}
+	record.Data.Retain()
+	pending := &PendingRecord{record: record, payloadShare: computePayloadShare(record), upload: u, appendTime: time.Now(), done: make(chan struct{})}
+
+	w := u.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.isClosed || u.isReleased:
+		pending.complete(nil, ErrClosed)
+	case size > maxSmallRecordSize:
+		w.bulk.enqueueLocked(pending)
+	default:
+		w.small.enqueueLocked(pending)
+	}
+	return pending
+}
+
+// Wait returns the record's locator once its stripe satisfies the durability rule.
+func (p *PendingRecord) Wait(ctx context.Context) (*clusterpb.Locator, error) {
+	select {
+	case <-p.done:
+		return p.locator, p.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for a stripe: %w", ctx.Err())
+	}
+}
+
+func (p *PendingRecord) complete(locator *clusterpb.Locator, err error) {
+	p.record.Data.Release()
+	p.record, p.locator, p.err = Record{}, locator, err
+	close(p.done)
+}
+
+// addStripeLocked extends the lease to an acknowledged stripe. Until then the open extent holds its epoch.
+func (u *Upload) addStripeLocked(acknowledged *stripe) {
+	if u.isReleased {
+		return
+	}
+	if epoch := acknowledged.extent.row.Epoch; len(u.stripes) == 0 || epoch < u.epoch {
+		u.dropLeaseLocked()
+		u.epoch = epoch
+		u.writer.leaseCounts[epoch]++
+	}
+	u.stripes = append(u.stripes, acknowledged)
+}
+
+func (u *Upload) dropLeaseLocked() {
+	if len(u.stripes) == 0 {
+		return
+	}
+	if u.writer.leaseCounts[u.epoch]--; u.writer.leaseCounts[u.epoch] == 0 {
+		delete(u.writer.leaseCounts, u.epoch)
+	}
+}
+
+// Release ends the lease, once the commit has an outcome or is abandoned. It is idempotent.
+func (u *Upload) Release() {
+	u.writer.mutex.Lock()
+	defer u.writer.mutex.Unlock()
+	u.dropLeaseLocked()
+	u.stripes, u.isReleased = nil, true
+}
+
+// PrepareCommit evaluates the durability rule against the current map for every acknowledged record,
+// and returns the minimum epoch of their extents, or the current epoch if there is no record. It calls
+// control only if drives that held a record have failed or were replaced.
+func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
+	clusterMap := u.writer.config.Source.Map()
+	var weakened map[*openExtent]erasure.SlotSet // The slots that still hold all the weakened stripes.
+
+	u.writer.mutex.Lock()
+	epoch = clusterMap.Header.Epoch
+	if len(u.stripes) > 0 {
+		epoch = u.epoch
+	}
+	for _, stripe := range u.stripes {
+		extent := stripe.extent
+		if intact := stripe.synced & extent.findRetainedSlotsLocked(clusterMap); !extent.geometry.IsDurable(intact) {
+			if weakened == nil {
+				weakened = map[*openExtent]erasure.SlotSet{}
+			}
+			if previous, ok := weakened[extent]; ok {
+				intact &= previous
+			}
+			weakened[extent] = intact
+		}
+	}
+	u.writer.mutex.Unlock()
+
+	for extent, intact := range weakened {
+		if err := u.checkRepaired(ctx, clusterMap, extent, intact); err != nil {
+			return 0, err
+		}
+	}
+	return epoch, nil
+}
+
+// checkRepaired succeeds if repair has restored the durability rule, as it may during a long upload.
+// The row is read after clusterMap, so a slot that is empty on the map's drive is missing in the row.
+func (u *Upload) checkRepaired(ctx context.Context, clusterMap *cluster.Map, extent *openExtent, intact erasure.SlotSet) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	row, err := u.writer.config.Table.GetExtent(ctx, extent.row.Id)
+	if err != nil {
+		return fmt.Errorf("%w: extent %#x remains in slots %v, and its row is unknown: %w", ErrUnavailable, extent.row.Id, intact, err)
+	}
+	if row.State == clusterpb.Extent_SEALED {
+		for slot, driveID := range clusterMap.Groups[extent.groupID()].GetDriveIds() {
+			if !erasure.SlotSet(row.MissingSlots).Contains(slot) && clusterMap.IsDriveUsable(driveID) {
+				intact = intact.With(slot)
+			}
+		}
+	}
+	if !extent.geometry.IsDurable(intact) {
+		return fmt.Errorf("%w: extent %#x with geometry %v remains only in slots %v", ErrUnavailable, row.Id, extent.geometry, intact)
+	}
+	return nil
+}

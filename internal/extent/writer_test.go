@@ -1,0 +1,427 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const oneRoundTrip = siteRoundTrip + 5*time.Millisecond
+
+func requireError(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+func getGeometry(record storedRecord) erasure.Geometry {
+	return erasure.Geometry(record.Locator.Geometry)
+}
+
+func TestRecordsOfEverySizeRoundTripAtEveryWidth(t *testing.T) {
+	for _, width := range []int{3, 6, 12, 36} {
+		t.Run(fmt.Sprint(width), func(t *testing.T) {
+			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
+				records := f.writeSealedRecords(1, 4091, 4096, ChunkSize-1, ChunkSize, ChunkSize+1, 160_000, maxSmallRecordSize+1, MaxRecordSize)
+				f.requireReadable(f.startReader(ReaderConfig{}), records...)
+				for _, row := range f.listRows() {
+					requireEqual(t, "state after Close", row.State, clusterpb.Extent_SEALED)
+					requireEqual(t, "missing slots", row.MissingSlots, 0)
+				}
+			})
+		})
+	}
+}
+
+func TestLoneRecordDoesNotWaitForOthers(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		for range 50 {
+			f.writeRecordWithin(writer, 1000, oneRoundTrip)
+		}
+	})
+}
+
+func TestConcurrentRecordsShareStripes(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.writeRecords(writer, 1000)
+		records := f.writeRecords(writer, slices.Repeat([]int{5000}, 200)...)
+		stripes := map[uint32]bool{}
+		for _, record := range records {
+			stripes[record.Locator.StripeBlock] = true
+		}
+		if len(stripes) > 2 {
+			t.Fatalf("200 concurrent records are in %d stripes, expected at most 2", len(stripes))
+		}
+		f.requireReadable(f.startReader(ReaderConfig{}), records...)
+	})
+}
+
+func TestAcknowledgmentRespectsDurabilityRuleAndSkipLimit(t *testing.T) {
+	for _, test := range []struct {
+		width    int
+		skipped  []int
+		expected bool
+	}{
+		{12, nil, true}, {12, []int{5}, true}, {12, []int{0, 3}, false}, {12, []int{0, 1}, false},
+		{36, []int{0, 3, 1, 4, 2, 5}, true}, {36, []int{0, 3, 6}, false},
+		{24, []int{0, 3, 1}, true}, {24, []int{0, 3, 1, 4}, false},
+	} {
+		geometry := erasure.DefaultGeometry(test.width)
+		if actual := canAcknowledge(geometry, geometry.Slots()&^erasure.SlotSetOf(test.skipped...)); actual != test.expected {
+			t.Errorf("geometry %v without slots %v: canAcknowledge is %t, expected %t", geometry, test.skipped, actual, test.expected)
+		}
+	}
+}
+
+func TestAcknowledgmentWaitsUntilEnoughSlotsAreSynced(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.setLatency(map[uint32]time.Duration{2: 300 * time.Millisecond, 3: 600 * time.Millisecond})
+		start := time.Now()
+		f.writeRecordWithin(writer, 1000, 300*time.Millisecond+oneRoundTrip)
+		if elapsed := time.Since(start); elapsed < 300*time.Millisecond {
+			t.Fatalf("acknowledged after %v, with 10 of 12 slots", elapsed)
+		}
+	})
+}
+
+func TestAcknowledgedRecordSurvivesPowerLossThenSitePlusDrive(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.Network.Isolate(f.Nodes[2].ID)
+		records := f.writeRecords(writer, 300_000, 10, 70_000)
+		for _, node := range f.Nodes {
+			node.PowerCycle()
+		}
+		f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[1].ID)...)
+		f.requireReadable(f.startReader(ReaderConfig{Dependencies: f.addClientNode(1001)}), records...)
+	})
+}
+
+func TestStragglerFinishesInBackground(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.setLatency(map[uint32]time.Duration{5: 400 * time.Millisecond})
+		record := f.writeRecordWithin(writer, 100_000, oneRoundTrip)
+		requireNoError(t, writer.Close(t.Context()))
+		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+		requireEqual(t, "valid slots", f.findValidSlots(f.Client, record.Locator), erasure.AllSlots(12))
+	})
+}
+
+func TestStragglerMemoryIsBounded(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.Nodes[4].Throttled.SetSpeed(drivefs.Speed{SeekTime: time.Millisecond, BytesPerSecond: 4e6})
+		var first storedRecord
+		for index := range 20 {
+			if record := f.writeRecordWithin(writer, MaxRecordSize, oneRoundTrip); index == 0 {
+				first = record
+			}
+			writer.health.mutex.Lock()
+			stragglerBytes := writer.health.drives[f.Nodes[4].Address().DriveID].stragglerBytes
+			writer.health.mutex.Unlock()
+			if stragglerBytes > maxDriveStragglerBytes+MaxRecordSize/2 {
+				t.Fatalf("%d bytes wait for the slow drive, expected about %d at most", stragglerBytes, maxDriveStragglerBytes)
+			}
+		}
+		requireNoError(t, writer.Close(t.Context()))
+		requireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<4)
+	})
+}
+
+func TestTransientSkipIsSealedWithinSeconds(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.Nodes[7].Stop()
+		record := f.writeRecordWithin(writer, 1000, oneRoundTrip)
+		time.Sleep(10 * time.Second)
+		f.writeRecordWithin(writer, 1000, oneRoundTrip)
+		requireEqual(t, "state while the drive is down", f.getRow(record.Locator.ExtentId).State, clusterpb.Extent_OPEN)
+
+		f.Nodes[7].Start(f.Nodes[7].Memory)
+		time.Sleep(3 * time.Second)
+		row := f.getRow(record.Locator.ExtentId)
+		requireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
+		requireEqual(t, "missing slots", row.MissingSlots, 1<<7)
+		later := f.writeRecords(writer, 1000)[0]
+		time.Sleep(time.Second)
+		requireEqual(t, "valid slots", f.findValidSlots(f.Client, later.Locator), erasure.AllSlots(12))
+	})
+}
+
+func TestWriterLeavesGroupWithDeadDrive(t *testing.T) {
+	runWithCluster(t, 12, 3, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		first := f.writeRecords(writer, 1000)[0]
+		f.Nodes[0].Stop()
+		f.Nodes[12].Stop()
+		var last storedRecord
+		for range 50 {
+			last = f.writeRecordWithin(writer, 1000, 3*siteRoundTrip)
+			time.Sleep(100 * time.Millisecond)
+		}
+		requireEqual(t, "group", cluster.ExtentGroupID(last.Locator.ExtentId), 3)
+		requireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+	})
+}
+
+func TestFailedStripesAreWrittenAgainInAnotherGroup(t *testing.T) {
+	for name, breakDrive := range map[string]func(f *fixture, extentID uint64, slot int){
+		"stopped": func(f *fixture, extentID uint64, slot int) { f.FindNode(extentID, slot).Stop() },
+		"silent":  func(f *fixture, extentID uint64, slot int) { f.Network.Pause(f.FindNode(extentID, slot).ID) },
+		"failed":  func(f *fixture, extentID uint64, slot int) { f.FindNode(extentID, slot).Memory.Fail() },
+		"stalled": func(f *fixture, extentID uint64, slot int) {
+			f.FindNode(extentID, slot).Throttled.SetSpeed(drivefs.Speed{SeekTime: 20 * time.Second})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+				writer := f.startWriter(WriterConfig{})
+				first := f.writeRecords(writer, 1000)[0]
+				time.Sleep(time.Second)
+				breakDrive(f, first.Locator.ExtentId, 1)
+				breakDrive(f, first.Locator.ExtentId, 2)
+				start := time.Now()
+				records := f.writeRecords(writer, 1000, 2000, 200_000)
+				if elapsed := time.Since(start); elapsed > 1500*time.Millisecond {
+					t.Fatalf("failover took %v", elapsed)
+				}
+				for _, record := range records {
+					requireEqual(t, "group", cluster.ExtentGroupID(record.Locator.ExtentId), 3-cluster.ExtentGroupID(first.Locator.ExtentId))
+					requireEqual(t, "geometry", getGeometry(record), erasure.DefaultGeometry(12))
+				}
+				f.requireReadable(f.startReader(ReaderConfig{}), records...)
+				time.Sleep(time.Second)
+				requireEqual(t, "sealed length", f.getRow(first.Locator.ExtentId).BlockCount, first.Locator.UnitBlockCount)
+			})
+		})
+	}
+}
+
+func TestSiteOutageUsesTwoSitesWithoutControlAndEndsWithIt(t *testing.T) {
+	for _, width := range []int{12, 36} {
+		t.Run(fmt.Sprint(width), func(t *testing.T) {
+			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
+				writer := f.startWriter(WriterConfig{})
+				f.writeRecords(writer, 1000)
+				resumeControl := f.table.Pause()
+				f.Network.Isolate(f.listSiteNodes(1)...)
+				record := f.writeRecordWithin(writer, 100_000, 1500*time.Millisecond)
+				expected, err := erasure.TwoSiteGeometry(width, 1)
+				requireNoError(t, err)
+				requireEqual(t, "geometry", getGeometry(record), expected)
+				for range 20 {
+					f.writeRecordWithin(writer, 1000, oneRoundTrip)
+					time.Sleep(time.Second)
+				}
+
+				resumeControl()
+				f.Network.Heal()
+				time.Sleep(6 * time.Second)
+				requireEqual(t, "geometry after the outage", getGeometry(f.writeRecordWithin(writer, 1000, oneRoundTrip)), erasure.DefaultGeometry(width))
+				row := f.getRow(record.Locator.ExtentId)
+				requireEqual(t, "sealed geometry", erasure.Geometry(row.Geometry), expected)
+				requireEqual(t, "missing slots", row.MissingSlots, 0)
+
+				f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[2].ID)...)
+				f.requireReadable(f.startReader(ReaderConfig{}), record)
+			})
+		})
+	}
+}
+
+func TestWritesAreRefusedBelowDurabilityRule(t *testing.T) {
+	for name, test := range map[string]struct {
+		requireAllSites bool
+		isolated        []uint32
+	}{
+		"two sites":                     {false, []uint32{2, 5, 8, 11, 3, 6, 9, 12}},
+		"site and two drives":           {false, []uint32{2, 5, 8, 11, 3, 6}},
+		"site, with all sites required": {true, []uint32{2, 5, 8, 11}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+				writer := f.startWriter(WriterConfig{RequireAllSites: test.requireAllSites})
+				f.Network.Isolate(test.isolated...)
+				_, err := f.startWrite(writer.NewUpload(), 1000)()
+				requireError(t, err, ErrUnavailable)
+				f.Network.Heal()
+				time.Sleep(5 * time.Second)
+				f.writeRecords(writer, 1000)
+			})
+		})
+	}
+}
+
+func TestFullDrivesSealExtentAndRefuseWritesUntilSpaceReturns(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		first := f.writeRecords(writer, 1000)[0]
+		for _, node := range f.Nodes {
+			node.Throttled.SetFull(true)
+		}
+		start := time.Now()
+		_, err := f.startWrite(writer.NewUpload(), maxSmallRecordSize)()
+		requireError(t, err, ErrNoSpace)
+		if elapsed := time.Since(start); elapsed > time.Second {
+			t.Fatalf("refusal took %v", elapsed)
+		}
+		requireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+		for _, node := range f.Nodes {
+			node.Throttled.SetFull(false)
+		}
+		time.Sleep(10 * time.Second)
+		f.requireReadable(f.startReader(ReaderConfig{}), first, f.writeRecords(writer, 1000)[0])
+	})
+}
+
+func TestExtentIsSealedAtSizeAndAge(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes, settings.ExtentMaxAgeMs = 100_000, 60_000 })
+		writer := f.startWriter(WriterConfig{})
+		recordCounts := map[uint64]int{}
+		var last storedRecord
+		for range 13 {
+			last = f.writeRecordWithin(writer, 40_000, oneRoundTrip)
+			recordCounts[last.Locator.ExtentId]++
+		}
+		requireEqual(t, "extent count", len(recordCounts), 5)
+		time.Sleep(time.Second)
+		for extentID := range recordCounts {
+			requireEqual(t, "sealed", f.getRow(extentID).State == clusterpb.Extent_SEALED, extentID != last.Locator.ExtentId)
+		}
+		time.Sleep(time.Minute)
+		requireEqual(t, "state after the maximum age", f.getRow(last.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+	})
+}
+
+func TestWritesContinueThroughControlElection(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes = 100_000 })
+		writer := f.startWriter(WriterConfig{})
+		resume := f.table.Pause()
+		var records []storedRecord
+		for range 20 {
+			records = append(records, f.writeRecordWithin(writer, 40_000, oneRoundTrip))
+			time.Sleep(500 * time.Millisecond)
+		}
+		resume()
+		requireNoError(t, writer.Close(t.Context()))
+		reader := f.startReader(ReaderConfig{})
+		for _, record := range records {
+			entries, err := f.scanExtent(reader, record.Locator.ExtentId)
+			requireNoError(t, err)
+			requireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+		}
+	})
+}
+
+func TestWriterMovesToNewGenerationAfterSlotChange(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		first := f.writeRecords(writer, 1000)[0]
+		f.replaceSlot(1, 3)
+		second := f.writeRecordWithin(writer, 1000, time.Second)
+		requireEqual(t, "generation", f.getRow(second.Locator.ExtentId).GroupGeneration, 2)
+		time.Sleep(3 * time.Second)
+		requireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<3)
+		requireEqual(t, "valid slots", f.findValidSlots(f.Client, second.Locator), erasure.AllSlots(12))
+	})
+}
+
+func TestLeaseHoldsEpochUntilReleaseAndIdleWriterDoesNot(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		upload := writer.NewUpload()
+		_, err := f.startWrite(upload, 1000)()
+		requireNoError(t, err)
+		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 9 })
+		time.Sleep(time.Hour)
+		later, err := f.startWrite(upload, 1000)()
+		requireNoError(t, err)
+		requireEqual(t, "epoch of a new extent", f.getRow(later.Locator.ExtentId).Epoch, 9)
+		requireEqual(t, "minimum epoch during the upload", writer.MinimumEpoch(), 1)
+		epoch, err := upload.PrepareCommit(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "commit epoch", epoch, 1)
+		upload.Release()
+		upload.Release()
+		requireEqual(t, "minimum epoch after the upload", writer.MinimumEpoch(), 9)
+
+		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 20 })
+		requireEqual(t, "minimum epoch with old spares", writer.MinimumEpoch(), 9)
+		time.Sleep(cluster.Duration(f.Source.Map().Settings().ExtentMaxAgeMs))
+		requireEqual(t, "minimum epoch when idle", writer.MinimumEpoch(), 20)
+	})
+}
+
+func TestExtentsAtCollectableEpochAreNotUsed(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.writeRecords(writer, 1000)
+		f.updateHeader(func(header *clusterpb.Header) { header.Epoch, header.CollectableEpoch = 3, 1 })
+		requireEqual(t, "epoch", f.getRow(f.writeRecords(writer, 1000)[0].Locator.ExtentId).Epoch, 3)
+	})
+}
+
+func TestPrepareCommitEvaluatesDurabilityAgainstCurrentMap(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		upload := f.startWriter(WriterConfig{}).NewUpload()
+		record, err := f.startWrite(upload, 1000)()
+		requireNoError(t, err)
+		time.Sleep(time.Second)
+		f.updateDrive(f.Nodes[0].Address().DriveID, func(entity *clusterpb.Drive) { entity.State = clusterpb.Drive_FAILED })
+		_, err = upload.PrepareCommit(t.Context())
+		requireNoError(t, err)
+
+		f.replaceSlot(1, 1)
+		time.Sleep(time.Second)
+		_, err = upload.PrepareCommit(t.Context())
+		requireError(t, err, ErrUnavailable)
+
+		repaired := f.getRow(record.Locator.ExtentId)
+		repaired.MissingSlots = 0
+		_, err = f.table.UpdateExtent(t.Context(), repaired)
+		requireNoError(t, err)
+		_, err = upload.PrepareCommit(t.Context())
+		requireNoError(t, err)
+	})
+}
+
+func TestBackgroundWriterAllocatesOnDemandAndKeepsChecksums(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{Background: true, RequireAllSites: true})
+		requireEqual(t, "extent count before a write", len(f.listRows()), 0)
+		original := f.writeSealedRecords(200_000)[0]
+		reader := f.startReader(ReaderConfig{Background: true})
+		record, err := reader.ReadRecord(t.Context(), original.DirectoryEntry)
+		requireNoError(t, err)
+		locator, err := writer.NewUpload().Append(record).Wait(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "checksum seed", locator.ChecksumSeed, original.Locator.ChecksumSeed)
+		f.requireReadable(reader, storedRecord{DirectoryEntry{original.Owner, locator}, original.data})
+	})
+}
+
+func TestCloseFailsUnacknowledgedRecords(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		wait := f.startWrite(writer.NewUpload(), 1000)
+		requireNoError(t, writer.Close(t.Context()))
+		_, err := wait()
+		requireError(t, err, ErrClosed)
+		_, err = f.startWrite(writer.NewUpload(), 1000)()
+		requireError(t, err, ErrClosed)
+	})
+}
