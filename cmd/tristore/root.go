@@ -17,7 +17,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newInitCommand())
+	root.AddCommand(newDevCommand(), newInitCommand(), newServerCommand())
 
 	root.AddCommand(newBenchCommand(), newCheckCommand())
 	root.AddCommand(newVersionCommand())

@@ -85,7 +85,9 @@ func ReadBack(ctx context.Context, config ReadBackConfig, histories []history.Hi
 func (r *readBacker) run(ctx context.Context, keys []string) error {
 	var readCount atomic.Int64
 	if r.config.Progress != nil {
-		defer runPeriodically(time.Second, func() { r.config.Progress(fmt.Sprintf("read-back: %d of %d keys", min(int(readCount.Load()), len(keys)), len(keys))) })()
+		defer runPeriodically(time.Second, func() {
+			r.config.Progress(fmt.Sprintf("read-back: %d of %d keys", min(int(readCount.Load()), len(keys)), len(keys)))
+		})()
 	}
 	var group errgroup.Group
 	for range max(cmp.Or(r.config.Concurrency, DefaultReadBackConcurrency), 1) {

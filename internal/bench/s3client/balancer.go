@@ -2,6 +2,7 @@ package s3client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
@@ -125,13 +126,19 @@ func (c *Client) acquireConnection(target *endpoint, now time.Time) (*connection
 		idle.socket.Close()
 		target.closeIdleConnections()
 	}
-	dial := c.dialer.DialContext
-	if target.tlsConfig != nil {
-		dial = (&tls.Dialer{NetDialer: &c.dialer, Config: target.tlsConfig}).DialContext
-	}
-	socket, err := dial(c.ctx, "tcp", target.address)
+	ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
+	defer cancel()
+	socket, err := c.config.Dial(ctx, "tcp", target.address)
 	if err != nil {
 		return nil, err
+	}
+	if target.tlsConfig != nil {
+		tlsSocket := tls.Client(socket, target.tlsConfig)
+		if err := tlsSocket.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		socket = tlsSocket
 	}
 	return newConnection(socket, c.config.Timeout), nil
 }

@@ -35,13 +35,14 @@ type Config struct {
 	SignedPayload bool
 	// PartSize is the size of multipart parts. Larger objects use multipart upload; 0 disables it.
 	PartSize int64
+	// Dial opens connections. Nil means TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client sends requests to the endpoints of one bucket. It is safe for concurrent use.
 type Client struct {
 	config    Config
 	signer    *sigv4.Signer
-	dialer    net.Dialer
 	endpoints []*endpoint
 
 	// ctx ends when the client is closed, which stops the probes of ejected endpoints.
@@ -68,10 +69,12 @@ func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 || config.Timeout <= 0 {
 		return nil, fmt.Errorf("%d endpoints and timeout %s: both must be positive", len(config.Endpoints), config.Timeout)
 	}
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
 	client := &Client{
 		config: config,
 		signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region),
-		dialer: net.Dialer{Timeout: config.Timeout},
 	}
 	for index, rawURL := range config.Endpoints {
 		endpoint, err := newEndpoint(uint16(index), rawURL, config.TLS)

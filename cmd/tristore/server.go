@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/node"
+)
+
+type serverFlags struct {
+	configPath, nodeName string
+	logLevel, logFormat  string
+	drainTimeout         time.Duration
+}
+
+func newServerCommand() *cobra.Command {
+	var values serverFlags
+	command := &cobra.Command{
+		Use:   "server --node NAME",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
+
+On a signal the node finishes its requests, seals its extents and transfers its leaderships. A
+second signal ends it at once, which loses nothing that was acknowledged.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runServer(command.Context(), command.ErrOrStderr(), values)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&values.configPath, "config", defaultConfigPath, "cluster file")
+	flags.StringVar(&values.nodeName, "node", "", "name of this node in the cluster file")
+	flags.StringVar(&values.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&values.logFormat, "log-format", "text", "text or json")
+	flags.DurationVar(&values.drainTimeout, "drain-timeout", 30*time.Second, "how long a shutdown waits for S3 requests in progress")
+	cobra.CheckErr(command.MarkFlagRequired("node"))
+	return command
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+}
+
+func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) error {
+	logger, err := newLogger(logOutput, values.logLevel, values.logFormat)
+	if err != nil {
+		return err
+	}
+	cluster, err := config.Load(values.configPath)
+	if err != nil {
+		return err
+	}
+	self, err := cluster.FindNode(values.nodeName)
+	if err != nil {
+		return err
+	}
+	environment, err := node.LoadEnvironment(cluster, self, logger)
+	if err != nil {
+		return err
+	}
+	if err := erasure.SelfTest(); err != nil {
+		return err
+	}
+	configureGarbageCollector(self.MemoryLimit)
+	running, err := node.Start(cluster, self, environment)
+	if err != nil {
+		return err
+	}
+	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
+	<-ctx.Done()
+	logger.Info("node is shutting down")
+	running.Shutdown(values.drainTimeout)
+	logger.Info("node stopped")
+	return nil
+}
+
+// configureGarbageCollector lets the heap use the node's memory before it collects: every
+// collection empties buffer pools. GOGC and GOMEMLIMIT take precedence.
+func configureGarbageCollector(memoryLimit config.Size) {
+	// The rest covers the executable's pages and the runtime's overshoot.
+	const heapPercent, growthPercent = 85, 300
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(memoryLimit) / 100 * heapPercent)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
+	}
+}

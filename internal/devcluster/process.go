@@ -1,0 +1,101 @@
+package devcluster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+)
+
+// process is one run of "tristore server".
+type process struct {
+	command *exec.Cmd
+	exited  chan struct{}
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// LogPath returns the file that receives the output of a node.
+func (c *Cluster) LogPath(name string) string {
+	return filepath.Join(c.directory, "logs", name+".log")
+}
+
+// StartNode starts a node that is not running. It does not wait for readiness.
+func (c *Cluster) StartNode(name string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if existing := c.processes[name]; existing != nil && !existing.hasExited() {
+		return fmt.Errorf("start node %s: process %d is still running", name, existing.command.Process.Pid)
+	}
+	logFile, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(c.options.Executable, "server", "--config", c.ConfigPath(), "--node", name)
+	command.Stdout, command.Stderr = logFile, logFile
+	// The terminal's SIGINT reaches only the parent, and no node outlives a killed parent.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start node %s: %w", name, err)
+	}
+	started := &process{command: command, exited: make(chan struct{})}
+	c.processes[name] = started
+	go func() {
+		_ = command.Wait() // ProcessState has the outcome
+		if c.options.OnNodeExit != nil && !c.isStopping.Load() {
+			c.options.OnNodeExit(name, command.ProcessState)
+		}
+		close(started.exited)
+	}()
+	return nil
+}
+
+func (c *Cluster) findProcess(name string) *process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.processes[name]
+}
+
+// SignalNode sends signal, such as SIGSTOP or SIGCONT, to the process of a node.
+func (c *Cluster) SignalNode(name string, signal syscall.Signal) error {
+	running := c.findProcess(name)
+	if running == nil {
+		return fmt.Errorf("signal node %s: it was never started", name)
+	}
+	if err := running.command.Process.Signal(signal); err != nil {
+		return fmt.Errorf("signal node %s: %w", name, err)
+	}
+	return nil
+}
+
+// StopNode sends signal, SIGKILL or SIGTERM, to the process of a node and waits for its exit.
+func (c *Cluster) StopNode(name string, signal syscall.Signal) error {
+	if err := c.SignalNode(name, signal); err != nil {
+		return err
+	}
+	_ = c.SignalNode(name, syscall.SIGCONT) // fails if the process has already exited
+	<-c.findProcess(name).exited
+	return nil
+}
+
+// checkRunning returns an error with the end of the log if the process of a node has exited.
+func (c *Cluster) checkRunning(name string) error {
+	running := c.findProcess(name)
+	if !running.hasExited() {
+		return nil
+	}
+	log, _ := os.ReadFile(c.LogPath(name)) // the error is complete without it
+	log = bytes.TrimSpace(log)
+	return fmt.Errorf("node %s ended with %v; %s ends with:\n%s",
+		name, running.command.ProcessState, c.LogPath(name), log[bytes.LastIndexByte(log, '\n')+1:])
+}

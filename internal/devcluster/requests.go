@@ -1,0 +1,124 @@
+package devcluster
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	pollInterval   = 50 * time.Millisecond
+)
+
+// newHTTPClient returns a client that uses no proxy and trusts the cluster's S3 certificate.
+func newHTTPClient(s3 config.S3) (*http.Client, error) {
+	transport := &http.Transport{DisableKeepAlives: true}
+	if s3.CertificateFile != "" {
+		certificates, err := os.ReadFile(s3.CertificateFile)
+		if err != nil {
+			return nil, fmt.Errorf("read s3.certificate_file: %w", err)
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates)
+	}
+	return &http.Client{Transport: transport, Timeout: requestTimeout}, nil
+}
+
+// waitUntilServing waits for every node, creates the bucket, and lists it through every gateway.
+func (c *Cluster) waitUntilServing(ctx context.Context) error {
+	var steps []func() error
+	for _, member := range c.Config.Nodes {
+		if member.AdminAddress != "" {
+			steps = append(steps, func() error { return c.CheckReady(ctx, member.Name) })
+		}
+	}
+	endpoints := c.Describe().Endpoints
+	steps = append(steps, func() error {
+		return c.sendS3Request(ctx, http.MethodPut, endpoints[0]+"/"+Bucket, http.StatusOK, http.StatusConflict)
+	})
+	for _, endpoint := range endpoints {
+		steps = append(steps, func() error {
+			return c.sendS3Request(ctx, http.MethodGet, endpoint+"/"+Bucket+"?max-keys=1", http.StatusOK)
+		})
+	}
+	for _, step := range steps {
+		for err := step(); err != nil; err = step() {
+			for _, member := range c.Config.Nodes {
+				if err := c.checkRunning(member.Name); err != nil {
+					return err
+				}
+			}
+			select {
+			case <-time.After(pollInterval):
+			case <-ctx.Done():
+				return fmt.Errorf("wait for the cluster: %w; last answer: %w", ctx.Err(), err)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckReady returns nil if a node reports that it is ready.
+func (c *Cluster) CheckReady(ctx context.Context, name string) error {
+	return c.sendAdminRequest(ctx, name, http.MethodGet, node.ReadinessPath, nil)
+}
+
+// SetFaults replaces the injected faults of a node. A restart removes them.
+func (c *Cluster) SetFaults(ctx context.Context, name string, faults node.Faults) error {
+	body, err := json.Marshal(faults)
+	if err != nil {
+		return err
+	}
+	return c.sendAdminRequest(ctx, name, http.MethodPut, node.FaultsPath, body)
+}
+
+func (c *Cluster) sendAdminRequest(ctx context.Context, name, method, path string, body []byte) error {
+	member, err := c.Config.FindNode(name)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.formatURL(member.AdminAddress)+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.SetBasicAuth(c.RootKey.AccessKey, c.RootKey.SecretKey)
+	return c.sendRequest(request, http.StatusOK)
+}
+
+func (c *Cluster) sendS3Request(ctx context.Context, method, url string, expectedStatuses ...int) error {
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return err
+	}
+	signer := sigv4.NewSigner(c.RootKey.AccessKey, c.RootKey.SecretKey, c.Config.Region)
+	if err := signer.Sign(request, sigv4.UnsignedPayload, time.Now()); err != nil {
+		return err
+	}
+	return c.sendRequest(request, expectedStatuses...)
+}
+
+func (c *Cluster) sendRequest(request *http.Request, expectedStatuses ...int) error {
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, 4096))
+	if err == nil && !slices.Contains(expectedStatuses, response.StatusCode) {
+		err = fmt.Errorf("%s %s: %s: %s", request.Method, request.URL, response.Status, bytes.TrimSpace(body))
+	}
+	return err
+}

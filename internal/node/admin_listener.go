@@ -1,0 +1,102 @@
+package node
+
+import (
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+)
+
+// Paths of the admin listener. Metrics and the two probes need no credentials.
+const (
+	MetricsPath   = "/metrics"
+	LivenessPath  = "/healthz"
+	ReadinessPath = "/readyz"
+	// FaultsPath accepts a PUT of Faults as JSON. It exists only in a development cluster.
+	FaultsPath = "/faults"
+)
+
+const maxFaultsBytes = 1 << 20
+
+func (n *Node) startAdminListener() error {
+	listener, err := n.listen("admin_address", n.self.AdminAddress)
+	if err != nil {
+		return err
+	}
+	if n.tlsConfig != nil {
+		listener = tls.NewListener(listener, n.tlsConfig)
+	}
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	server := &http.Server{
+		Handler: n.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+	}
+	n.serve(listener, server.Serve)
+	n.addCloser(func() { _ = server.Close() }) // fails only for a listener that is already closed
+	return nil
+}
+
+// Gather implements prometheus.Gatherer for all metrics of the node.
+func (n *Node) Gather() ([]*dto.MetricFamily, error) {
+	return n.controlStore.appendGatherer(n.indexStore.appendGatherer(prometheus.Gatherers{n.registry})).Gather()
+}
+
+func (n *Node) newAdminHandler() http.Handler {
+	private := http.NewServeMux()
+	private.HandleFunc("/debug/pprof/", pprof.Index)
+	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	if n.faults != nil {
+		private.HandleFunc("PUT "+FaultsPath, n.serveFaults)
+	}
+
+	public := http.NewServeMux()
+	public.Handle("GET "+MetricsPath, promhttp.HandlerFor(n, promhttp.HandlerOpts{}))
+	public.HandleFunc("GET "+LivenessPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	public.HandleFunc("GET "+ReadinessPath, func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.CheckReady(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	public.Handle("/", n.requireAdministrator(private))
+	return public
+}
+
+// requireAdministrator admits requests whose basic authentication is an administrator's access key.
+func (n *Node) requireAdministrator(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		accessKeyID, secret, _ := r.BasicAuth()
+		key := n.Control.Map().AccessKeys[accessKeyID]
+		if key == nil || !key.Admin || key.Revoked || subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1 {
+			w.Header().Set("WWW-Authenticate", `Basic realm="tristore"`)
+			http.Error(w, "basic authentication with an administrator's access key and secret key is required", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (n *Node) serveFaults(w http.ResponseWriter, r *http.Request) {
+	var faults Faults
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxFaultsBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&faults)
+	if err == nil {
+		err = n.SetFaults(faults)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/config"
+)
+
+// certificateReloadInterval is the longest time for which handshakes use a replaced certificate.
+const certificateReloadInterval = 5 * time.Second
+
+// certificateLoader serves the S3 certificate, and follows replacements of its files.
+type certificateLoader struct {
+	files  config.S3
+	logger *slog.Logger
+
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadTime    time.Time
+}
+
+// newServerTLSConfig returns nil if files names no certificate.
+func newServerTLSConfig(files config.S3, logger *slog.Logger) (*tls.Config, error) {
+	if files.CertificateFile == "" {
+		return nil, nil
+	}
+	loader := &certificateLoader{files: files, logger: logger}
+	if err := loader.load(); err != nil {
+		return nil, err
+	}
+	return &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}, nil
+}
+
+func (l *certificateLoader) load() error {
+	l.loadTime = time.Now()
+	certificate, err := tls.LoadX509KeyPair(l.files.CertificateFile, l.files.KeyFile)
+	if err != nil {
+		return fmt.Errorf("load s3.certificate_file %s and s3.key_file %s: %w", l.files.CertificateFile, l.files.KeyFile, err)
+	}
+	l.certificate = &certificate
+	return nil
+}
+
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.loadTime) >= certificateReloadInterval {
+		if err := l.load(); err != nil {
+			l.logger.Warn("certificate reload failed; the previous certificate stays in use", "error", err)
+		}
+	}
+	return l.certificate, nil
+}

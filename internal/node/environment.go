@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/pki"
+)
+
+// Environment is everything outside the process that a node uses.
+type Environment struct {
+	Listen func(address string) (net.Listener, error)
+	// Dial is nil for TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Credentials are nil only on a simulated network.
+	Credentials *pki.Credentials
+	// RootKey is required on nodes with the control role.
+	RootKey config.RootKey
+	// IndexFS holds the node's index directory.
+	IndexFS vfs.FS
+	// Drives has one filesystem for each drive of the node.
+	Drives []drivefs.FS
+	// Now is the wall clock.
+	Now    func() time.Time
+	Hook   fault.Hook
+	Logger *slog.Logger
+}
+
+// LoadEnvironment returns the operating system's environment for a node of cluster.
+func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Logger) (environment Environment, err error) {
+	environment = Environment{IndexFS: vfs.Default, Now: time.Now, Logger: logger}
+	environment.Listen = func(address string) (net.Listener, error) {
+		if cluster.ListenHost != "" {
+			_, port, _ := net.SplitHostPort(address) // validated with the cluster file
+			address = net.JoinHostPort(cluster.ListenHost, port)
+		}
+		return net.Listen("tcp", address)
+	}
+	for _, directory := range self.Drives {
+		environment.Drives = append(environment.Drives, drivefs.OS(directory))
+	}
+	environment.Credentials, err = pki.LoadCredentials(cluster.SecurityDirectory, self.Name, self.ID())
+	if err == nil && self.HasRole(config.RoleControl) {
+		environment.RootKey, err = cluster.LoadRootKey()
+	}
+	if err != nil {
+		return Environment{}, fmt.Errorf("%w; run \"tristore init\" and copy its files to %s", err, cluster.SecurityDirectory)
+	}
+	return environment, nil
+}

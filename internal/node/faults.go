@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// Faults is the complete set of faults injected into one node of a development cluster.
+type Faults struct {
+	// BlockedPeers names the nodes that receive nothing from this one. A two-way partition is set
+	// on the nodes of both sides.
+	BlockedPeers []string `json:"blocked_peers,omitempty"`
+	// Drives is keyed by drive directory.
+	Drives map[string]DriveFault `json:"drives,omitempty"`
+	// ClockOffsetMs is added to the wall clock.
+	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
+}
+
+// DriveFault slows or fills one drive.
+type DriveFault struct {
+	// SeekTimeMs is the cost of each read and each sync.
+	SeekTimeMs int64 `json:"seek_time_ms,omitempty"`
+	// BytesPerSecond limits reads and writes; zero is unlimited.
+	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
+	IsFull         bool  `json:"full,omitempty"`
+}
+
+// faultInjector sits between a node of a development cluster and its environment.
+type faultInjector struct {
+	cluster     *config.Cluster
+	links       map[uint32]*rpc.Link
+	drives      map[string]*drivefs.Throttled
+	clockOffset atomic.Int64
+}
+
+// newFaultInjector replaces the drives and the clock of environment with adjustable ones.
+func newFaultInjector(cluster *config.Cluster, self *config.Node, environment *Environment) *faultInjector {
+	injector := &faultInjector{cluster: cluster, links: make(map[uint32]*rpc.Link), drives: make(map[string]*drivefs.Throttled)}
+	for _, peer := range cluster.Nodes {
+		if peer.Site != self.Site {
+			injector.links[peer.ID()] = &rpc.Link{Delay: cluster.Development.SiteRTT.Duration / 2}
+		} else if peer.Name != self.Name {
+			injector.links[peer.ID()] = new(rpc.Link)
+		}
+	}
+	environment.Drives = slices.Clone(environment.Drives)
+	for i, filesystem := range environment.Drives {
+		throttled := drivefs.NewThrottled(filesystem)
+		injector.drives[filesystem.Path()], environment.Drives[i] = throttled, throttled
+	}
+	now := environment.Now
+	environment.Now = func() time.Time { return now().Add(time.Duration(injector.clockOffset.Load())) }
+	return injector
+}
+
+// apply replaces the injected faults, or changes nothing and returns an error.
+func (f *faultInjector) apply(faults Faults) error {
+	blockedPeers := make(map[uint32]bool)
+	for _, name := range faults.BlockedPeers {
+		peer, err := f.cluster.FindNode(name)
+		if err != nil {
+			return fmt.Errorf("blocked_peers: %w", err)
+		}
+		blockedPeers[peer.ID()] = true
+	}
+	for path, fault := range faults.Drives {
+		if f.drives[path] == nil {
+			return fmt.Errorf("drives: the node has no drive %q", path)
+		}
+		if fault.SeekTimeMs < 0 || fault.BytesPerSecond < 0 {
+			return fmt.Errorf("drives: %q has a negative seek_time_ms or bytes_per_second", path)
+		}
+	}
+	for peer, link := range f.links {
+		link.SetBlocked(blockedPeers[peer])
+	}
+	for path, drive := range f.drives {
+		fault := faults.Drives[path]
+		drive.SetSpeed(drivefs.Speed{SeekTime: time.Duration(fault.SeekTimeMs) * time.Millisecond, BytesPerSecond: fault.BytesPerSecond})
+		drive.SetFull(fault.IsFull)
+	}
+	f.clockOffset.Store(faults.ClockOffsetMs * int64(time.Millisecond))
+	return nil
+}

@@ -1,0 +1,269 @@
+// Package node assembles the roles of one process.
+//
+// Invariants:
+//  1. Start never waits for another node, so the nodes of a cluster start in any order.
+//  2. A failed drive or store is reported to control and retried; it does not end the process.
+//  3. Fault injection exists only if the cluster file has a development table.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/s3"
+)
+
+// handOffTimeout bounds the sealing of extents, and then the transfer of leaderships, in a
+// shutdown. Neither can succeed when the whole cluster stops, and recovery makes up for both.
+const handOffTimeout = 2 * time.Second
+
+// Node is a running node. Its exported fields are for tests and are not modified.
+type Node struct {
+	Transport *rpc.Transport
+	Control   *control.Client
+	Index     *index.Client
+	Drives    *drive.Client
+	// Store is nil without the gateway role.
+	Store *object.Store
+
+	cluster     *config.Cluster
+	self        *config.Node
+	mapNode     *clusterpb.Node
+	environment Environment
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	writerID    uint64
+	tlsConfig   *tls.Config    // of the S3 and admin listeners; nil for HTTP
+	faults      *faultInjector // nil outside a development cluster
+
+	// The parts of the roles, each nil without its role.
+	driveService *drive.Service
+	s3Server     *s3.Server
+	indexStore   *storeSupervisor[*indexserver.Server]
+	controlStore *storeSupervisor[*control.Server]
+	writers      []*extent.Writer
+
+	isStopping atomic.Bool
+	closers    []func() // run in reverse order
+	closeOnce  sync.Once
+	goroutines sync.WaitGroup
+}
+
+// Start runs self, which is a node of cluster.
+func Start(cluster *config.Cluster, self *config.Node, environment Environment) (*Node, error) {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	n := &Node{
+		cluster: cluster, self: self, environment: environment, logger: environment.Logger,
+		registry: prometheus.NewRegistry(), writerID: binary.LittleEndian.Uint64(random[:]) | 1,
+	}
+	if cluster.Development != nil {
+		n.faults = newFaultInjector(cluster, self, &n.environment)
+	}
+	if err := n.start(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) start() (err error) {
+	if n.tlsConfig, err = newServerTLSConfig(n.cluster.S3, n.logger); err != nil {
+		return err
+	}
+	if err := n.startClients(); err != nil {
+		return err
+	}
+	if n.self.HasRole(config.RoleControl) {
+		if err := n.startControl(); err != nil {
+			return err
+		}
+	}
+	if n.self.HasRole(config.RoleIndex) {
+		n.startIndex()
+	}
+	if n.self.HasRole(config.RoleStorage) {
+		n.startStorage()
+	}
+	if n.self.HasRole(config.RoleGateway) {
+		if err := n.startGateway(); err != nil {
+			return err
+		}
+	}
+	n.Control.SetReporter(n.buildReport)
+	if n.self.AdminAddress == "" {
+		return nil
+	}
+	return n.startAdminListener()
+}
+
+// startClients starts what every role shares.
+func (n *Node) startClients() (err error) {
+	seeds := n.cluster.BuildMapNodes()
+	n.mapNode = seeds[slices.IndexFunc(seeds, func(seed *clusterpb.Node) bool { return seed.Id == n.self.ID() })]
+	listener, err := n.listen("address", n.self.Address)
+	if err != nil {
+		return err
+	}
+	n.Control, err = control.NewClient(control.ClientConfig{
+		Node: n.mapNode, Seeds: seeds, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory,
+		WriterID: n.writerID, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	transportConfig := rpc.Config{
+		NodeID: n.self.ID(), Listener: listener, Resolve: n.Control.ResolveAddress, Dial: n.environment.Dial,
+		Credentials: n.environment.Credentials, Logger: n.logger, Registerer: n.registry,
+	}
+	if n.faults != nil {
+		transportConfig.Links = n.faults.links
+	}
+	n.Transport = rpc.New(transportConfig)
+	n.addCloser(func() {
+		n.Transport.Close()
+		if n.driveService != nil { // after the transport, which waits for its reads
+			n.driveService.Close()
+		}
+	})
+	n.Control.Start(n.Transport)
+	n.addCloser(n.Control.Close)
+	n.Drives = drive.NewClient(n.Transport)
+	n.Index = index.NewClient(index.ClientConfig{
+		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
+	})
+	n.addCloser(n.Index.Close)
+	return nil
+}
+
+func (n *Node) addCloser(closer func()) { n.closers = append(n.closers, closer) }
+
+func (n *Node) listen(key, address string) (net.Listener, error) {
+	listener, err := n.environment.Listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s of node %s: %w", key, n.self.Name, err)
+	}
+	return listener, nil
+}
+
+// serve runs an HTTP server in the background.
+func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
+	n.goroutines.Go(func() {
+		if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) {
+			n.logger.Error("listener failed", "address", listener.Addr().String(), "error", err)
+		}
+	})
+}
+
+func (n *Node) buildReport() control.Report {
+	var report control.Report
+	if n.driveService != nil {
+		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
+			report.Drives = reports
+		}
+	}
+	for i, writer := range n.writers {
+		if epoch := writer.MinimumEpoch(); i == 0 || epoch < report.MinimumEpoch {
+			report.MinimumEpoch = epoch
+		}
+	}
+	_, report.IndexFailure = n.indexStore.load()
+	var controlServer *control.Server
+	if controlServer, report.ControlFailure = n.controlStore.load(); controlServer != nil {
+		report.ControlFailure = controlServer.Err()
+	}
+	return report
+}
+
+// CheckReady returns nil if the node has joined a cluster that can serve, and is not stopping.
+func (n *Node) CheckReady() error {
+	clusterMap := n.Control.Map()
+	switch {
+	case n.isStopping.Load():
+		return errors.New("the node is shutting down")
+	case clusterMap.Version == 0:
+		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
+	case !clusterMap.Header.IndexBootstrapped:
+		return errors.New("the index has not been created yet")
+	case len(clusterMap.Groups) == 0:
+		return errors.New("no placement group has been created yet")
+	}
+	return nil
+}
+
+// SetFaults replaces the faults injected into a node of a development cluster.
+func (n *Node) SetFaults(faults Faults) error {
+	if n.faults == nil {
+		return errors.New("fault injection needs a development table in the cluster file")
+	}
+	return n.faults.apply(faults)
+}
+
+// Shutdown waits up to drainTimeout for the S3 requests in progress, seals the open extents,
+// transfers the leaderships, and then calls Close.
+func (n *Node) Shutdown(drainTimeout time.Duration) {
+	n.isStopping.Store(true)
+	if n.s3Server != nil {
+		n.runShutdownSteps("drain S3 requests", drainTimeout, n.s3Server.Shutdown)
+	}
+	var seals, handOffs []func(context.Context) error
+	for _, writer := range n.writers {
+		seals = append(seals, writer.Close)
+	}
+	n.runShutdownSteps("seal extents", handOffTimeout, seals...)
+	if server := n.IndexServer(); server != nil {
+		handOffs = append(handOffs, server.Host().HandOffLeadership)
+	}
+	if server, _ := n.controlStore.load(); server != nil {
+		handOffs = append(handOffs, server.HandOffLeadership)
+	}
+	n.runShutdownSteps("transfer leaderships", handOffTimeout, handOffs...)
+	n.Close()
+}
+
+func (n *Node) runShutdownSteps(name string, timeout time.Duration, steps ...func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var running sync.WaitGroup
+	for _, step := range steps {
+		running.Go(func() {
+			if err := step(ctx); err != nil {
+				n.logger.Warn("shutdown step did not finish", "step", name, "error", err)
+			}
+		})
+	}
+	running.Wait()
+}
+
+// Close stops the node at once, without waiting for any other. It may be called more than once.
+func (n *Node) Close() {
+	n.closeOnce.Do(func() {
+		n.isStopping.Store(true)
+		for _, closer := range slices.Backward(n.closers) {
+			closer()
+		}
+		n.goroutines.Wait()
+	})
+}

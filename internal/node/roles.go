@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3"
+)
+
+// The subdirectories of a node's index directory.
+const (
+	IndexStoreDirectory   = "index"
+	ControlStoreDirectory = "control"
+)
+
+const rootOwner = "root"
+
+// Each consumer's share of the node's memory limit is one part in this many.
+const (
+	objectBufferDivisor = 4
+	recordCacheDivisor  = 16
+	blockCacheDivisor   = 8
+	memTableDivisor     = 32
+	maxMemTableBytes    = 256 << 20
+)
+
+func (n *Node) divideMemory(divisor int64) int64 { return int64(n.self.MemoryLimit) / divisor }
+
+func (n *Node) startControl() error {
+	settings, err := n.cluster.BuildSettings()
+	if err != nil {
+		return err
+	}
+	rootKey := &clusterpb.AccessKey{
+		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: rootOwner, Admin: true,
+		CreatedMs: n.environment.Now().UnixMilli(),
+	}
+	// The server reopens its store by itself once it has opened it.
+	n.controlStore = superviseStore(ControlStoreDirectory, n.logger, func(registerer prometheus.Registerer) (openStore[*control.Server], error) {
+		server, err := control.OpenServer(control.ServerConfig{
+			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
+			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
+			FenceGroup: func(context.Context, *clusterpb.Group) error { return context.Canceled }, // TODO: repair.NewGroupFencer
+			Now:        n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+		})
+		if err != nil {
+			return openStore[*control.Server]{}, err
+		}
+		return openStore[*control.Server]{server: server, close: func() error { server.Close(); return nil }}, nil
+	})
+	n.addCloser(n.controlStore.close)
+	return nil
+}
+
+func (n *Node) startIndex() {
+	n.indexStore = superviseStore(IndexStoreDirectory, n.logger, func(registerer prometheus.Registerer) (openStore[*indexserver.Server], error) {
+		server, err := indexserver.Open(indexserver.Config{
+			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
+			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory),
+			CacheBytes: n.divideMemory(blockCacheDivisor), MemTableBytes: uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes)),
+			Now: n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+		})
+		if err != nil {
+			return openStore[*indexserver.Server]{}, err
+		}
+		return openStore[*indexserver.Server]{server: server, host: server.Host(), close: server.Close}, nil
+	})
+	n.addCloser(n.indexStore.close)
+}
+
+// IndexServer returns the index store, or nil if the node lacks the role or the store has failed.
+func (n *Node) IndexServer() *indexserver.Server {
+	server, _ := n.indexStore.load()
+	return server
+}
+
+func (n *Node) startStorage() {
+	n.driveService = drive.NewService(drive.Config{
+		Transport: n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
+	})
+	dependencies := n.buildExtentDependencies("background")
+	reader := n.startReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
+	writer := n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
+	collector := gc.Start(gc.Config{
+		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Drives: n.Drives, Reader: reader, Writer: writer,
+		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
+	})
+	n.addCloser(collector.Close)
+}
+
+func (n *Node) startGateway() error {
+	listener, err := n.listen("s3_address", n.self.S3Address)
+	if err != nil {
+		return err
+	}
+	dependencies := n.buildExtentDependencies("client")
+	n.Store = object.NewStore(object.Config{
+		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
+		Writer:      n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID}),
+		Reader:      n.startReader(extent.ReaderConfig{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
+		BufferBytes: n.divideMemory(objectBufferDivisor), Now: n.environment.Now, Hook: n.environment.Hook,
+	})
+	options := s3.Options{
+		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig,
+		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+	}
+	if n.cluster.S3.Domain != "" {
+		options.Domains = []string{n.cluster.S3.Domain}
+	}
+	n.s3Server = s3.NewServer(options)
+	n.serve(listener, n.s3Server.Serve)
+	n.addCloser(func() { _ = n.s3Server.Close() }) // fails only for a listener that is already closed
+	return nil
+}
+
+// buildExtentDependencies labels the metrics with origin, because a node has two readers and writers.
+func (n *Node) buildExtentDependencies(origin string) extent.Dependencies {
+	return extent.Dependencies{
+		Source: n.Control, Table: n.Control, Drives: n.Drives, Site: int(n.mapNode.Site), Logger: n.logger, Hook: n.environment.Hook,
+		Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"origin": origin}, n.registry),
+	}
+}
+
+func (n *Node) startReader(config extent.ReaderConfig) *extent.Reader {
+	reader := extent.NewReader(config)
+	n.addCloser(reader.Close)
+	return reader
+}
+
+func (n *Node) startWriter(config extent.WriterConfig) *extent.Writer {
+	writer := extent.NewWriter(config)
+	n.writers = append(n.writers, writer)
+	n.addCloser(func() {
+		ctx, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = writer.Close(ctx) // recovery seals the extents that stay open
+	})
+	return writer
+}

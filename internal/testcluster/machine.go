@@ -1,0 +1,173 @@
+package testcluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
+)
+
+const drainTimeout = 30 * time.Second
+
+// Disks are the filesystems of one node.
+type Disks struct {
+	Index  *vfs.MemFS
+	Drives []*drivefs.Memory
+}
+
+// machine is the state of one node across restarts. Cluster.mutex guards it.
+type machine struct {
+	disks   Disks
+	running *node.Node // nil while the node starts, stops or is stopped
+	// cancelHooks ends the context of the running node's hook calls.
+	cancelHooks context.CancelFunc
+	// stopped is closed when the last process has ended. It is nil before the first stop.
+	stopped chan struct{}
+}
+
+// Node returns a running node, or nil.
+func (c *Cluster) Node(index int) *node.Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.machines[index].running
+}
+
+// Disks returns the current filesystems of a node. A crash replaces them.
+func (c *Cluster) Disks(index int) Disks {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	disks := c.machines[index].disks
+	disks.Drives = slices.Clone(disks.Drives)
+	return disks
+}
+
+// NewEmptyDisks returns empty filesystems for a node.
+func (c *Cluster) NewEmptyDisks(index int) Disks {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	disks := Disks{Index: vfs.NewCrashableMem()}
+	for _, path := range c.Config.Nodes[index].Drives {
+		disks.Drives = append(disks.Drives, drivefs.NewMemory(path, c.random.Uint64()))
+	}
+	return disks
+}
+
+// CopyDisks returns what a power loss at this moment would leave of a node's filesystems.
+func (c *Cluster) CopyDisks(index int) Disks {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.copyDisksLocked(index)
+}
+
+func (c *Cluster) copyDisksLocked(index int) Disks {
+	current := c.machines[index].disks
+	copied := Disks{Index: current.Index.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})}
+	for _, drive := range current.Drives {
+		copied.Drives = append(copied.Drives, drive.CrashClone())
+	}
+	return copied
+}
+
+// ReplaceDisks crashes a node if it runs, and sets the filesystems of its next start: those of an
+// earlier CopyDisks to roll it back, or of NewEmptyDisks to wipe it. A nil filesystem is not replaced.
+func (c *Cluster) ReplaceDisks(index int, replacement Disks) {
+	c.Crash(index)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	disks := &c.machines[index].disks
+	if replacement.Index != nil {
+		disks.Index = replacement.Index
+	}
+	for i, drive := range replacement.Drives {
+		if drive != nil {
+			disks.Drives[i] = drive
+		}
+	}
+}
+
+// Start starts those of the nodes that are stopped. It does not wait for readiness. Calls for the
+// same node must not overlap.
+func (c *Cluster) Start(indexes ...int) {
+	for _, index := range indexes {
+		if c.Node(index) != nil {
+			continue
+		}
+		c.waitUntilStopped(index)
+		member := &c.Config.Nodes[index]
+		c.Network.ResetConnections(member.ID())
+		c.Network.Resume(member.ID())
+		ctx, cancel := context.WithCancel(context.Background())
+		started, err := node.Start(c.Config, member, c.buildEnvironment(ctx, index, c.Disks(index)))
+		if err != nil {
+			cancel()
+			c.t.Fatalf("start node %s: %v", member.Name, err)
+		}
+		c.mutex.Lock()
+		c.machines[index].running, c.machines[index].cancelHooks = started, cancel
+		c.mutex.Unlock()
+	}
+}
+
+// Crash cuts the power of those nodes that run: a random part of their unsynced writes is lost, and
+// their peers hear nothing until the restart. It does not block.
+func (c *Cluster) Crash(indexes ...int) {
+	c.stop(indexes, func(index int, nodeID uint32) {
+		// The network is cut first, so that the node acknowledges nothing that the copy lacks.
+		c.Network.Pause(nodeID)
+		c.machines[index].disks = c.copyDisksLocked(index)
+	}, (*node.Node).Close)
+}
+
+// Kill ends the processes of those nodes that run: unsynced writes stay unsynced, and peers see
+// their connections reset. It does not block.
+func (c *Cluster) Kill(indexes ...int) {
+	c.stop(indexes, func(_ int, nodeID uint32) {
+		c.Network.Pause(nodeID)
+		c.Network.ResetConnections(nodeID)
+	}, func(running *node.Node) {
+		running.Close()
+		c.Network.ResetConnections(running.Transport.NodeID())
+		c.Network.Resume(running.Transport.NodeID())
+	})
+}
+
+// Shutdown stops nodes gracefully, and waits for them.
+func (c *Cluster) Shutdown(indexes ...int) {
+	c.stop(indexes, func(int, uint32) {}, func(running *node.Node) { running.Shutdown(drainTimeout) })
+	c.waitUntilStopped(indexes...)
+}
+
+// stop calls disconnect under the mutex, and then end in the background, for each running node.
+func (c *Cluster) stop(indexes []int, disconnect func(index int, nodeID uint32), end func(*node.Node)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range indexes {
+		m := c.machines[index]
+		running, stopped := m.running, make(chan struct{})
+		if running == nil {
+			continue
+		}
+		disconnect(index, running.Transport.NodeID())
+		m.cancelHooks()
+		m.running, m.stopped = nil, stopped
+		go func() {
+			defer close(stopped)
+			end(running)
+		}()
+	}
+}
+
+func (c *Cluster) waitUntilStopped(indexes ...int) {
+	for _, index := range indexes {
+		c.mutex.Lock()
+		stopped := c.machines[index].stopped
+		c.mutex.Unlock()
+		if stopped != nil {
+			<-stopped
+		}
+	}
+}
