@@ -35,8 +35,12 @@ const (
 	DefaultMaximumConcurrency = 8192
 )
 
-// preloadAttemptLimit is the number of consecutive failed PUTs of one worker that ends a preload.
-const preloadAttemptLimit = 20
+const (
+	// preloadAttemptLimit is the number of consecutive failed PUTs of one worker that ends a preload.
+	preloadAttemptLimit = 20
+	// startLatenessLimit is how late a client may join a run. What it sends late counts as slow.
+	startLatenessLimit = 5 * time.Second
+)
 
 // Step is a period of constant offered load.
 type Step struct {
@@ -193,7 +197,7 @@ func (r *runner) run(ctx context.Context) (*result.Result, error) {
 	}
 	now := time.Now()
 	start := cmp.Or(r.config.Start, now)
-	if lateness := now.Sub(start); lateness > time.Second {
+	if lateness := now.Sub(start); lateness > startLatenessLimit {
 		return nil, fmt.Errorf("start time %s passed %s before this client was ready", start.Format(time.RFC3339), lateness.Round(time.Millisecond))
 	}
 	r.collector = newCollector(result.Result{FormatVersion: result.FormatVersion, Workload: r.config.Workload.Name, Seed: r.config.Seed,

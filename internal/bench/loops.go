@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,14 +10,8 @@ import (
 	"github.com/tristore/tristore/internal/history"
 )
 
-const (
-	// scheduleQueueLength bounds the operations that wait for a worker when Config.MaximumConcurrency is reached.
-	scheduleQueueLength = 1 << 16
-	// searchPrecision is the relative gap between the passing and the failing rate at which a search ends.
-	searchPrecision = 0.05
-	// searchMinimumRate ends a search in which no rate passes.
-	searchMinimumRate = 10
-)
+// scheduleQueueLength bounds the operations that wait for a worker when Config.MaximumConcurrency is reached.
+const scheduleQueueLength = 1 << 16
 
 // recordStep stores a finished step with the resources used since the previous call of usage.collect.
 func (r *runner) recordStep(step Step, firstSecond int, elapsed time.Duration) {
@@ -117,29 +110,5 @@ func (r *runner) runOpenLoop(ctx context.Context, start time.Time, firstSecond i
 			return
 		}
 		firstSecond += int(step.Duration / time.Second)
-	}
-}
-
-// searchRate doubles the rate of the last step until it misses the objective, then bisects.
-func (r *runner) searchRate(ctx context.Context, start time.Time) {
-	steps := r.config.Steps
-	trial := steps[len(steps)-1]
-	passingRate, failingRate := 0.0, math.Inf(1)
-	for firstSecond := 0; ; steps = []Step{trial} {
-		if r.runOpenLoop(ctx, start, firstSecond, steps); ctx.Err() != nil {
-			return
-		}
-		if r.collector.lastStepMeetsObjective() {
-			passingRate = trial.Rate
-		} else {
-			failingRate = trial.Rate
-		}
-		if failingRate <= passingRate*(1+searchPrecision) || failingRate <= max(searchMinimumRate, passingRate+1) {
-			return
-		}
-		trial.Rate = math.Round(min(2*trial.Rate, (passingRate+failingRate)/2))
-		// The pause lets the service finish the backlog of the previous trial.
-		firstSecond = int(time.Since(start)/time.Second) + 2
-		sleepUntil(ctx, addSeconds(start, firstSecond))
 	}
 }

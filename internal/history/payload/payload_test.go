@@ -48,7 +48,7 @@ func TestBodiesAreIncompressibleTogether(t *testing.T) {
 	var compressed bytes.Buffer
 	compressor, _ := flate.NewWriter(&compressed, flate.BestCompression)
 	for seed := range uint64(100) {
-		compressor.Write(Generate(seed+1, 1000))
+		_, _ = compressor.Write(Generate(seed+1, 1000))
 	}
 	if compressor.Close(); compressed.Len() < 99_000 {
 		t.Errorf("100000 bytes compressed to %d", compressed.Len())
