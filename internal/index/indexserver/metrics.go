@@ -11,6 +11,7 @@ type metrics struct {
 	reads             prometheus.Counter
 	splits            *prometheus.CounterVec
 	moves             prometheus.Counter
+	consistencyChecks *prometheus.CounterVec
 	sizeBytes         prometheus.Gauge
 	obstructedRanges  prometheus.Gauge
 }
@@ -33,6 +34,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		moves: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_moves_total", Help: "Ranges that this store assigned to another cell.",
 		}),
+		consistencyChecks: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tristore_index_consistency_checks_total", Help: "Comparisons of the replicas of a range, by outcome: consistent, diverged or failed.",
+		}, []string{"outcome"}),
 		sizeBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tristore_index_size_bytes", Help: "Size of the store's rows on disk.",
 		}),

@@ -19,7 +19,7 @@ type submission struct {
 
 func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch) (*indexpb.Response, error) {
 	response := newResponse(len(request.Mutations))
-	shares := divideByRange(s.host, request.Mutations)
+	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Mutations)
 	if len(request.Mutations) == 1 && len(shares) == 1 && request.Mutations[0].Kind >= indexpb.Mutation_SPLIT {
 		s.executeRangeChange(ctx, shares[0].descriptor, request.Mutations[0], response.Results[0])
 		addRoutes(s.host, request.Mutations, response)

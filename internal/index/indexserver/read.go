@@ -18,7 +18,7 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 		err   error
 	}
 	response := newResponse(len(request.Reads))
-	shares := divideByRange(s.host, request.Reads)
+	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
 	confirmations := make(chan confirmation, len(shares))
 	for _, share := range shares {
 		setStatus(response, share.indexes, indexpb.Status_UNKNOWN)

@@ -35,13 +35,13 @@ func setStatus(response *indexpb.Response, indexes []int, status indexpb.Status)
 	}
 }
 
-// divideByRange returns the shares of the ranges that this store leads.
-func divideByRange[Item keyed](host *replication.Host, items []Item) []*rangeShare {
+// divideByRange returns the shares of the ranges that nodeID, the host's node, leads or is about to lead.
+func divideByRange[Item keyed](host *replication.Host, nodeID uint32, items []Item) []*rangeShare {
 	var shares []*rangeShare
 	sharesByID := make(map[uint64]*rangeShare)
 	for i, item := range items {
 		status, found := host.Lookup(item.GetKey())
-		if !found || !status.IsLeader {
+		if !found || (!status.IsLeader && status.LeaderNodeID != nodeID) {
 			continue
 		}
 		share := sharesByID[status.Descriptor.GroupId]
@@ -64,6 +64,10 @@ func addRoutes[Item keyed](host *replication.Host, items []Item, response *index
 		}
 	}
 	response.Routes = findRoutes(host, keys)
+	for _, route := range response.Routes {
+		// A request makes a quiescent follower verify that its leader still leads.
+		host.ReadIndexAsync(route.RangeId, func(error) {})
+	}
 }
 
 func findRoutes(host *replication.Host, keys [][]byte) []*indexpb.Route {

@@ -113,6 +113,7 @@ func Open(config Config) (*Server, error) {
 	indexpb.GetLoadMethod.Handle(config.Transport, func(context.Context, *rpc.Empty) (*indexpb.StoreLoad, error) { return s.load.Load(), nil })
 	s.tasks.Go(s.runBootstrap)
 	s.tasks.Go(s.runMaintenance)
+	s.tasks.Go(s.runConsistencyChecks)
 	return s, nil
 }
 

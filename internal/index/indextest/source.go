@@ -1,0 +1,64 @@
+package indextest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// Source is a cluster.Source that stands in for control.
+type Source struct {
+	current atomic.Pointer[cluster.Map]
+	mutex   sync.Mutex
+	changed chan struct{}
+}
+
+// NewSource returns a map with cellCount cells. The nodes have the IDs 1 to 9*cellCount, and the
+// cells 1 to cellCount.
+func NewSource(cellCount int) *Source {
+	clusterMap := cluster.NewEmptyMap()
+	clusterMap.Version, clusterMap.Header.Epoch = 1, 1
+	clusterMap.Nodes, clusterMap.Cells = make(map[uint32]*clusterpb.Node), make(map[uint32]*clusterpb.Cell)
+	for i := range uint32(cellCount * CellSize) {
+		nodeID, cellID := i+1, i/CellSize+1
+		clusterMap.Nodes[nodeID] = &clusterpb.Node{Id: nodeID, Site: GetSite(nodeID), Roles: &clusterpb.Roles{Index: true}}
+		clusterMap.Cells[cellID] = &clusterpb.Cell{Id: cellID, NodeIds: append(clusterMap.Cells[cellID].GetNodeIds(), nodeID)}
+	}
+	s := &Source{changed: make(chan struct{})}
+	s.current.Store(clusterMap)
+	return s
+}
+
+// Map implements cluster.Source.
+func (s *Source) Map() *cluster.Map { return s.current.Load() }
+
+// RefreshMap implements cluster.Source.
+func (s *Source) RefreshMap(context.Context) (*cluster.Map, error) { return s.Map(), nil }
+
+// MapChanged implements cluster.Source.
+func (s *Source) MapChanged() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changed
+}
+
+// ModifyHeader publishes a map with a modified copy of the header.
+func (s *Source) ModifyHeader(modify func(*clusterpb.Header)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := *s.Map()
+	next.Version, next.Header = next.Version+1, next.Header.CloneVT()
+	modify(next.Header)
+	s.current.Store(&next)
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// MarkBootstrapped serves indexserver.Config.MarkBootstrapped.
+func (s *Source) MarkBootstrapped(context.Context) error {
+	s.ModifyHeader(func(header *clusterpb.Header) { header.IndexBootstrapped = true })
+	return nil
+}

@@ -1,0 +1,179 @@
+package index_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/indextest"
+)
+
+// makeRandomName draws from an alphabet that has the delimiter and the bytes that need escaping.
+func makeRandomName(random *rand.Rand, minLength, maxLength int) string {
+	const alphabet = "\x00\x01/ab\xff"
+	name := make([]byte, minLength+random.IntN(maxLength-minLength+1))
+	for i := range name {
+		name[i] = alphabet[random.IntN(len(alphabet))]
+	}
+	return string(name)
+}
+
+// listModel is the reference implementation of a listing. A common prefix has no suffixes.
+func listModel(sortedNames []string, query index.ListQuery, suffixes ...string) []string {
+	var entries []string
+	for _, name := range sortedNames {
+		rest, hasPrefix := strings.CutPrefix(name, query.Prefix)
+		nameSuffixes := suffixes
+		if before, _, found := strings.Cut(rest, query.Delimiter); found && query.Delimiter != "" {
+			name, nameSuffixes = query.Prefix+before+query.Delimiter, []string{""}
+		}
+		for _, suffix := range nameSuffixes {
+			if hasPrefix && name > query.After {
+				entries = append(entries, name+suffix)
+			}
+		}
+	}
+	return slices.Compact(entries)
+}
+
+func (f *fixture) listAllUploads(query index.ListQuery) []string {
+	var entries []string
+	var afterUploadID []byte
+	for {
+		uploads, truncated, err := f.client.ListUploads(f.ctx, query, afterUploadID)
+		f.expectSuccess(err)
+		for _, upload := range uploads {
+			query.After, afterUploadID = upload.Key, upload.Upload.GetUploadId()
+			entries = append(entries, upload.Key+string(afterUploadID))
+		}
+		if !truncated {
+			return entries
+		}
+	}
+}
+
+func TestListingsMatchTheModelAcrossRanges(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		random := rand.New(rand.NewPCG(1, 2))
+		var names []string
+		for range 60 {
+			names = append(names, makeRandomName(random, 1, 4))
+		}
+		slices.Sort(names)
+		names = slices.Compact(names)
+		for _, name := range names {
+			f.put(name, 1)
+			f.createUploadWithParts(name, "#1", 2)
+			f.createUpload(name, "#2")
+		}
+		for _, otherBucketID := range []uint64{bucketID - 1, bucketID + 1} {
+			_, err := f.client.Put(f.ctx, index.Key{BucketID: otherBucketID, Name: "a"}, epoch, makeObject(1), index.Conditions{})
+			f.expectSuccess(err)
+		}
+		for i := range 120 {
+			if i%8 == 7 {
+				f.split(makeRandomName(random, 0, 4))
+			}
+			query := index.ListQuery{
+				BucketID: bucketID, Prefix: makeRandomName(random, 0, 1), Delimiter: []string{"", "/", "/", "\xff", "a/"}[random.IntN(5)], Limit: 1 + random.IntN(20),
+			}
+			if random.IntN(2) == 0 {
+				query.After = makeRandomName(random, 1, 3)
+			}
+			actual, err := listAll(f.ctx, f.client, query)
+			f.expectSuccess(err)
+			expectEqual(f, fmt.Sprintf("objects of %#v", query), actual, listModel(names, query, ""))
+			expectEqual(f, fmt.Sprintf("uploads of %#v", query), f.listAllUploads(query), listModel(names, query, "#1", "#2"))
+		}
+	})
+}
+
+func TestScanReferencesReturnsAllRowsOfEachKeyOnce(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		var expected []string
+		for i := range uint64(30) {
+			name := fmt.Sprintf("%02d", i)
+			var extentIDs []uint64
+			uploadCount := 0
+			if i < 8 || i%3 == 0 {
+				f.put(name, i+1)
+				extentIDs = append(extentIDs, i+1)
+			}
+			if i >= 8 || i%3 == 0 {
+				f.createUploadWithParts(name, "u", 100+i, 200+i)
+				extentIDs, uploadCount = append(extentIDs, 100+i, 200+i), 1
+			}
+			expected = append(expected, fmt.Sprint(bucketID, name, extentIDs, uploadCount))
+		}
+		f.split("05", "20", "99")
+		for _, limit := range []int{1, 2, 100} {
+			var actual []string
+			for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
+				var keys []*indexpb.KeyReferences
+				var err error
+				keys, cursor, err = f.client.ScanReferences(f.ctx, cursor, limit)
+				f.expectSuccess(err)
+				for _, key := range keys {
+					actual = append(actual, fmt.Sprint(key.BucketId, key.Key, listExtentIDs(key.Locators), len(key.Uploads)))
+				}
+			}
+			expectEqual(f, "scanned keys", actual, expected)
+		}
+	})
+}
+
+func (f *fixture) moveToCell(name string, cellID uint32) {
+	f.expectSuccess(f.client.Move(f.ctx, makeKey(name), cellID))
+	f.WaitUntil("the range has moved", func() bool {
+		return !slices.ContainsFunc(f.locate(name).NodeIds, func(nodeID uint32) bool {
+			return !slices.Contains(f.Source.Map().Cells[cellID].NodeIds, nodeID)
+		})
+	})
+}
+
+// I8, and SeaweedFS #8004: a partial scan must not look complete.
+func TestScansFailWhenARangeIsUnreachable(t *testing.T) {
+	runFixture(t, indextest.Options{CellCount: 2}, func(f *fixture) {
+		for _, name := range []string{"a", "m", "z"} {
+			f.put(name, 1)
+		}
+		f.split("m", "n")
+		f.moveToCell("m", 2)
+		f.Network.Isolate(f.Source.Map().Cells[2].NodeIds...)
+
+		ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+		defer cancel()
+		_, _, err := f.client.List(ctx, index.ListQuery{BucketID: bucketID, Limit: 10})
+		f.expectError(err, index.ErrUnavailable)
+		ctx, cancel = context.WithTimeout(f.ctx, 3*time.Second)
+		defer cancel()
+		_, err = f.client.GetReferences(ctx, makeKeys("a", "m", "z"))
+		f.expectError(err, index.ErrUnavailable)
+
+		f.Network.Heal()
+		freshClient, _ := f.NewClient(nil)
+		names, err := listAll(f.ctx, freshClient, index.ListQuery{BucketID: bucketID, Limit: 10})
+		f.expectSuccess(err)
+		expectEqual(f, "listing", names, []string{"a", "m", "z"})
+	})
+}
+
+// I8: a leader that was cut off from its peers, but not from the client, must not answer.
+func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.put("a", 1)
+		leaderID := f.locate("a").LeaderNodeId
+		writer, writerID := f.NewClient(nil)
+		others := slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID })
+		f.Network.Partition([]uint32{leaderID}, append(others, writerID))
+		_, err := writer.Put(f.ctx, makeKey("a"), epoch, makeObject(2), index.Conditions{})
+		f.expectSuccess(err)
+		f.expectVersion("a", 2)
+	})
+}
