@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,12 +14,15 @@ import (
 const (
 	lookupTimeout = 500 * time.Millisecond
 	maxLookupKeys = 256
-	// lookupFanOut stores of each cell are asked, so that one that is paused costs no timeout.
+	// lookupFanOut stores in different sites are asked, so that a silent store or site costs no timeout.
 	lookupFanOut = 2
+	// Every allCellsInterval-th lookup of an operation asks all cells, in case the range has left
+	// the stores of the cached route.
+	allCellsInterval = 8
 )
 
 // directory holds the operations that wait for a route. The index stores are the range directory:
-// one lookup at a time asks every cell about the keys of all waiting operations.
+// one lookup at a time asks them about the keys of all waiting operations.
 type directory struct {
 	mutex     sync.Mutex
 	waiting   []*operation
@@ -45,16 +49,7 @@ func (c *Client) startLookup() {
 	if len(operations) == 0 {
 		return
 	}
-	request := new(indexpb.LookupRequest)
-	for _, op := range operations[:min(len(operations), maxLookupKeys)] {
-		request.Keys = append(request.Keys, op.key)
-	}
-	var nodeIDs []uint32
-	for _, cell := range c.config.Source.Map().Cells {
-		for i := 0; i < lookupFanOut && len(cell.NodeIds) > 0; i++ {
-			nodeIDs = append(nodeIDs, c.chooseLiveNode(cell.NodeIds))
-		}
-	}
+	request, nodeIDs := c.buildLookup(operations)
 	var isFinished atomic.Bool
 	finish := func() {
 		if !isFinished.Swap(true) {
@@ -86,17 +81,52 @@ func (c *Client) startLookup() {
 	}
 }
 
-func (c *Client) finishLookup(operations []*operation) {
-	var unresolved []*operation
-	for _, op := range operations {
-		if c.routes.find(op.key) == nil {
-			unresolved = append(unresolved, op)
+// buildLookup returns a request for a sample of the operations' keys, and the stores to ask.
+func (c *Client) buildLookup(operations []*operation) (request *indexpb.LookupRequest, nodeIDs []uint32) {
+	request = new(indexpb.LookupRequest)
+	needsAllCells := false
+	for _, i := range rand.Perm(len(operations))[:min(len(operations), maxLookupKeys)] {
+		op := operations[i]
+		request.Keys = append(request.Keys, op.key)
+		if route := c.routes.find(op.key); route == nil || op.needsAllCells || op.backoffCount%allCellsInterval == allCellsInterval-1 {
+			needsAllCells, op.needsAllCells = true, false
 		} else {
-			c.dispatch(op)
+			nodeIDs = c.addLookupNodes(nodeIDs, route.NodeIds)
 		}
 	}
-	if len(unresolved) > 0 {
-		c.retryAfterBackoff(unresolved, min(unresolved[0].backoffCount, backoffLevelCount-1))
+	if needsAllCells {
+		for _, cell := range c.config.Source.Map().Cells {
+			nodeIDs = c.addLookupNodes(nodeIDs, cell.NodeIds)
+		}
 	}
+	return request, nodeIDs
+}
+
+// addLookupNodes adds live candidates to chosen until it has lookupFanOut of them in different sites.
+func (c *Client) addLookupNodes(chosen, candidates []uint32) []uint32 {
+	nodes := c.config.Source.Map().Nodes
+	var sites []uint32
+	for _, nodeID := range chosen {
+		if slices.Contains(candidates, nodeID) {
+			sites = append(sites, nodes[nodeID].GetSite())
+		}
+	}
+	if len(sites) >= lookupFanOut {
+		return chosen
+	}
+	// The map can be stale while control has no leader, so its verdict only orders the candidates.
+	for _, includeDown := range []bool{false, true} {
+		for _, i := range rand.Perm(len(candidates)) {
+			nodeID, node := candidates[i], nodes[candidates[i]]
+			if len(sites) < lookupFanOut && node.GetDown() == includeDown && !slices.Contains(sites, node.GetSite()) && c.config.Transport.IsReachable(nodeID) {
+				chosen, sites = append(chosen, nodeID), append(sites, node.GetSite())
+			}
+		}
+	}
+	return chosen
+}
+
+func (c *Client) finishLookup(operations []*operation) {
+	c.retryAfterBackoff(slices.DeleteFunc(operations, c.sendToLeader))
 	c.startLookup()
 }

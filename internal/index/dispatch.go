@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// attemptTimeout doubles with each timeout of an operation, so that a slow range still succeeds.
-	attemptTimeout      = time.Second
+	// attemptTimeout exceeds the silence after which the transport reports a node as unreachable,
+	// so the next attempt avoids it. It doubles with each timeout, so that a slow range still succeeds.
+	attemptTimeout      = 1300 * time.Millisecond
 	maxTimeoutDoublings = 3
 
 	// The delay before an attempt is minBackoff, doubled up to backoffLevelCount-1 times.
@@ -22,8 +23,6 @@ const (
 	backoffLevelCount = 5
 	// maxRedirects hints in a row are followed without a delay.
 	maxRedirects = 3
-	// Every lookupInterval-th backoff asks all cells, in case the range has left the known stores.
-	lookupInterval = 4
 )
 
 // trafficClass separates operations that must not wait for each other's answers.
@@ -54,42 +53,25 @@ type queueKey struct {
 	class  trafficClass
 }
 
-// dispatch starts the next attempt of op without blocking.
+// dispatch starts the next attempt of op, or a lookup of its leader, without blocking.
 func (c *Client) dispatch(op *operation) {
-	nodeID := c.chooseNode(op.key)
-	if nodeID == 0 {
+	if !c.sendToLeader(op) {
 		c.lookUpRoute(op)
-		return
+	}
+}
+
+// sendToLeader returns false if no reachable node is presumed to lead the range of op.
+func (c *Client) sendToLeader(op *operation) bool {
+	nodeID := c.routes.find(op.key).GetLeaderNodeId()
+	if nodeID == 0 || !c.config.Transport.IsReachable(nodeID) {
+		return false
 	}
 	if class := op.classify(); class == classUnbatched {
 		c.sendBatch(nodeID, []*operation{op}, func() {})
 	} else {
 		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
 	}
-}
-
-// chooseNode returns the presumed leader of key's range if it is reachable, otherwise a replica
-// that can name the leader, and zero if no route is known.
-func (c *Client) chooseNode(key []byte) uint32 {
-	route := c.routes.find(key)
-	if route == nil {
-		return 0
-	}
-	if route.LeaderNodeId != 0 && c.config.Transport.IsReachable(route.LeaderNodeId) {
-		return route.LeaderNodeId
-	}
-	return c.chooseLiveNode(route.NodeIds)
-}
-
-// chooseLiveNode returns a random node, live if possible.
-func (c *Client) chooseLiveNode(nodeIDs []uint32) uint32 {
-	nodes, offset := c.config.Source.Map().Nodes, rand.IntN(len(nodeIDs))
-	for i := range nodeIDs {
-		if nodeID := nodeIDs[(offset+i)%len(nodeIDs)]; !nodes[nodeID].GetDown() && c.config.Transport.IsReachable(nodeID) {
-			return nodeID
-		}
-	}
-	return nodeIDs[offset]
+	return true
 }
 
 func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
@@ -152,7 +134,7 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 	default:
 		failure = &indexpb.Result{Status: indexpb.Status_WRONG_OWNER}
 	}
-	var delayed [backoffLevelCount][]*operation
+	var delayed []*operation
 	for i, op := range operations {
 		result := failure
 		if result == nil {
@@ -168,51 +150,47 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		if op.mutation != nil && result.Status != indexpb.Status_WRONG_OWNER {
 			op.mutation.Retry = true
 		}
-		if result.Status != indexpb.Status_OVERLOADED && c.followRedirect(op, nodeID, result.Status, response) {
-			continue
-		}
-		level := min(op.backoffCount, backoffLevelCount-1)
-		delayed[level] = append(delayed[level], op)
-	}
-	for level, operations := range delayed {
-		if len(operations) > 0 {
-			c.retryAfterBackoff(operations, level)
+		if result.Status == indexpb.Status_OVERLOADED || !c.followRedirect(op, nodeID, result.Status, response) {
+			delayed = append(delayed, op)
 		}
 	}
+	c.retryAfterBackoff(delayed)
 }
 
 // followRedirect learns from an attempt that nodeID did not serve, and starts the next one if there
 // is a better destination.
 func (c *Client) followRedirect(op *operation, nodeID uint32, status indexpb.Status, response *indexpb.Response) bool {
-	leaderID := c.routes.forgetLeader(op.key, nodeID)
+	c.routes.forgetLeader(op.key, nodeID)
 	if op.redirectCount++; status != indexpb.Status_WRONG_OWNER || response == nil || op.redirectCount > maxRedirects {
 		return false
 	}
-	if !containsRoute(response.Routes, op.key) {
-		c.lookUpRoute(op)
-		return true
+	if containsRoute(response.Routes, op.key) {
+		return c.sendToLeader(op)
 	}
-	if leaderID == 0 || !c.config.Transport.IsReachable(leaderID) {
-		return false
-	}
-	c.dispatch(op)
+	op.needsAllCells = true
+	c.lookUpRoute(op)
 	return true
 }
 
-func (c *Client) retryAfterBackoff(operations []*operation, level int) {
-	backoff := minBackoff << level
-	time.AfterFunc(backoff/2+rand.N(backoff/2), func() {
-		for _, op := range operations {
-			if !op.isWaitedFor() {
-				continue
-			}
-			wasRedirected := op.redirectCount > 0
-			op.redirectCount = 0
-			if op.backoffCount++; wasRedirected && op.backoffCount%lookupInterval == 0 {
-				c.lookUpRoute(op)
-			} else {
-				c.dispatch(op)
-			}
+// retryAfterBackoff uses one timer for the operations that have the same delay.
+func (c *Client) retryAfterBackoff(operations []*operation) {
+	var levels [backoffLevelCount][]*operation
+	for _, op := range operations {
+		level := min(op.backoffCount, backoffLevelCount-1)
+		levels[level] = append(levels[level], op)
+		op.backoffCount, op.redirectCount = op.backoffCount+1, 0
+	}
+	for level, operations := range levels {
+		if len(operations) == 0 {
+			continue
 		}
-	})
+		backoff := minBackoff << level
+		time.AfterFunc(backoff/2+rand.N(backoff/2), func() {
+			for _, op := range operations {
+				if op.isWaitedFor() {
+					c.dispatch(op)
+				}
+			}
+		})
+	}
 }

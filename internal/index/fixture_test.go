@@ -30,6 +30,7 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, options indextest.Options, test func(f *fixture)) {
+	t.Parallel()
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

@@ -3,7 +3,6 @@ package index_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -251,7 +250,7 @@ func TestClientLeavesAFailedLeader(t *testing.T) {
 				fail(f, f.locate("m").LeaderNodeId)
 				start := time.Now()
 				f.put("m", 2)
-				t.Log(fmt.Sprint("failover took ", time.Since(start)))
+				t.Log("failover took", time.Since(start))
 				if elapsed := time.Since(start); elapsed > maxFailoverTime {
 					t.Errorf("failover took %v, expected at most %v", elapsed, maxFailoverTime)
 				}

@@ -141,7 +141,6 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 	}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			var h history
 			runFixture(t, indextest.Options{CellCount: 2, Seed: seed, SiteRoundTrip: 20 * time.Millisecond}, func(f *fixture) {
 				var workers sync.WaitGroup

@@ -14,10 +14,11 @@ type operation struct {
 	read       *indexpb.Read
 	completion *completion
 
-	// The counts belong to the queue, call or timer that holds the operation.
+	// The next fields belong to the queue, call or timer that holds the operation.
 	redirectCount int // Since the last backoff.
 	backoffCount  int
 	timeoutCount  int
+	needsAllCells bool // The stores of the cached route do not know the key.
 
 	mutex       sync.Mutex
 	isInFlight  bool

@@ -84,18 +84,13 @@ func copyRoute(route *indexpb.Route, leaderID uint32, term uint64) *indexpb.Rout
 	}
 }
 
-// forgetLeader notes that nodeID did not serve key, and returns the leader that remains, or zero.
-func (c *routeCache) forgetLeader(key []byte, nodeID uint32) uint32 {
+// forgetLeader notes that nodeID did not serve key.
+func (c *routeCache) forgetLeader(key []byte, nodeID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	i := c.search(key)
-	if i < 0 {
-		return 0
+	if i := c.search(key); i >= 0 && c.routes[i].LeaderNodeId == nodeID {
+		c.routes[i] = copyRoute(c.routes[i], 0, c.routes[i].Term)
 	}
-	if route := c.routes[i]; route.LeaderNodeId == nodeID && getRouteSpan(route).Contains(key) {
-		c.routes[i] = copyRoute(route, 0, route.Term)
-	}
-	return c.routes[i].LeaderNodeId
 }
 
 // divideSpan divides span at the known range boundaries.

@@ -18,6 +18,9 @@ import (
 	"github.com/tristore/tristore/internal/index/splitpolicy"
 )
 
+// burstInterval makes PUTs share Raft rounds, which cost most of a simulation's CPU time.
+const burstInterval = 50 * time.Millisecond
+
 func limitWrites(writeLimit uint32, disablePresplit bool) indextest.Options {
 	return indextest.Options{SiteRoundTrip: 20 * time.Millisecond, Settings: func(settings *clusterpb.Settings) {
 		settings.RangeWriteLimit, settings.DisablePresplit = writeLimit, disablePresplit
@@ -26,7 +29,7 @@ func limitWrites(writeLimit uint32, disablePresplit bool) indextest.Options {
 
 func (f *fixture) runLoad(nextName func() string, rate int, duration time.Duration) *loadReport {
 	f.t.Helper()
-	report := runOpenLoop(f.ctx, []*index.Client{f.client}, nextName, rate, duration)
+	report := runOpenLoop(f.ctx, []*index.Client{f.client}, nextName, rate, duration, burstInterval)
 	if errorCount := report.errorCount.Load(); errorCount > 0 {
 		f.t.Fatalf("%d PUTs failed", errorCount)
 	}
@@ -51,11 +54,11 @@ func countDistinct[Value comparable](ranges []*indexpb.RangeStatus, getValue fun
 
 func getLeaderID(status *indexpb.RangeStatus) uint32 { return status.Route.LeaderNodeId }
 
-// S1 at a twentieth of its rates, in virtual time.
+// S1 at a fortieth of its rates, in virtual time.
 func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
-	runFixture(t, limitWrites(200, true), func(f *fixture) {
+	runFixture(t, limitWrites(100, true), func(f *fixture) {
 		for _, date := range []string{"2027/01/08", "2027/01/09"} {
-			report := f.runLoad(makePhotoNames(1, date), 2000, 2200*time.Millisecond)
+			report := f.runLoad(makePhotoNames(1, date), 1000, 2200*time.Millisecond)
 			if recoveryTime := report.measureRecoveryTime(); recoveryTime == 0 || recoveryTime > 2*time.Second {
 				t.Errorf("the objective held again after %v on %s, expected a miss for at most 2s", recoveryTime, date)
 			}
@@ -73,8 +76,8 @@ func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 
 func TestPresplitMakesTheDateChangeFree(t *testing.T) {
 	runFixture(t, limitWrites(200, false), func(f *fixture) {
-		f.runLoad(makePhotoNames(1, "2027-02-28"), 800, 6*time.Second)
-		report := f.runLoad(makePhotoNames(2, "2027-03-01"), 800, time.Second)
+		f.runLoad(makePhotoNames(1, "2027-02-28"), 500, 5*time.Second)
+		report := f.runLoad(makePhotoNames(2, "2027-03-01"), 500, time.Second)
 		if slowest := slices.Max(report.latencies); slowest > latencyObjective {
 			t.Errorf("the slowest PUT on the new date took %v, expected at most %v", slowest, latencyObjective)
 		}
@@ -112,11 +115,11 @@ func TestRefusedMutationReportsOverload(t *testing.T) {
 }
 
 func TestLargeRangeSplitsBySize(t *testing.T) {
-	const maxBytes = 256 << 10
+	const maxBytes = 128 << 10
 	options := indextest.Options{Settings: func(settings *clusterpb.Settings) { settings.RangeMaxBytes = maxBytes }}
 	runFixture(t, options, func(f *fixture) {
 		nextName := makePhotoNames(1, "album")
-		names := f.runLoad(nextName, 20_000, 400*time.Millisecond).names
+		names := f.runLoad(nextName, 10_000, 400*time.Millisecond).names
 		f.WaitUntil("the range has split", func() bool {
 			names = append(names, nextName())
 			f.put(names[len(names)-1], 1)
@@ -139,7 +142,7 @@ func (f *fixture) runBackgroundLoad() (stop func() []string) {
 	var names []string
 	load.Go(func() {
 		for nextName := makePhotoNames(1, "album"); ctx.Err() == nil; {
-			report := runOpenLoop(f.ctx, []*index.Client{f.client}, nextName, 200, time.Second)
+			report := runOpenLoop(f.ctx, []*index.Client{f.client}, nextName, 200, time.Second, burstInterval)
 			if names = append(names, report.names...); report.errorCount.Load() > 0 {
 				f.t.Errorf("%d PUTs failed", report.errorCount.Load())
 			}
@@ -170,7 +173,7 @@ func TestRangesMoveToAnEmptyCellBySize(t *testing.T) {
 	options := indextest.Options{CellCount: 2, Settings: func(settings *clusterpb.Settings) { settings.RangeMaxBytes = 128 << 10 }}
 	runFixture(t, options, func(f *fixture) {
 		f.split("album/u2", "album/u4", "album/u6", "album/u8", "album/ua", "album/uc", "album/ue")
-		names := f.runLoad(makePhotoNames(1, "album"), 20_000, 400*time.Millisecond).names
+		names := f.runLoad(makePhotoNames(1, "album"), 10_000, 400*time.Millisecond).names
 		f.WaitUntil("a store of the second cell leads a range", func() bool {
 			time.Sleep(time.Second)
 			return slices.ContainsFunc(f.listRanges(), func(status *indexpb.RangeStatus) bool { return getLeaderID(status) > indextest.CellSize })

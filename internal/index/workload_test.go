@@ -60,9 +60,9 @@ type loadReport struct {
 	errorCount atomic.Int64
 }
 
-// runOpenLoop offers rate PUTs per second for duration, and waits for all of them.
-func runOpenLoop(ctx context.Context, clients []*index.Client, nextName func() string, rate int, duration time.Duration) *loadReport {
-	const schedulingInterval = 2 * time.Millisecond
+// runOpenLoop offers rate PUTs per second for duration, in a burst every schedulingInterval, and
+// waits for all of them.
+func runOpenLoop(ctx context.Context, clients []*index.Client, nextName func() string, rate int, duration, schedulingInterval time.Duration) *loadReport {
 	interval := time.Second / time.Duration(rate)
 	count := int(duration / interval)
 	report := &loadReport{names: make([]string, count), latencies: make([]time.Duration, count), interval: interval}

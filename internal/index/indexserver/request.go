@@ -64,10 +64,6 @@ func addRoutes[Item keyed](host *replication.Host, items []Item, response *index
 		}
 	}
 	response.Routes = findRoutes(host, keys)
-	for _, route := range response.Routes {
-		// A request makes a quiescent follower verify that its leader still leads.
-		host.ReadIndexAsync(route.RangeId, func(error) {})
-	}
 }
 
 func findRoutes(host *replication.Host, keys [][]byte) []*indexpb.Route {
@@ -77,6 +73,10 @@ func findRoutes(host *replication.Host, keys [][]byte) []*indexpb.Route {
 		if status, found := host.Lookup(key); found && !isIncluded[status.Descriptor.GroupId] {
 			isIncluded[status.Descriptor.GroupId] = true
 			routes = append(routes, buildRoute(status))
+			if !status.IsLeader {
+				// A request makes a quiescent follower verify that its leader still leads.
+				host.ReadIndexAsync(status.Descriptor.GroupId, func(error) {})
+			}
 		}
 	}
 	return routes

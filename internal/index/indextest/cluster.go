@@ -128,7 +128,8 @@ func (c *Cluster) Start(nodeIDs ...uint32) {
 		state.transport = c.Network.NewTransport(c.t, nodeID)
 		config := indexserver.Config{
 			Transport: state.transport, Source: c.Source, FS: state.disk, Directory: "index", MarkBootstrapped: c.Source.MarkBootstrapped,
-			CacheBytes: 1 << 20, MemTableBytes: 1 << 20,
+			// The filesystem copies the whole WAL, which is as large as a memtable, at every sync.
+			CacheBytes: 1 << 20, MemTableBytes: 128 << 10,
 		}
 		if c.options.Configure != nil {
 			c.options.Configure(nodeID, &config)

@@ -24,9 +24,12 @@ const (
 	minSampleSize  = 32
 	maxSampleSize  = 1024
 
-	// Ranges never merge, so a range splits only after its load was hot for this many consecutive
-	// windows, or for two if it is more than twice the capacity.
-	sustainedWindowCount = 5
+	// minKeysPerChild sampled keys keep a child's expected load within 25% of the plan.
+	minKeysPerChild = 16
+
+	// Ranges never merge, so a range splits only after its load was hot for this long, or for two
+	// windows if it is more than twice the capacity.
+	sustainedDuration = 500 * time.Millisecond
 	// After this many hot windows, a key distribution that drifts is judged by the first window.
 	driftWindowCount  = 10
 	maxStableDistance = 0.25
@@ -53,6 +56,8 @@ type Detector struct {
 	reservoir   [][]byte
 
 	hotWindowCount int
+	hotDuration    time.Duration
+	pool           sample // Of the latest hot windows that have the same distribution.
 	previous       sample // Of the last hot window.
 	baseline       sample // Of the first hot window since the last verdict on drift.
 	obstacle       string
@@ -81,32 +86,33 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 		return nil
 	}
 	rate := float64(d.writeCount) / elapsed.Seconds()
-	current := sample(d.reservoir)
-	d.windowStart, d.writeCount, d.reservoir = now, 0, d.reservoir[:0]
 	if rate <= hotUtilization*capacity {
-		d.hotWindowCount, d.previous, d.baseline, d.obstacle = 0, nil, nil, ""
+		*d = Detector{windowStart: now, reservoir: d.reservoir[:0]}
 		return nil
 	}
-	d.reservoir = nil
+	current := sample(d.reservoir)
 	slices.SortFunc(current, bytes.Compare)
-	if !d.judgeHotWindow(current, rate > 2*capacity) {
+	d.windowStart, d.writeCount, d.reservoir = now, 0, nil
+	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
+
+	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
+	isSustained := rate > 2*capacity || d.hotDuration >= sustainedDuration
+	isStable := d.addHotWindow(current)
+	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.judgeDrift(current) {
 		return nil
 	}
-	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
+	plan := &Plan{Keys: d.pool.chooseQuantiles(rangeCount), OfferedRate: rate}
 	*d = Detector{windowStart: now}
-	return &Plan{Keys: current.chooseQuantiles(rangeCount), OfferedRate: rate}
+	return plan
 }
 
-// judgeHotWindow reports whether the quantiles of current will also divide future writes.
-func (d *Detector) judgeHotWindow(current sample, isSevere bool) bool {
-	previous := d.previous
-	d.previous = current
-	d.hotWindowCount++
+// addHotWindow reports whether current is divisible and distributed like the window before it, so
+// that its quantiles will also divide future writes.
+func (d *Detector) addHotWindow(current sample) (isStable bool) {
+	previous, pool := d.previous, d.pool
+	d.previous, d.pool = current, current
 	if previous == nil {
 		d.baseline = current
-		return false
-	}
-	if !isSevere && d.hotWindowCount < sustainedWindowCount {
 		return false
 	}
 	if current.measureMedianShare() >= indivisibleShare {
@@ -116,11 +122,19 @@ func (d *Detector) judgeHotWindow(current sample, isSevere bool) bool {
 	// Two samples of one distribution are closer than this with probability 0.99.
 	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(previous)))
 	// Delays reorder increasing keys, so that adjacent windows can look alike by chance. Once keys
-	// are known to increase, only the next verdict on drift can allow a split.
-	if d.obstacle != ObstacleMonotonicKeys && current.measureDistance(previous) <= max(maxStableDistance, min(samplingError, 0.5)) {
-		return true
+	// are known to increase, only judgeDrift can allow a split.
+	if d.obstacle == ObstacleMonotonicKeys || current.measureDistance(previous) > max(maxStableDistance, min(samplingError, 0.5)) {
+		return false
 	}
-	if d.hotWindowCount%driftWindowCount != 0 {
+	d.pool = slices.Concat(pool, current)
+	slices.SortFunc(d.pool, bytes.Compare)
+	return true
+}
+
+// judgeDrift reports, every driftWindowCount windows, whether a useful share of the writes still
+// falls among the keys of the first of them.
+func (d *Detector) judgeDrift(current sample) bool {
+	if d.hotWindowCount%driftWindowCount != 0 || current.measureMedianShare() >= indivisibleShare {
 		return false
 	}
 	baseline := d.baseline
