@@ -109,7 +109,7 @@ func (h *Host) registerHandlers() {
 	})
 	h.methods.bootstrap.Handle(transport, h.handleBootstrapRequest)
 	h.methods.snapshotOffer.Handle(transport, h.handleSnapshotOffer)
-	h.methods.snapshotChunk.HandleWithPayload(transport, h.handleSnapshotChunk)
+	h.methods.snapshotChunk.HandleInline(transport, h.handleSnapshotChunk)
 }
 
 // shutDown runs after the event loop, whether the host was closed or the store has failed.

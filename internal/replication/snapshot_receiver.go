@@ -13,7 +13,10 @@ import (
 
 const maxReceivingSnapshots = 16
 
-var errReplicaUpToDate = errors.New("replica has already applied the snapshot's position")
+var (
+	errReplicaUpToDate = errors.New("replica has already applied the snapshot's position")
+	errSessionEnded    = errors.New("snapshot session has ended")
+)
 
 // snapshotSession is an accepted snapshot. Its goroutine stages the rows while the old replica, if
 // any, keeps running; the replica is frozen only for the last chunk and the atomic install.
@@ -21,16 +24,14 @@ type snapshotSession struct {
 	nodeID uint32
 	offer  *pb.SnapshotOffer
 	chunks chan snapshotDelivery
-	ended  chan struct{}
-	// isAbandoned is set, by the event loop, once the sender is known to have died or restarted.
+	// abandoned is closed once the sender is known to have died or restarted.
 	abandoned   chan struct{}
 	isAbandoned bool
 }
 
 type snapshotDelivery struct {
-	chunk   *pb.SnapshotChunk
-	payload []byte
-	result  chan error
+	chunk *pb.SnapshotChunk
+	call  rpc.ServerCall[*rpc.Empty]
 }
 
 // installPlan is what the event loop knows about the frozen replica that a snapshot replaces.
@@ -50,7 +51,7 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer)
 	}
 	session := &snapshotSession{
 		nodeID: rpc.PeerFromContext(ctx), offer: offer,
-		chunks: make(chan snapshotDelivery), ended: make(chan struct{}), abandoned: make(chan struct{}),
+		chunks: make(chan snapshotDelivery, 1), abandoned: make(chan struct{}),
 	}
 	return callOnLoop(h, func() (*pb.SnapshotOfferResponse, error) {
 		err := h.admitSnapshot(session)
@@ -79,8 +80,7 @@ func (h *Host) admitSnapshot(session *snapshotSession) error {
 	h.snapshotSessions[session.offer.SessionId] = session
 	h.goroutines.Go(func() {
 		h.receiveSnapshot(session)
-		close(session.ended)
-		h.inbox.postTask(func() { delete(h.snapshotSessions, session.offer.SessionId) })
+		h.inbox.postTask(func() { h.endSnapshotSession(session) })
 	})
 	return nil
 }
@@ -135,17 +135,32 @@ func (r *replica) validateSnapshotIndex(index uint64) error {
 	return nil
 }
 
-func (h *Host) handleSnapshotChunk(ctx context.Context, chunk *pb.SnapshotChunk, payload rpc.Payload) (*rpc.Empty, rpc.Payload, error) {
-	session, err := callOnLoop(h, func() (*snapshotSession, error) { return h.snapshotSessions[chunk.SessionId], nil })
-	if session != nil && session.nodeID == rpc.PeerFromContext(ctx) {
-		delivery := snapshotDelivery{chunk: chunk, payload: payload.Bytes, result: make(chan error, 1)}
-		select {
-		case session.chunks <- delivery:
-			return &rpc.Empty{}, rpc.Payload{}, <-delivery.result
-		case <-session.ended:
+func (h *Host) handleSnapshotChunk(chunk *pb.SnapshotChunk, call rpc.ServerCall[*rpc.Empty]) {
+	delivery := snapshotDelivery{chunk, call}
+	h.inbox.postTask(func() {
+		session := h.snapshotSessions[chunk.SessionId]
+		if session == nil || session.nodeID != call.Peer || len(session.chunks) > 0 {
+			delivery.finish(errSessionEnded)
+			return
 		}
+		session.chunks <- delivery
+	})
+}
+
+func (d snapshotDelivery) finish(err error) {
+	d.call.Payload.Release()
+	if err != nil {
+		d.call.Fail(err)
+	} else {
+		d.call.Reply(&rpc.Empty{})
 	}
-	return nil, rpc.Payload{}, errors.Join(err, fmt.Errorf("snapshot session %x has ended", chunk.SessionId))
+}
+
+func (h *Host) endSnapshotSession(session *snapshotSession) {
+	delete(h.snapshotSessions, session.offer.SessionId)
+	if len(session.chunks) > 0 {
+		(<-session.chunks).finish(errSessionEnded)
+	}
 }
 
 func (h *Host) receiveSnapshot(session *snapshotSession) {
@@ -161,21 +176,21 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 		case <-h.ctx.Done():
 			return
 		}
-		chunk := delivery.chunk
+		chunk, payload := delivery.chunk, delivery.call.Payload.Bytes
 		if stager == nil {
 			stager = h.newSnapshotStager(session.offer, chunk.IsLast)
 			defer stager.discard()
 		}
 		var err error
 		switch {
-		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(delivery.payload):
+		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(payload):
 			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
 		case chunk.IsLast:
-			err = h.installSnapshot(session, stager, delivery.payload)
+			err = h.installSnapshot(session, stager, payload)
 		default:
-			err = stager.addRows(delivery.payload)
+			err = stager.addRows(payload)
 		}
-		delivery.result <- err
+		delivery.finish(err)
 		if err != nil || chunk.IsLast {
 			return
 		}

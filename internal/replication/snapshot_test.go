@@ -1,0 +1,102 @@
+package replication_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationtest"
+)
+
+// countLogEntries reads the log keys of the root group, which is outside a view's contract.
+func (c *testCluster) countLogEntries(nodeID uint32) (entryCount int) {
+	view, err := c.Host(nodeID).ReadLocal(rootGroupID)
+	requireNoError(c.t, err)
+	defer view.Close()
+	requireNoError(c.t, view.Scan(replication.Span{Start: []byte{0x05}, End: []byte{0x06}}, func(_, _ []byte) error {
+		entryCount++
+		return nil
+	}))
+	return entryCount
+}
+
+func TestLogIsTruncatedOnlyWhenEveryReplicaHasIt(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(5)
+		c.putMany("key", 30, 10_000)
+		if entryCount := c.countLogEntries(2); entryCount < 30 {
+			t.Fatalf("log has %d entries while node 5 needs 30", entryCount)
+		}
+		c.Crash(1) // the next leader reads the entries from its store
+		c.Start(1, 5)
+		c.requireConvergence(rootGroupID)
+		requireEqual(t, "snapshot count", c.sumMetric("installed_snapshots_total", 5), 0)
+		time.Sleep(time.Second)
+		c.put("key", "last")
+		c.WaitUntil("the log is truncated", func() bool { return c.countLogEntries(2) < 10 })
+	})
+}
+
+func TestCrashDuringSnapshotInstallIsAtomic(t *testing.T) {
+	for _, point := range []fault.Point{replication.PointSnapshotBeforeInstall, replication.PointSnapshotAfterInstall} {
+		for name, valueSize := range map[string]int{"batch": 1000, "tables": 300_000} {
+			t.Run(fmt.Sprint(point, "/", name), func(t *testing.T) {
+				runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+					c.put("key0000", "overwritten")
+					c.put("z", "moved to the child")
+					c.Crash(5)
+					c.split(rootGroupID, makeChild(2, "m", 2))
+					c.putMany("key", 8, valueSize)
+					c.Start(5)
+					c.crashAt(point, 5, func() {})
+					c.requireConvergence(rootGroupID, 2)
+					c.Crash(5)
+					c.Start(5)
+					c.requireConvergence(rootGroupID, 2)
+					leftovers, err := c.Disk(5).List(replicationtest.Directory + "/incoming")
+					requireNoError(t, err)
+					requireEqual(t, "staged file count", len(leftovers), 0)
+				})
+			})
+		}
+	}
+}
+
+func TestFailedSnapshotDoesNotStallFollower(t *testing.T) {
+	runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+		c.Crash(5)
+		c.putMany("key", 8, 1000)
+		resume := c.pauseAt(replication.PointSnapshotBeforeInstall, 5)
+		c.Start(5)
+		time.Sleep(2 * time.Second)
+		c.Network.ResetConnections(5) // the sender never learns of the install
+		c.putMany("key", 8, 1000)
+		resume()
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+func TestDivergedReplicaIsReplaced(t *testing.T) {
+	for role, divergedNodeID := range map[string]uint32{"leader": 1, "follower": 5} {
+		t.Run(role, func(t *testing.T) {
+			configure := func(nodeID uint32, config *replication.Config) {
+				if nodeID == divergedNodeID {
+					config.Application.(*testApplication).mutateValue = func([]byte) []byte { return []byte("damaged") }
+				}
+			}
+			runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+				c.put("key", "sound")
+				report, err := c.Host(1).CheckConsistency(t.Context(), rootGroupID)
+				requireNoError(t, err)
+				requireEqual(t, "diverged nodes", fmt.Sprint(report.DivergedNodeIDs), fmt.Sprint([]uint32{divergedNodeID}))
+				requireEqual(t, "matching node count", len(report.MatchingNodeIDs), 8)
+				time.Sleep(3 * time.Second)
+				c.requireConvergence(rootGroupID)
+				c.moveLeader(rootGroupID, divergedNodeID)
+				c.requireValue("key", "sound")
+			})
+		})
+	}
+}

@@ -1,0 +1,162 @@
+package replication_test
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationtest"
+)
+
+const databaseDirectory = replicationtest.Directory + "/database"
+
+func TestWriteErrorFailsStoreAndNotProcess(t *testing.T) {
+	for name, isFailing := range map[string]func(errorfs.Op) bool{
+		"WAL write": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log") },
+		"WAL sync": func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log")
+		},
+		"MANIFEST write": func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST")
+		},
+		"table write":   func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") },
+		"file creation": func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var isArmed atomic.Bool
+			configure := func(nodeID uint32, config *replication.Config) {
+				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if nodeID == 1 && isArmed.Load() && isFailing(op) {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			}
+			runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+				isArmed.Store(true)
+				c.putMany("key", 10, 100_000)
+				<-c.Host(1).Failed()
+				requireErrorIs(t, c.Host(1).Err(), syscall.ENOSPC)
+				storeID := c.Host(1).StoreID()
+				c.Stop(1)
+				isArmed.Store(false)
+				c.Start(1)
+				requireEqual(t, "store ID", c.Host(1).StoreID(), storeID)
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
+}
+
+func TestFailedSyncIsNotAcknowledged(t *testing.T) {
+	var isArmed atomic.Bool
+	configure := func(nodeID uint32, config *replication.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if nodeID == 5 && isArmed.Load() && op.Kind == errorfs.OpFileSyncData {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+		c.Crash(6, 7, 8, 9)
+		isArmed.Store(true)
+		_, err := c.Host(1).Propose(t.Context(), rootGroupID, []byte("key=a"))
+		requireErrorIs(t, err, replication.ErrOutcomeUnknown)
+	})
+}
+
+func TestDeletedDirectoryFailsStoreAndIsReplaced(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "a")
+		requireNoError(t, c.Disk(1).RemoveAll(replicationtest.Directory))
+		requireWithin(t, time.Second, func() { <-c.Host(1).Failed() })
+		c.Stop(1)
+		c.Start(1)
+		c.requireConvergence(rootGroupID)
+		c.requireValue("key", "a")
+	})
+}
+
+// flipBit damages every file with suffix at a quarter of its length.
+func flipBit(t *testing.T, disk *vfs.MemFS, suffix string) {
+	names, err := disk.List(databaseDirectory)
+	requireNoError(t, err)
+	for _, name := range names {
+		if !strings.HasSuffix(name, suffix) {
+			continue
+		}
+		file, err := disk.OpenReadWrite(databaseDirectory+"/"+name, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		contents, err := io.ReadAll(file)
+		requireNoError(t, err)
+		if offset := len(contents) / 4; offset > 0 {
+			_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
+		}
+		requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+}
+
+func TestCorruptStoreIsQuarantinedAndReplaced(t *testing.T) {
+	for suffix, rowCount := range map[string]int{".log": 4, ".sst": 40} {
+		t.Run(suffix, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				storeID := c.Host(5).StoreID()
+				c.putMany("key", rowCount, 20_000)
+				c.Stop(5)
+				flipBit(t, c.Disk(5), suffix)
+				c.WaitUntil("the damage is found", func() bool {
+					c.Stop(5)
+					c.Start(5)
+					time.Sleep(time.Second)
+					_, _ = c.Host(c.WaitForLeader(rootGroupID)).CheckConsistency(t.Context(), rootGroupID)
+					return c.Host(5).StoreID() != storeID
+				})
+				_, err := c.Disk(5).Stat(replicationtest.Directory + "/corrupt")
+				requireNoError(t, err)
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
+}
+
+func TestStoreOfAnotherNodeIsRefused(t *testing.T) {
+	runCluster(t, clusterOptions{skipBootstrap: true}, func(t *testing.T, c *testCluster) {
+		_, err := replication.Open(replication.Config{Transport: c.Transport(2), FS: c.CopyDisk(1), Directory: replicationtest.Directory})
+		if err == nil || !strings.Contains(err.Error(), "belongs to node 1") {
+			t.Fatalf("error %v, expected it to name the store's node", err)
+		}
+	})
+}
+
+func TestStalledDiskOfLeaderCausesFailover(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		resume := c.pauseAt(replication.PointLogBeforeSync, 1)
+		requireWithin(t, 8*time.Second, func() { c.put("key", "a") })
+		resume()
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+func TestStoreInItsReserveReportsLowSpaceAndRefusesSnapshots(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 10}, func(t *testing.T, c *testCluster) {
+		for _, nodeID := range []uint32{1, 10} {
+			c.Disk(nodeID).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
+		}
+		c.WaitUntil("space is low", func() bool { return c.Host(1).IsSpaceLow() && c.Host(10).IsSpaceLow() })
+		c.put("key", "the reserve still accepts commands")
+		c.setDesiredVoters(1, 2, 3, 10, 5, 6, 7, 8, 9)
+		time.Sleep(4 * time.Second)
+		requireEqual(t, "replica count", len(c.Host(10).ListReplicas()), 0)
+		c.Disk(10).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 3 << 30})
+		c.requireConvergence(rootGroupID)
+	})
+}
