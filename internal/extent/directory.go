@@ -22,9 +22,9 @@ type DirectoryEntry struct {
 
 func computeEntrySize(owner Owner) int { return fixedEntrySize + len(owner.Key) }
 
-// encodeDirectory returns the record directory, of size bytes, that starts a stripe's payload.
+// encodeDirectory returns the record directory that starts a payload. size is a capacity hint.
 func encodeDirectory(entries []DirectoryEntry, size int) []byte {
-	directory := make([]byte, directoryPrefixSize, size)
+	directory := make([]byte, directoryPrefixSize, max(size, directoryPrefixSize))
 	for _, entry := range entries {
 		directory = binary.LittleEndian.AppendUint64(directory, entry.BucketID)
 		directory = binary.LittleEndian.AppendUint64(directory, entry.VersionID)

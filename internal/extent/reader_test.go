@@ -1,0 +1,354 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// countDriveReads counts the read operations of each node from now on.
+func (f *fixture) countDriveReads() []atomic.Int64 {
+	counts := make([]atomic.Int64, len(f.Nodes))
+	for index, node := range f.Nodes {
+		node.Memory.InjectErrors(func(operation drivefs.Operation, _ string) error {
+			if operation == drivefs.OperationRead {
+				counts[index].Add(1)
+			}
+			return nil
+		})
+	}
+	return counts
+}
+
+func findReadSlots(counts []atomic.Int64) (slots erasure.SlotSet) {
+	for slot := range counts {
+		if counts[slot].Swap(0) > 0 {
+			slots = slots.With(slot)
+		}
+	}
+	return slots
+}
+
+func (f *fixture) requireReadableWithin(reader *Reader, record storedRecord, limit time.Duration) {
+	f.t.Helper()
+	start := time.Now()
+	f.requireReadable(reader, record)
+	if elapsed := time.Since(start); elapsed > limit {
+		f.t.Fatalf("read took %v, expected at most %v", elapsed, limit)
+	}
+}
+
+func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(5, 3*ChunkSize, 500_000, 77)
+		reader, random := f.startReader(ReaderConfig{}), rand.New(rand.NewPCG(1, 2))
+		for _, stoppedSlot := range []int{11, 0, 2, 3, 5, 1} {
+			f.Nodes[stoppedSlot].Stop()
+			for range 40 {
+				record := records[random.IntN(len(records))]
+				offset := random.IntN(len(record.data))
+				length := random.IntN(len(record.data) - offset + 1)
+				data, err := reader.Read(t.Context(), record.Locator, offset, length)
+				requireNoError(t, err)
+				requireEqual(t, "range has the written bytes", bytes.Equal(data.Bytes, record.data[offset:offset+length]), true)
+				data.Release()
+			}
+		}
+		f.Nodes[4].Stop()
+		_, err := reader.Read(t.Context(), records[2].Locator, 0, 500_000)
+		requireError(t, err, ErrUnavailable)
+	})
+}
+
+func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(maxSmallRecordSize)[0]
+		reader, counts := f.startReader(ReaderConfig{}), f.countDriveReads()
+		f.requireReadable(reader, record)
+		requireEqual(t, "slots of the whole record", findReadSlots(counts), erasure.AllSlots(6))
+		readSlotOne := func() erasure.SlotSet {
+			data, err := reader.Read(t.Context(), record.Locator, 3*ChunkSize+5, 10)
+			requireNoError(t, err)
+			data.Release()
+			return findReadSlots(counts)
+		}
+		requireEqual(t, "slots of one chunk", readSlotOne(), erasure.SlotSetOf(1))
+		f.Nodes[1].Stop()
+		sources := readSlotOne()
+		requireEqual(t, "source count", sources.Count(), 6)
+		requireEqual(t, "sources in the reader's site", sources.InSite(0).Count(), 4)
+	})
+}
+
+func TestCorruptBlockIsDecodedAndReported(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		f.flipBit(record.Locator.ExtentId, 2, 1)
+		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<2)
+	})
+}
+
+func TestMissingShardFileIsDecodedAndReported(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		requireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 4)))
+		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		time.Sleep(absenceConfirmationDelay + time.Second)
+		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
+	})
+}
+
+func TestStragglerIsNotReportedAsDamage(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer, reader := f.startWriter(WriterConfig{}), f.startReader(ReaderConfig{Dependencies: f.addClientNode(1001)})
+		f.Network.PartitionOneWay([]uint32{1000}, []uint32{1})
+		record := f.writeRecords(writer, 100)[0]
+		f.requireReadable(reader, record)
+		f.Network.Heal()
+		time.Sleep(2 * absenceConfirmationDelay)
+		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+	})
+}
+
+func TestWrongBytesUnderValidTrailersAreDecodedAndReported(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		f.forgeBlock(record.Locator.ExtentId, 0, 0, 12) // In the header.
+		f.forgeBlock(record.Locator.ExtentId, 1, 3, 500)
+		f.forgeBlock(record.Locator.ExtentId, 6, 3, 500)
+		reader := f.startReader(ReaderConfig{})
+		f.requireReadable(reader, record)
+		requireEqual(t, "missing slots", erasure.SlotSet(f.getRow(record.Locator.ExtentId).MissingSlots), erasure.SlotSetOf(0, 1, 6))
+		entries, err := f.scanExtent(reader, record.Locator.ExtentId)
+		requireNoError(t, err)
+		requireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
+	})
+}
+
+func TestDamageInEverySlotIsDecodedIfBlocksDiffer(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(400_000)[0]
+		for slot := range 12 {
+			f.flipBit(record.Locator.ExtentId, slot, uint32(slot))
+		}
+		f.requireReadable(f.startReader(ReaderConfig{}), record)
+	})
+}
+
+func TestUndecodableBytesAreAnErrorAndOtherRangesStayReadable(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(maxSmallRecordSize)[0]
+		for slot := range 7 {
+			f.flipBit(record.Locator.ExtentId, slot, 30)
+		}
+		reader := f.startReader(ReaderConfig{})
+		_, err := reader.Read(t.Context(), record.Locator, 0, len(record.data))
+		requireError(t, err, ErrCorrupt)
+		data, err := reader.Read(t.Context(), record.Locator, 0, 100)
+		requireNoError(t, err)
+		requireEqual(t, "first bytes are intact", bytes.Equal(data.Bytes, record.data[:100]), true)
+	})
+}
+
+func TestLocatorOfAnotherRecordFailsVerification(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(1000, 1000)
+		records[0].Locator.ChecksumSeed = records[1].Locator.ChecksumSeed
+		_, err := f.startReader(ReaderConfig{}).Read(t.Context(), records[0].Locator, 0, 1000)
+		requireError(t, err, ErrCorrupt)
+	})
+}
+
+func TestBytesChangedAfterChecksumAreNeverReturned(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.makeRecord(1000)
+		record.Data.Bytes[5] ^= 1
+		locator, err := f.startWriter(WriterConfig{}).NewUpload().Append(record).Wait(t.Context())
+		requireNoError(t, err)
+		_, err = f.startReader(ReaderConfig{}).Read(t.Context(), locator, 900, 1)
+		requireError(t, err, ErrCorrupt)
+	})
+}
+
+func TestSlowDriveIsHedged(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(100)[0]
+		reader := f.startReader(ReaderConfig{})
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
+		for range 3 * maxWastedHedges {
+			f.requireReadableWithin(reader, record, 100*time.Millisecond)
+		}
+	})
+}
+
+func TestHedgesThatLoseAreLimited(t *testing.T) {
+	var policy hedgingPolicy
+	hedgeCount := 0
+	for range 10_000 {
+		policy.computeDelay(erasure.SlotSetOf(0), 1, false)
+		if policy.takeToken() {
+			hedgeCount++
+		}
+	}
+	requireEqual(t, "hedge count", hedgeCount, maxWastedHedges+10_000/readsPerWastedHedge)
+}
+
+func TestReadsAvoidSilentSiteAfterOneSecond(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		reader := f.startReader(ReaderConfig{})
+		f.requireReadable(reader, record)
+		f.Network.Isolate(f.listSiteNodes(1)...)
+		f.requireReadableWithin(reader, record, 500*time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
+		for range 20 {
+			f.requireReadable(reader, record)
+		}
+		time.Sleep(1500 * time.Millisecond)
+		f.requireReadableWithin(reader, record, oneRoundTrip)
+	})
+}
+
+func TestDeletedExtentIsGone(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(100)[0]
+		row, reader := f.getRow(record.Locator.ExtentId), f.startReader(ReaderConfig{})
+		for slot := range 12 {
+			requireNoError(t, f.Client.Delete(t.Context(), f.locateShard(row.Id, slot)))
+		}
+		_, err := reader.Read(t.Context(), record.Locator, 0, 100)
+		requireError(t, err, ErrCorrupt)
+		requireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
+		_, err = reader.Read(t.Context(), record.Locator, 0, 100)
+		requireError(t, err, ErrExtentGone)
+		requireError(t, reader.ScanExtent(t.Context(), row, func(DirectoryEntry) error { return nil }), ErrExtentGone)
+	})
+}
+
+// staleSource serves an empty map until it is refreshed.
+type staleSource struct {
+	cluster.Source
+	isRefreshed atomic.Bool
+}
+
+func (s *staleSource) Map() *cluster.Map {
+	if s.isRefreshed.Load() {
+		return s.Source.Map()
+	}
+	return cluster.NewEmptyMap()
+}
+
+func (s *staleSource) RefreshMap(context.Context) (*cluster.Map, error) {
+	s.isRefreshed.Store(true)
+	return s.Map(), nil
+}
+
+func TestStaleMapIsRefreshed(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record, dependencies := f.writeSealedRecords(100_000)[0], f.dependencies
+		dependencies.Source = &staleSource{Source: f.Source}
+		f.requireReadable(f.startReader(ReaderConfig{Dependencies: dependencies}), record)
+	})
+}
+
+func TestCacheKeepsRecentRecordsWithinItsCapacity(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(ChunkSize, ChunkSize, ChunkSize)
+		reader := f.startReader(ReaderConfig{CacheBytes: 2*ChunkSize + 1000})
+		held, err := reader.Read(t.Context(), records[1].Locator, 0, ChunkSize)
+		requireNoError(t, err)
+		f.requireReadable(reader, records[0], records[1], records[0], records[2])
+		counts := f.countDriveReads()
+		f.requireReadable(reader, records[0], records[2])
+		requireEqual(t, "slots read for cached records", findReadSlots(counts), 0)
+		f.requireReadable(reader, records[1])
+		requireEqual(t, "the evicted record is read again", findReadSlots(counts) != 0, true)
+		requireEqual(t, "held bytes survive eviction", bytes.Equal(held.Bytes, records[1].data), true)
+	})
+}
+
+func TestScanListsEveryRecordOrFails(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		var expected []DirectoryEntry
+		for _, sizes := range [][]int{{1}, slices.Repeat([]int{3}, 500), slices.Repeat([]int{maxSmallRecordSize}, 4), {9000}, {50_000, 50_000}} {
+			for _, record := range f.writeRecords(writer, sizes...) {
+				expected = append(expected, record.DirectoryEntry)
+			}
+		}
+		extentID, reader := expected[0].Locator.ExtentId, f.startReader(ReaderConfig{Background: true})
+		if _, err := f.scanExtent(reader, extentID); err == nil || !strings.Contains(err.Error(), "not sealed") {
+			t.Fatalf("scan of an open extent returned %v", err)
+		}
+		requireNoError(t, writer.Close(t.Context()))
+		requireCompleteScan := func() {
+			t.Helper()
+			entries, err := f.scanExtent(reader, extentID)
+			requireNoError(t, err)
+			requireEqual(t, "entries equal the written records", slices.EqualFunc(entries, expected, func(a, b DirectoryEntry) bool { return containsEntry([]DirectoryEntry{a}, b) }), true)
+		}
+		requireCompleteScan()
+		f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[1].ID)...)
+		requireCompleteScan()
+		f.Network.Heal()
+		time.Sleep(5 * time.Second)
+
+		for slot := range 7 {
+			f.flipBit(extentID, slot, expected[len(expected)-1].Locator.StripeBlock)
+		}
+		_, err := f.scanExtent(reader, extentID)
+		requireError(t, err, ErrCorrupt)
+	})
+}
+
+func TestScanOfLargeStripesReadsLittle(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		extentID := f.writeSealedRecords(MaxRecordSize, MaxRecordSize, MaxRecordSize)[0].Locator.ExtentId
+		for slot := range 12 { // Any read beyond the first blocks of a unit would now fail.
+			for stripeBlock := uint32(0); stripeBlock < f.getRow(extentID).BlockCount; stripeBlock += f.getRow(extentID).BlockCount / 3 {
+				f.flipBit(extentID, slot, stripeBlock+headerReadAheadBlocks)
+			}
+		}
+		counts := f.countDriveReads()
+		entries, err := f.scanExtent(f.startReader(ReaderConfig{Background: true}), extentID)
+		requireNoError(t, err)
+		requireEqual(t, "entry count", len(entries), 3)
+		requireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(0))
+	})
+}
+
+func TestScanFailsIfStripesDoNotEndAtSealedLength(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		row, reader := f.getRow(f.writeSealedRecords(100_000)[0].Locator.ExtentId), f.startReader(ReaderConfig{})
+		for _, blockCount := range []uint32{row.BlockCount - 1, row.BlockCount + 1} {
+			changed := &clusterpb.Extent{Id: row.Id, State: row.State, Geometry: row.Geometry, BlockCount: blockCount}
+			requireError(t, reader.ScanExtent(t.Context(), changed, func(DirectoryEntry) error { return nil }), ErrCorrupt)
+		}
+	})
+}
+
+func TestMisdirectedBlockIsNotReturned(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		file, err := f.Nodes[3].Memory.Open(drive.ShardFilePath(record.Locator.ExtentId, 3), drivefs.ModeWrite)
+		requireNoError(t, err)
+		block := make([]byte, drive.BlockSize)
+		_, err = file.ReadAt(block, drive.BlockSize)
+		requireNoError(t, err)
+		requireNoError(t, file.WriteAt([][]byte{block}, 2*drive.BlockSize))
+		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<3)
+	})
+}

@@ -1,0 +1,247 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// abandonExtent leaves an open extent with one stripe in each of the slot sets, and returns its ID
+// and the length of each stripe.
+func (f *fixture) abandonExtent(geometry erasure.Geometry, stripeSlots ...erasure.SlotSet) (uint64, uint32) {
+	f.t.Helper()
+	rows, err := f.table.AllocateExtents(f.t.Context(), cluster.AllocationRequest{Count: 1})
+	requireNoError(f.t, err)
+	encoder, err := erasure.NewEncoder(geometry)
+	requireNoError(f.t, err)
+	var header UnitHeader
+	for _, slots := range stripeSlots {
+		records := makeSampleRecords(60_000)
+		var entries []DirectoryEntry
+		header, entries = planStripe(rows[0].Id, geometry, header.StripeBlock+header.BlockCount, records)
+		units := encodeStripe(encoder, header, entries, records)
+		for slot := range slots.All() {
+			payload := rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes}
+			requireNoError(f.t, f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, f.locateShard(rows[0].Id, slot), header.StripeBlock, payload))
+		}
+	}
+	return rows[0].Id, header.BlockCount
+}
+
+func TestRecoverySealDecisions(t *testing.T) {
+	threeSites, all, set := erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.SlotSetOf
+	twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+	const undecided = -1
+	for name, test := range map[string]struct {
+		geometry           erasure.Geometry
+		stripes            []erasure.SlotSet
+		stopped, replaced  erasure.SlotSet
+		expectedStripes    int
+		expectedMissingSet erasure.SlotSet
+	}{
+		"no stripe":                           {threeSites, nil, 0, 0, 0, 0},
+		"no stripe, one site down":            {threeSites, nil, all.InSite(1), 0, 0, 0},
+		"complete stripes":                    {threeSites, []erasure.SlotSet{all, all}, 0, 0, 2, 0},
+		"decodable tail is kept":              {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, 0, 0, 2, all &^ erasure.AllSlots(6)},
+		"undecodable tail is dropped":         {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, 0, 1, 0},
+		"stripe after a dropped one":          {threeSites, []erasure.SlotSet{all, set(1), all}, 0, 0, 1, 0},
+		"gaps in different slots":             {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, 0, 0, 3, set(0, 1)},
+		"site and drive down":                 {threeSites, []erasure.SlotSet{all.Without(2), all}, all.InSite(0).With(1), 0, 2, all.InSite(0) | set(1, 2)},
+		"tail that may be on dark site":       {threeSites, []erasure.SlotSet{all, set(0, 3, 6, 1, 2, 4)}, all.InSite(0), 0, undecided, 0},
+		"too few slots to fence":              {threeSites, []erasure.SlotSet{all}, all.InSite(0) | set(1, 4), 0, undecided, 0},
+		"replaced slots do not block":         {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, set(10, 11), 1, set(10, 11)},
+		"lost stripe keeps its successors":    {threeSites, []erasure.SlotSet{all.Without(0), all}, 0, all &^ erasure.AllSlots(6), 2, all&^erasure.AllSlots(6) | set(0)},
+		"two sites":                           {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), 0, 2, twoSites.Slots() &^ set(1, 2)},
+		"two sites, one of them down":         {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), 0, 1, all.InSite(1) | set(2, 5)},
+		"two sites, header only on dark site": {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+				extentID, unitBlocks := f.abandonExtent(test.geometry, test.stripes...)
+				for slot := range test.replaced.All() {
+					f.replaceSlot(1, slot)
+				}
+				for slot := range test.stopped.All() {
+					f.Network.Isolate(f.Nodes[slot].ID)
+				}
+				row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+				if test.expectedStripes == undecided {
+					requireError(t, err, ErrSealUndecided)
+					requireEqual(t, "state", f.getRow(extentID).State, clusterpb.Extent_OPEN)
+					return
+				}
+				requireNoError(t, err)
+				requireEqual(t, "block count", row.BlockCount, uint32(test.expectedStripes)*unitBlocks)
+				requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), test.expectedMissingSet)
+				if test.expectedStripes > 0 {
+					requireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
+				}
+			})
+		})
+	}
+}
+
+// The enumeration covers every state of every slot of a block that was acknowledged.
+func TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback(t *testing.T) {
+	for _, geometry := range append(erasure.GroupGeometries(9), erasure.GroupGeometries(12)...) {
+		all := geometry.Slots()
+		for synced := all; synced != 0; synced = (synced - 1) & all {
+			if !canAcknowledge(geometry, synced) {
+				continue
+			}
+			for rolledBack := range synced.All() {
+				// The survey knows least when every slot that did not sync the block says so.
+				possible := synced.Without(rolledBack)
+				for valid := possible; ; valid = (valid - 1) & possible {
+					unknown := possible &^ valid
+					for unreachableCount := range unknown.Count() + 1 {
+						unreachable := unknown.Lowest(unreachableCount)
+						if evidence := (blockEvidence{valid, unreachable, unknown &^ unreachable}); evidence.judge(geometry) == verdictDrop {
+							t.Fatalf("geometry %v: block synced in %v is dropped on evidence %v", geometry, synced, evidence)
+						}
+					}
+					if valid == 0 {
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestRecoverySealKeepsStripeWithRotInMostUnits(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		all := erasure.AllSlots(12)
+		extentID, unitBlocks := f.abandonExtent(erasure.DefaultGeometry(12), all, all)
+		for slot := range 9 {
+			f.flipBit(extentID, slot, uint32(slot)%unitBlocks)
+		}
+		row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		requireNoError(t, err)
+		requireEqual(t, "block count", row.BlockCount, 2*unitBlocks)
+		requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), erasure.AllSlots(9))
+	})
+}
+
+func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
+	for _, point := range []fault.Point{PointBeforeAppend, PointDuringAppend} {
+		t.Run(string(point), func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+				resume, dependencies := make(chan struct{}), f.dependencies
+				dependencies.Hook = func(reached fault.Point) {
+					if reached == point {
+						<-resume
+					}
+				}
+				writer := f.startWriter(WriterConfig{Dependencies: dependencies})
+				wait := f.startWrite(writer.NewUpload(), 1000)
+				time.Sleep(100 * time.Millisecond)
+				// The fence must also cover the extents that have no file yet.
+				sealed := map[uint64]bool{}
+				var seals sync.WaitGroup
+				for _, row := range f.listRows() {
+					sealed[row.Id] = true
+					seals.Go(func() {
+						if _, err := NewSealer(f.dependencies).Seal(t.Context(), row.Id); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				seals.Wait()
+				close(resume)
+				record, err := wait()
+				requireNoError(t, err)
+				requireEqual(t, "record is in a sealed extent", sealed[record.Locator.ExtentId], false)
+			})
+		})
+	}
+}
+
+// Writers, concurrent recovery seals, slot changes, partitions and power losses run together. Every
+// acknowledged record must end up inside a seal whose complete slots are as the row says.
+func TestAcknowledgedRecordsSurviveRandomFaultsAndSeals(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runRandomFaults(t, seed) })
+		})
+	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64) {
+	f, random := newFixture(t, seed, 12, 2), rand.New(rand.NewPCG(seed, 0))
+	f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes = 500_000 })
+	f.Network.SetLatency(func(_, _ uint32) time.Duration { return time.Millisecond }, 30*time.Millisecond)
+	writer, sealer := f.startWriter(WriterConfig{}), NewSealer(f.addClientNode(1001))
+	var waits []func() (storedRecord, error)
+	var seals sync.WaitGroup
+	for step := range 300 {
+		waits = append(waits, f.startWrite(writer.NewUpload(), 1+random.IntN(30_000)))
+		time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
+		node := f.FindNode(cluster.ExtentID(uint32(1+random.IntN(2)), 0), random.IntN(12))
+		switch action := random.IntN(60); {
+		case step == 150:
+			f.Network.Heal()
+			time.Sleep(5 * time.Second)
+			f.replaceSlot(1, random.IntN(12))
+		case action < 2:
+			node.PowerCycle()
+		case action == 2:
+			f.Network.Isolate(node.ID)
+		case action == 3:
+			f.Network.Partition([]uint32{1000}, f.listSiteNodes(random.IntN(3)))
+		case action < 7:
+			f.Network.Heal()
+		case action < 9:
+			for _, row := range f.listRows() {
+				seals.Go(func() {
+					if _, err := sealer.Seal(t.Context(), row.Id); err != nil && !errors.Is(err, ErrSealUndecided) {
+						t.Error(err)
+					}
+				})
+			}
+		}
+	}
+	crashWriter(writer)
+	f.Network.Heal()
+	seals.Wait()
+	time.Sleep(20 * time.Second)
+
+	reader := f.startReader(ReaderConfig{})
+	var entries []DirectoryEntry
+	for _, row := range f.listRows() {
+		_, err := sealer.Seal(t.Context(), row.Id)
+		requireNoError(t, err)
+	}
+	acknowledgedCount, scanned := 0, map[uint64]bool{}
+	for _, wait := range waits {
+		record, err := wait()
+		if err != nil {
+			continue
+		}
+		acknowledgedCount++
+		row := f.getRow(record.Locator.ExtentId)
+		complete := getGeometry(record).Slots() &^ erasure.SlotSet(row.MissingSlots)
+		requireEqual(t, "complete slots that lack the stripe", complete&^f.findValidSlots(f.Client, record.Locator), 0)
+		if !scanned[row.Id] {
+			extentEntries, err := f.scanExtent(reader, row.Id)
+			requireNoError(t, err)
+			entries, scanned[row.Id] = append(entries, extentEntries...), true
+		}
+		requireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+		f.requireReadable(reader, record)
+	}
+	if acknowledgedCount < len(waits)/2 {
+		t.Fatalf("%d of %d records were acknowledged, expected at least half", acknowledgedCount, len(waits))
+	}
+}
