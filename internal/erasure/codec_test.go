@@ -40,7 +40,7 @@ func TestSelfTest(t *testing.T) {
 
 func TestParityEqualsLibraryVandermondeCode(t *testing.T) {
 	for width := 3; width <= MaxWidth; width += 3 {
-		shards := encodeShards(t, DefaultGeometry(width), makeRandomShards(width, 2*encodeChunkBytes+13))
+		shards := encodeShards(t, DefaultGeometry(width), makeRandomShards(width, 32<<10+13))
 		reference, err := reedsolomon.New(width/2, width-width/2)
 		if err != nil {
 			t.Fatal(err)

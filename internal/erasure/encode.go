@@ -7,14 +7,9 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-const (
-	// maxTileShards is the largest input and output count of the library's GFNI and AVX2 kernels. With
-	// one goroutine the library uses GFNI only for calls within this limit (journal/erasure-codec.md).
-	maxTileShards = 10
-	// encodeChunkBytes is the number of columns that pass through all tiles together, which keeps the
-	// shards in the L2 cache between tiles.
-	encodeChunkBytes = 16 << 10
-)
+// maxTileShards is the largest input and output count of the library's GFNI and AVX2 kernels. With one
+// goroutine the library uses GFNI only for calls within this limit (journal/erasure-codec.md).
+const maxTileShards = 10
 
 // Encoder computes the parity of one geometry on the calling goroutine. It is safe for concurrent use.
 // Creating one takes tens of microseconds, so keep it.
@@ -71,22 +66,19 @@ func (e *Encoder) Encode(shards [][]byte) error {
 	if len(shards) != e.geometry.Width() {
 		return fmt.Errorf("geometry %v needs %d shards, received %d", e.geometry, e.geometry.Width(), len(shards))
 	}
-	shardBytes := len(shards[e.geometry.DataSlot(0)])
-	if err := checkShardLengths(shards, e.geometry.Slots(), shardBytes); err != nil {
+	if err := checkShardLengths(shards, e.geometry.Slots(), len(shards[e.geometry.DataSlot(0)])); err != nil {
 		return err
 	}
-	scratch := make([][]byte, 4*maxTileShards)
-	for start := 0; start < shardBytes; start += encodeChunkBytes {
-		for index := range e.tiles {
-			if err := e.tiles[index].apply(shards, start, min(start+encodeChunkBytes, shardBytes), scratch); err != nil {
-				return fmt.Errorf("encode geometry %v: %w", e.geometry, err)
-			}
+	scratch := make([][]byte, 2*(len(e.tiles[0].inputs)+len(e.tiles[0].outputs))) // The first tile is the largest.
+	for index := range e.tiles {
+		if err := e.tiles[index].apply(shards, scratch); err != nil {
+			return fmt.Errorf("encode geometry %v: %w", e.geometry, err)
 		}
 	}
 	return nil
 }
 
-func (t *tile) apply(shards [][]byte, start, end int, scratch [][]byte) error {
+func (t *tile) apply(shards, scratch [][]byte) error {
 	shardCount := len(t.inputs) + len(t.outputs)
 	clear(scratch)
 	inputs, outputs := scratch[:shardCount], scratch[shardCount:2*shardCount]
@@ -94,10 +86,10 @@ func (t *tile) apply(shards [][]byte, start, end int, scratch [][]byte) error {
 		outputs = inputs
 	}
 	for index, slot := range t.inputs {
-		inputs[index] = shards[slot][start:end]
+		inputs[index] = shards[slot]
 	}
 	for index, slot := range t.outputs {
-		outputs[len(t.inputs)+index] = shards[slot][start:end]
+		outputs[len(t.inputs)+index] = shards[slot]
 	}
 	if t.isInput == nil {
 		return t.kernel.Encode(inputs)

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/s3"
 )
 
@@ -50,7 +51,7 @@ func (n *Node) startControl() error {
 		server, err := control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
-			FenceGroup: func(context.Context, *clusterpb.Group) error { return context.Canceled }, // TODO: repair.NewGroupFencer
+			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Now:        n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 		if err != nil {
@@ -96,6 +97,10 @@ func (n *Node) startStorage() {
 		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	})
 	n.addCloser(collector.Close)
+	n.addCloser(repair.Start(repair.Config{
+		Transport: n.Transport, Source: n.Control, Table: n.Control, Sealer: extent.NewSealer(dependencies),
+		Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
+	}).Close)
 }
 
 func (n *Node) startGateway() error {

@@ -1,0 +1,159 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	maxRunningTasks = 64
+	// maxTasksPerDrive keeps one slow destination from occupying the maintainer.
+	maxTasksPerDrive = 4
+	// pollDelayPerRow lengthens the poll interval, which bounds the rows per second that control sends.
+	pollDelayPerRow = 5 * time.Millisecond
+	maxRetryDelay   = 2 * time.Minute
+)
+
+// dispatcher runs the tasks of the groups that the node maintains, lowest margin first. Only the
+// goroutine of run uses its fields.
+type dispatcher struct {
+	service *Service
+	// rows has the extents that had work at the last poll.
+	rows map[uint64]*clusterpb.Extent
+	// queue has the next task of each row that is neither running nor waiting for a retry, in order.
+	queue        []*task
+	isRunning    map[uint64]bool
+	driveTasks   map[uint64]int
+	failures     map[uint64]failure
+	results      chan taskResult
+	nextPollTime time.Time
+}
+
+type failure struct {
+	count     int
+	retryTime time.Time
+	online    erasure.SlotSet // A change of the online slots ends the delay.
+}
+
+type taskResult struct {
+	task *task
+	row  *clusterpb.Extent
+	err  error
+}
+
+func newDispatcher(service *Service) *dispatcher {
+	return &dispatcher{
+		service: service, isRunning: map[uint64]bool{}, driveTasks: map[uint64]int{}, failures: map[uint64]failure{},
+		results: make(chan taskResult, maxRunningTasks),
+	}
+}
+
+func (d *dispatcher) run(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-d.results:
+			d.finishTask(ctx, result)
+		case now := <-ticker.C:
+			if !now.Before(d.nextPollTime) {
+				d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
+				d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
+			}
+			d.planQueue()
+		}
+		d.startTasks(ctx)
+	}
+}
+
+func (d *dispatcher) poll(ctx context.Context) error {
+	clusterMap := d.service.config.Source.Map()
+	groupIDs := d.service.listMaintainedGroups(clusterMap)
+	degraded, err := d.service.listExtents(ctx, groupIDs, cluster.DegradedExtents)
+	if err != nil {
+		return err
+	}
+	groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move == nil })
+	uncopied, err := d.service.listExtents(ctx, groupIDs, cluster.UncopiedExtents)
+	if err != nil {
+		return err
+	}
+	d.rows = map[uint64]*clusterpb.Extent{}
+	for _, row := range append(degraded, uncopied...) {
+		d.rows[row.Id] = row
+	}
+	maps.DeleteFunc(d.failures, func(extentID uint64, _ failure) bool { return d.rows[extentID] == nil })
+	return nil
+}
+
+func compareTasks(first, second *task) int {
+	return cmp.Or(cmp.Compare(first.priority, second.priority), cmp.Compare(first.row.Id, second.row.Id))
+}
+
+// planQueue computes every margin again, from the current map.
+func (d *dispatcher) planQueue() {
+	clusterMap, now := d.service.config.Source.Map(), time.Now()
+	d.queue = nil
+	for extentID, row := range d.rows {
+		failed := d.failures[extentID]
+		next := planTask(clusterMap, row, failed.count)
+		if next != nil && !d.isRunning[extentID] && (!now.Before(failed.retryTime) || next.online != failed.online) {
+			d.queue = append(d.queue, next)
+		}
+	}
+	slices.SortFunc(d.queue, compareTasks)
+}
+
+func (d *dispatcher) startTasks(ctx context.Context) {
+	d.queue = slices.DeleteFunc(d.queue, func(next *task) bool {
+		if len(d.isRunning) >= maxRunningTasks || d.driveTasks[next.destination.DriveID] >= maxTasksPerDrive {
+			return false
+		}
+		d.isRunning[next.row.Id] = true
+		d.driveTasks[next.destination.DriveID]++
+		d.service.workers.Go(func() {
+			row, err := d.service.runTask(ctx, next)
+			d.results <- taskResult{next, row, err}
+		})
+		return true
+	})
+	d.service.metrics.queuedExtents.Set(float64(len(d.queue) + len(d.isRunning)))
+}
+
+func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
+	finished, extentID := result.task, result.task.row.Id
+	delete(d.isRunning, extentID)
+	if d.driveTasks[finished.destination.DriveID]--; d.driveTasks[finished.destination.DriveID] == 0 {
+		delete(d.driveTasks, finished.destination.DriveID)
+	}
+	listed := d.rows[extentID]
+	if result.row == nil || listed == nil {
+		delete(d.rows, extentID)
+		return
+	}
+	if result.row.Revision > listed.Revision {
+		d.rows[extentID] = result.row
+	}
+	if result.err != nil {
+		count := d.failures[extentID].count + 1
+		d.failures[extentID] = failure{count, time.Now().Add(min(time.Second<<min(count-1, 10), maxRetryDelay)), finished.online}
+		d.service.metrics.failures.Inc()
+		d.service.logFailure(ctx, "shard could not be rebuilt", result.err, "extent_id", extentID, "slot", finished.slot, "attempt", count)
+		return
+	}
+	delete(d.failures, extentID)
+	d.service.metrics.shards.WithLabelValues(finished.class.String()).Inc()
+	if next := planTask(d.service.config.Source.Map(), d.rows[extentID], 0); next != nil {
+		index, _ := slices.BinarySearchFunc(d.queue, next, compareTasks)
+		d.queue = slices.Insert(d.queue, index, next)
+	}
+}

@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"context"
+	"crypto/subtle"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// handlePartialSum reads a subset of the sources, all in this node's site, and combines them.
+func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.PartialSumRequest, _ rpc.Payload) (*repairpb.PartialSumResponse, rpc.Payload, error) {
+	t, err := s.parseTarget(request.Target)
+	if err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	if request.BlockCount > windowBlocks {
+		return nil, rpc.Payload{}, fmt.Errorf("partial sum of %d blocks, expected at most %d", request.BlockCount, windowBlocks)
+	}
+	if err := s.partialSumLimit.acquire(ctx, t.Priority); err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	defer s.partialSumLimit.release()
+	subset := erasure.SlotSet(request.SubsetSlots)
+	read := t.readSources(ctx, subset, request.FirstBlock, request.BlockCount)
+	defer read.release()
+	if failed := subset &^ read.complete; failed != 0 {
+		return &repairpb.PartialSumResponse{FailedSlots: uint64(failed)}, rpc.Payload{}, nil
+	}
+	sum := buffer.Get(int(request.BlockCount) * drive.BlockSize)
+	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, read.shards, erasure.SlotSet(request.SourceSlots), subset)
+	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
+}
+
+// selectSources returns up to k of candidates: all that are in the site of slot, and then as few other
+// sites as possible, because each costs one inter-site transfer. The choice within a site is random.
+func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) (sources erasure.SlotSet) {
+	local := erasure.SlotSite(slot)
+	sites := [erasure.SiteCount]erasure.SlotSet{candidates.InSite(local), candidates.InSite((local + 1) % erasure.SiteCount), candidates.InSite((local + 2) % erasure.SiteCount)}
+	neededCount := geometry.DataShards() - sites[0].Count()
+	if sites[2].Count() >= neededCount && (sites[1].Count() < neededCount || rand.IntN(2) == 0) {
+		sites[1], sites[2] = sites[2], sites[1]
+	}
+	for _, site := range sites {
+		slots := slices.Collect(site.All())
+		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+		sources |= erasure.SlotSetOf(slots[:min(len(slots), geometry.DataShards()-sources.Count())]...)
+	}
+	return sources
+}
+
+// decodeWindow fills blocks from partial sums. It avoids the slots that are marked missing if it can,
+// and replaces the sources that fail.
+func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
+	for ctx.Err() == nil {
+		candidates := r.findReachableSlots().Without(r.slot) &^ r.failedSources
+		if intact := candidates &^ r.missing; r.geometry.Margin(intact) >= 0 {
+			candidates = intact
+		}
+		if r.geometry.Margin(candidates) < 0 {
+			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
+		}
+		// Keeping the sources keeps their reads sequential.
+		if r.sources == 0 || r.sources&^candidates != 0 {
+			r.sources = selectSources(r.geometry, r.slot, candidates)
+		}
+		failed := r.addPartialSums(ctx, firstBlock, blocks)
+		if failed == 0 {
+			drive.WriteTrailers(blocks, r.ExtentId, r.slot, firstBlock)
+			return make(drive.BlockStates, len(blocks)/drive.BlockSize), nil
+		}
+		r.failedSources |= failed
+	}
+	return nil, ctx.Err()
+}
+
+func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks []byte) (failed erasure.SlotSet) {
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	clear(blocks)
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for site := range erasure.SiteCount {
+		subset := r.sources.InSite(site)
+		if subset == 0 {
+			continue
+		}
+		// This node combines its own site. Elsewhere the node of a source does, which saves one transfer.
+		slots := slices.Collect(subset.All())
+		combinerSlot := slots[r.ExtentId%uint64(len(slots))]
+		nodeID, failedWithNode := r.NodeIds[combinerSlot], erasure.SlotSetOf(combinerSlot)
+		if site == erasure.SlotSite(r.slot) {
+			nodeID, failedWithNode = r.destination.NodeID, subset
+		}
+		requests.Go(func() {
+			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, nodeID, rpc.LaneRepair, &repairpb.PartialSumRequest{
+				Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(len(blocks) / drive.BlockSize), SourceSlots: uint64(r.sources), SubsetSlots: uint64(subset),
+			}, rpc.Payload{})
+			defer sum.Release()
+			r.countInterSiteBytes(erasure.SlotSetOf(combinerSlot), len(sum.Bytes))
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch failedSources := erasure.SlotSet(response.GetFailedSlots()) & subset; {
+			case failedSources != 0:
+				failed |= failedSources
+			case err != nil || len(sum.Bytes) != len(blocks):
+				failed |= failedWithNode
+			default:
+				subtle.XORBytes(blocks, blocks, sum.Bytes)
+			}
+		})
+	}
+	requests.Wait()
+	return failed
+}

@@ -1,0 +1,170 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// rebuild completes one shard file on a drive of this node. It takes each unit from the cheapest version
+// that passes verification: the file itself, which makes it resumable; the slot's present drive, during
+// a move; partial sums; and finally the valid blocks of all slots.
+type rebuild struct {
+	*target
+	destination drive.Shard
+	blockCount  uint32
+	missing     erasure.SlotSet
+	response    repairpb.RebuildResponse
+
+	existing, copied, decoded unitReader
+	sources, failedSources    erasure.SlotSet
+
+	// pending holds verified units that start at pendingBlock and are not written yet.
+	pending      *buffer.Buffer
+	pendingBlock uint32
+}
+
+func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRequest) (*repairpb.RebuildResponse, error) {
+	t, err := s.parseTarget(request.Target)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.rebuildLimit.acquire(ctx, t.Priority); err != nil {
+		return nil, err
+	}
+	defer s.rebuildLimit.release()
+	r := &rebuild{target: t, blockCount: request.BlockCount, missing: erasure.SlotSet(request.MissingSlots), destination: drive.Shard{
+		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
+	}}
+	if err := s.drives.FenceGroup(ctx, r.destination.Address, cluster.ExtentGroupID(t.ExtentId), request.GroupGeneration); err != nil {
+		return nil, err
+	}
+	existingBlockCount, err := s.drives.Sync(ctx, r.destination)
+	if err != nil {
+		return nil, err
+	}
+	r.existing = r.newFileReader(r.destination, min(existingBlockCount, r.blockCount))
+	if source := t.locateShard(t.slot); t.online.Contains(t.slot) && source != r.destination {
+		r.copied = r.newFileReader(source, r.blockCount)
+	}
+	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
+	defer r.releaseBuffers()
+	if err := r.rebuildUnits(ctx); err != nil {
+		return nil, fmt.Errorf("rebuild %v: %w", r.destination, err)
+	}
+	return &r.response, s.drives.Trim(ctx, r.destination, r.blockCount)
+}
+
+func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
+	reader := unitReader{extentID: r.ExtentId, slot: r.slot, endBlock: endBlock}
+	var failure error // A drive that failed once is not awaited again for every unit.
+	reader.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
+		if failure == nil {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			var read *buffer.Buffer
+			if read, states, failure = r.service.drives.ReadAvailable(ctx, r.class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize)); failure == nil {
+				copy(blocks, read.Bytes)
+				read.Release()
+			}
+		}
+		return states, failure
+	}
+	return reader
+}
+
+func (r *rebuild) rebuildUnits(ctx context.Context) error {
+	for position := uint32(0); position < r.blockCount; {
+		unit, err := r.existing.readUnit(ctx, position, r.blockCount)
+		nextPosition := position + uint32(len(unit)/drive.BlockSize)
+		if err != nil {
+			if unit, nextPosition, err = r.recoverUnit(ctx, position); err != nil {
+				return err
+			}
+			if unit == nil {
+				r.response.UndecodableBlockCount += nextPosition - position
+			} else if err := r.queueWrite(ctx, position, unit); err != nil {
+				return err
+			}
+		}
+		position = nextPosition
+	}
+	return r.writePending(ctx)
+}
+
+// recoverUnit returns the verified unit at position, or nil if it is undecodable, and the next position.
+func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uint32, error) {
+	// A reader reads ahead only as far as the cheaper ones are known to lack blocks.
+	gapEnd := r.existing.findGapEnd(position, r.blockCount)
+	for _, reader := range []*unitReader{&r.copied, &r.decoded} {
+		if unit, err := reader.readUnit(ctx, position, gapEnd); err == nil {
+			return unit, position + uint32(len(unit)/drive.BlockSize), nil
+		}
+		gapEnd = min(gapEnd, reader.findGapEnd(position, gapEnd))
+	}
+	// The sources that failed may be good for the next unit, and the buffered sums may be wrong.
+	r.decoded.discard()
+	r.sources, r.failedSources = 0, 0
+	return r.salvageUnit(ctx, position)
+}
+
+func (r *rebuild) queueWrite(ctx context.Context, position uint32, unit []byte) error {
+	if r.pending != nil {
+		pendingCount := uint32(len(r.pending.Bytes) / drive.BlockSize)
+		if position != r.pendingBlock+pendingCount || pendingCount >= windowBlocks {
+			if err := r.writePending(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	if r.pending == nil {
+		r.pending, r.pendingBlock = buffer.Get(int(min(r.blockCount-position, windowBlocks+extent.MaxUnitBlockCount))*drive.BlockSize), position
+		r.pending.Bytes = r.pending.Bytes[:0]
+	}
+	r.pending.Bytes = append(r.pending.Bytes, unit...)
+	return nil
+}
+
+func (r *rebuild) writePending(ctx context.Context) error {
+	pending := r.pending
+	if pending == nil {
+		return nil
+	}
+	r.pending = nil
+	defer pending.Release()
+	r.service.config.Hook.Reach(PointBeforeWrite)
+	if err := r.service.drives.WriteRepair(ctx, r.class, r.destination, r.pendingBlock, rpc.Payload{Buffer: pending, Bytes: pending.Bytes}); err != nil {
+		return err
+	}
+	r.service.metrics.writtenBytes.Add(float64(len(pending.Bytes)))
+	r.service.config.Hook.Reach(PointAfterWrite)
+	return nil
+}
+
+func (r *rebuild) releaseBuffers() {
+	r.existing.discard()
+	r.copied.discard()
+	r.decoded.discard()
+	r.pending.Release()
+}
+
+func (r *rebuild) findReachableSlots() (reachable erasure.SlotSet) {
+	for slot := range r.online.All() {
+		if r.service.drives.IsReachable(r.NodeIds[slot]) {
+			reachable = reachable.With(slot)
+		}
+	}
+	return reachable
+}
+
+// countInterSiteBytes records that each of slots sent byteCount bytes to this node.
+func (r *rebuild) countInterSiteBytes(slots erasure.SlotSet, byteCount int) {
+	r.service.metrics.interSiteBytes.Add(float64(slots.OutsideSite(erasure.SlotSite(r.slot)).Count() * byteCount))
+}

@@ -1,0 +1,261 @@
+package repair
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
+	for _, width := range []int{6, 12, 36} {
+		t.Run(fmt.Sprint(erasure.DefaultGeometry(width)), func(t *testing.T) {
+			runWithCluster(t, width, 1, func(f *fixture) {
+				stored := f.writeExtent(1, true, 1_100_000, 3_000_000, 4_000_000, 2_000_000, 2_500_000)
+				f.replaceSlots(1, 0, width-1)
+				f.requireRestored(stored, 0)
+				written, interSite := f.sumBytes()
+				if expected := 2 * len(stored.shards[0]); written != expected || interSite > expected*3/2 || width > 6 && interSite != expected {
+					f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestRebuildProceedsDuringSiteOutageAtZeroMargin(t *testing.T) {
+	runWithCluster(t, 36, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 500_000, 4000)
+		f.replaceSlots(1, 0, 1, 3, 4, 6, 9, 2)
+		f.cutOffSite(2)
+		f.requireRestored(stored, erasure.SlotSetOf(2))
+		if written, interSite := f.sumBytes(); written != interSite {
+			f.Errorf("%d bytes written and %d between sites, expected equal counts", written, interSite)
+		}
+	})
+}
+
+func TestRebuildSurvivesSiteCutOffBeforeControlNotices(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 4_000_000, 4_000_000)
+		f.replaceSlots(1, 0)
+		resume := f.pauseAt(PointAfterWrite)
+		f.Network.Isolate(3, 6, 9, 12, 5)
+		resume()
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestLostSiteIsRebuiltWithinInterSiteBudget(t *testing.T) {
+	runWithCluster(t, 36, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 300_000)
+		f.replaceSlots(1, slices.Collect(erasure.AllSlots(36).InSite(2).All())...)
+		f.requireRestored(stored, 0)
+		if written, interSite := f.sumBytes(); interSite > written*3/2 {
+			f.Errorf("%d bytes between sites for %d written, expected at most 1.5 times", interSite, written)
+		}
+	})
+}
+
+func TestTwoSiteExtentIsRebuilt(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		f.cutOffSite(1)
+		stored := f.writeExtent(1, true, 1_100_000, 3_000_000)
+		f.replaceSlots(1, 0, 5)
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestBackfillWritesOnlyDamagedUnitsWithinSeconds(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 2_000_000, 1_100_000, 2_000_000, 1_200_000, 2_000_000)
+		f.corruptBlock(stored, 4, stored.stripes[1].StripeBlock+1)
+		f.falsifyBlock(stored, 4, stored.stripes[3].StripeBlock)
+		f.table.ReportDamage(stored.Id, 1<<4)
+		start := time.Now()
+		f.requireRestored(stored, 0)
+		expected := int(stored.stripes[1].UnitBlockCount+stored.stripes[3].UnitBlockCount) * drive.BlockSize
+		if written, interSite := f.sumBytes(); written != expected || interSite != expected || time.Since(start) > 3*time.Second {
+			f.Errorf("%d bytes written and %d between sites in %v, expected %d within 3s", written, interSite, time.Since(start), expected)
+		}
+	})
+}
+
+func TestRebuildResumesAfterPowerLossOfDestination(t *testing.T) {
+	runWithCluster(t, 6, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 4_000_000)
+		f.replaceSlots(1, 0)
+		resume := f.pauseAt(PointAfterWrite)
+		destination := f.FindNode(stored.Id, 0)
+		crashed := destination.Memory.CrashClone()
+		f.Network.Isolate(destination.ID)
+		resume()
+		f.services[destination.ID].Close()
+		destination.Stop()
+		f.Network.Heal()
+		destination.Start(crashed)
+		f.startRepair(destination)
+		f.requireRestored(stored, 0)
+		if written, _ := f.sumBytes(); written != len(stored.shards[0])*2/3 {
+			f.Errorf("%d bytes were written after the restart, expected two thirds of %d", written, len(stored.shards[0]))
+		}
+	})
+}
+
+func TestWrongSourceWithValidTrailersIsNotPropagated(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
+		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2)
+		f.replaceSlots(1, 0)
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestDamageInEverySlotAtDifferentBlocksIsRepaired(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 400_000, 400_000)
+		for slot := range 12 {
+			f.corruptBlock(stored, slot, uint32(slot))
+		}
+		f.replaceSlots(1, 7)
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestUnrepairableStripeDoesNotBlockOtherStripesOrExtents(t *testing.T) {
+	for name, corruptSlotCount := range map[string]int{"header survives": 7, "header is lost": 12} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(f *fixture) {
+				damaged, intact := f.writeExtent(1, true, 50_000, 1_000_000, 50_000), f.writeExtent(1, true, 50_000)
+				for slot := range corruptSlotCount {
+					f.corruptBlock(damaged, slot, damaged.stripes[1].StripeBlock)
+				}
+				f.replaceSlots(1, 11)
+				f.requireRestored(intact, 0)
+				f.waitUntil("the extent is marked unrecoverable", func() bool { return f.getRow(damaged).Unrecoverable })
+				expected := bytes.Clone(damaged.shards[11])
+				clear(expected[damaged.stripes[1].StripeBlock*drive.BlockSize : damaged.stripes[2].StripeBlock*drive.BlockSize])
+				if !bytes.Equal(f.readShard(f.FindNode(damaged.Id, 11), damaged, 11), expected) || f.getRow(damaged).MissingSlots>>11 != 1 {
+					f.Errorf("row %v: expected slot 11 to stay missing and to hold exactly the other stripes", f.getRow(damaged))
+				}
+			})
+		})
+	}
+}
+
+func TestLowestMarginIsRepairedFirst(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		var extents []*storedExtent
+		for range 20 {
+			extents = append(extents, f.writeExtent(1, true, 20_000))
+		}
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = 16 << 10 })
+		weakest := extents[len(extents)-1]
+		f.table.ReportDamage(weakest.Id, 1<<11)
+		f.replaceSlots(1, 0)
+		f.waitUntil("the weakest extent gains a shard", func() bool { return erasure.SlotSet(f.getRow(weakest).MissingSlots).Count() < 2 })
+		if waiting := slices.DeleteFunc(extents, func(other *storedExtent) bool { return f.getRow(other).MissingSlots == 0 }); len(waiting) < 15 {
+			f.Errorf("%d extents were still degraded when the weakest was repaired, expected at least 15", len(waiting))
+		}
+	})
+}
+
+func TestRebuildOntoReplacedDriveIsNotRecorded(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000)
+		f.replaceSlots(1, 0)
+		resume := f.pauseAt(PointBeforeRecord)
+		f.replaceSlots(1, 0)
+		resume()
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestExtentOfDeadWriterIsSealedAndBackfilled(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, false, 100_000, 100_000)
+		f.requireNoError(f.Client.Trim(f.Context(), drive.LocateShard(f.Source.Map(), stored.Id, 2), stored.stripes[1].StripeBlock))
+		f.table.MarkWriterDead(1)
+		f.requireRestored(stored, 0)
+		if actual := f.getRow(stored).BlockCount; actual != stored.BlockCount {
+			f.Errorf("sealed at %d blocks, expected %d", actual, stored.BlockCount)
+		}
+	})
+}
+
+func TestMoveCopiesWithinSiteAndThenDeletesOldFile(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 3_000_000, 1_100_000, 3_000_000)
+		f.corruptBlock(stored, 3, stored.stripes[1].StripeBlock)
+		old, destination := f.FindNode(stored.Id, 3), f.addNode(3)
+		f.modifyGroup(1, func(group *clusterpb.Group) {
+			group.Generation++
+			group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 3, DestinationDriveId: destination.Address().DriveID}
+		})
+		f.waitUntil("the copy is recorded", func() bool { return f.getRow(stored).CopiedMoveId == 2 })
+		time.Sleep(3 * sweepInterval)
+		if !bytes.Equal(f.readShard(destination, stored, 3), stored.shards[3]) || f.readShard(old, stored, 3) == nil {
+			f.Fatal("expected both drives to hold the shard until the slot changes")
+		}
+		if _, interSite := f.sumBytes(); interSite != int(stored.stripes[1].UnitBlockCount)*drive.BlockSize {
+			f.Errorf("%d bytes between sites, expected only those of the corrupt unit", interSite)
+		}
+		f.modifyGroup(1, func(group *clusterpb.Group) {
+			group.Generation++
+			group.DriveIds[3], group.Move = destination.Address().DriveID, nil
+		})
+		f.waitUntil("the old file is deleted", func() bool { return f.readShard(old, stored, 3) == nil })
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestReplacedDriveKeepsItsFileUntilSlotIsRebuilt(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000)
+		old := f.FindNode(stored.Id, 0)
+		f.replaceSlots(1, 0)
+		f.FindNode(stored.Id, 0).Throttled.SetFull(true)
+		time.Sleep(3 * sweepInterval)
+		if f.readShard(old, stored, 0) == nil {
+			f.Fatal("the only copy of the shard was deleted")
+		}
+		f.FindNode(stored.Id, 0).Throttled.SetFull(false)
+		f.requireRestored(stored, 0)
+		f.waitUntil("the old file is deleted", func() bool { return f.readShard(old, stored, 0) == nil })
+	})
+}
+
+func TestPausedSweepCannotDeleteFileOfDriveThatRejoined(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000)
+		old := f.FindNode(stored.Id, 0)
+		f.replaceSlots(1, 0)
+		resume := f.pauseAt(PointBeforeStaleDelete)
+		f.table.ReplaceSlot(1, 0, old.Address().DriveID)
+		f.requireRestored(stored, 0)
+		resume()
+		time.Sleep(time.Second)
+		f.requireRestored(stored, 0)
+	})
+}
+
+func TestGroupFenceNeedsEnoughDrivesAndDoesNotWaitForDarkSite(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		group := f.modifyGroup(1, func(group *clusterpb.Group) { group.Generation++ })
+		fencer := NewGroupFencer(f.Client, f.Source)
+		f.Network.Isolate(3, 6, 9, 12, 1)
+		start := time.Now()
+		if err := fencer.FenceGroup(f.Context(), group); err != nil || time.Since(start) > fenceGracePeriod {
+			f.Errorf("fence without a site and a drive: error %v after %v", err, time.Since(start))
+		}
+		f.Network.Isolate(4, 7, 10)
+		if fencer.FenceGroup(f.Context(), group) == nil {
+			f.Error("fence succeeded although a two-site writer can avoid every fenced drive")
+		}
+	})
+}

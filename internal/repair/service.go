@@ -1,0 +1,148 @@
+// Package repair restores the redundancy of extents: it seals abandoned ones, completes missing shards,
+// copies slots that move, and deletes the files that a move or replacement leaves behind.
+//
+// A group's maintainer orders its extents by margin and asks the node of each destination drive to
+// rebuild one shard file. That node reads the sources in its own site, and obtains one partial sum from
+// another site in place of that site's shards. All progress is in shard files and extent rows.
+//
+// Invariants:
+//  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
+//  2. A missing bit is cleared, or a copy recorded, only after every unit of the file was verified and
+//     synced, and only if the group still has the generation and the drive that the rebuild used.
+//  3. A stale file is deleted only while its slot is complete elsewhere, and only at a generation at
+//     which its drive does not hold the slot. A rebuild first fences its destination at the current
+//     generation, so a delayed deletion cannot remove a file that has become current again.
+//  4. Every step is idempotent, so any number of nodes may believe that they are the maintainer.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// Crash and pause points of repair.
+const (
+	PointBeforeWrite       fault.Point = "repair.before_write"
+	PointAfterWrite        fault.Point = "repair.after_write"
+	PointBeforeRecord      fault.Point = "repair.before_record"
+	PointBeforeStaleDelete fault.Point = "repair.before_stale_delete"
+)
+
+// FaultPoints lists the points that this package reaches.
+var FaultPoints = []fault.Point{PointBeforeWrite, PointAfterWrite, PointBeforeRecord, PointBeforeStaleDelete}
+
+const (
+	// pollInterval is the period with which a maintainer asks control for work.
+	pollInterval = 2 * time.Second
+	// callTimeout bounds one call to control or to a drive, including its wait in the drive's scheduler.
+	callTimeout = 30 * time.Second
+	// maxRebuilds and maxPartialSums bound the work of one node. A partial sum holds one window of each
+	// source in a site, at most 12 MiB with the 18+18 code.
+	maxRebuilds    = 8
+	maxPartialSums = 16
+)
+
+var (
+	rebuildMethod    = rpc.NewMethod[repairpb.RebuildRequest, repairpb.RebuildResponse](600, "repair.Rebuild")
+	partialSumMethod = rpc.NewMethod[repairpb.PartialSumRequest, repairpb.PartialSumResponse](601, "repair.PartialSum")
+)
+
+// Sealer seals an extent whose writer cannot. *extent.Sealer implements it.
+type Sealer interface {
+	Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Transport  *rpc.Transport
+	Source     cluster.Source
+	Table      cluster.ExtentTable
+	Sealer     Sealer
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Hook       fault.Hook
+}
+
+// Service performs the repair work of one storage node.
+type Service struct {
+	config                        Config
+	drives                        *drive.Client
+	metrics                       *metrics
+	rebuildLimit, partialSumLimit *prioritySemaphore
+	cancel                        context.CancelFunc
+	workers                       sync.WaitGroup
+}
+
+// Start registers the RPC handlers and starts the background work.
+func Start(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{
+		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
+		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), cancel: cancel,
+	}
+	rebuildMethod.Handle(config.Transport, s.handleRebuild)
+	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)
+	s.workers.Go(func() { newDispatcher(s).run(ctx) })
+	s.workers.Go(func() { s.runSeals(ctx) })
+	s.workers.Go(func() { s.runSweeps(ctx) })
+	return s
+}
+
+// Close stops the background work. Running handlers end when the transport is closed.
+func (s *Service) Close() {
+	rebuildMethod.Unregister(s.config.Transport)
+	partialSumMethod.Unregister(s.config.Transport)
+	s.cancel()
+	s.workers.Wait()
+}
+
+// listMaintainedGroups returns the IDs of the groups whose maintainer is this node.
+func (s *Service) listMaintainedGroups(clusterMap *cluster.Map) []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Groups)), func(groupID uint32) bool {
+		return clusterMap.GroupMaintainer(clusterMap.Groups[groupID]) != s.config.Transport.NodeID()
+	})
+}
+
+func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter cluster.ExtentFilter) (rows []*clusterpb.Extent, err error) {
+	if len(groupIDs) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err = cluster.VisitExtents(ctx, s.config.Table, cluster.ExtentQuery{GroupIDs: groupIDs, Filter: filter}, func(row *clusterpb.Extent) error {
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, err
+}
+
+func (s *Service) logFailure(ctx context.Context, message string, err error, attributes ...any) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

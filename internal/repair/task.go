@@ -1,0 +1,147 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// taskTimeout bounds one attempt. The next attempt keeps the units that were written.
+	taskTimeout = 30 * time.Minute
+	// copyPriority places every copy after every rebuild, whose priority is its margin.
+	copyPriority = erasure.MaxWidth + 1
+)
+
+// task is the next step for one extent. An extent has one task at a time: each finished shard raises
+// its margin, which may put other extents first, and is one more local source for the next shard.
+type task struct {
+	row         *clusterpb.Extent
+	group       *clusterpb.Group
+	online      erasure.SlotSet
+	slot        int
+	destination drive.Address
+	isCopy      bool // The destination is that of the group's move.
+	priority    int32
+	class       drive.Class
+}
+
+func findOnlineSlots(clusterMap *cluster.Map, group *clusterpb.Group) (online erasure.SlotSet) {
+	for slot, driveID := range group.GetDriveIds() {
+		if clusterMap.IsDriveOnline(driveID) {
+			online = online.With(slot)
+		}
+	}
+	return online
+}
+
+// planTask returns nil if nothing can be done for row. After failures, failureCount selects another
+// step, so that one bad destination does not block the others.
+func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) *task {
+	geometry, group := erasure.Geometry(row.Geometry), clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
+	if row.State != clusterpb.Extent_SEALED || row.BlockCount == 0 || group == nil {
+		return nil
+	}
+	t := &task{row: row, group: group, online: findOnlineSlots(clusterMap, group), class: drive.ClassRepair}
+	missing := erasure.SlotSet(row.MissingSlots) & geometry.Slots()
+	slots := slices.Collect((missing & t.online).All())
+	stepCount := len(slots)
+	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
+		stepCount++
+	}
+	if stepCount == 0 {
+		return nil
+	}
+	if step := failureCount % stepCount; step == len(slots) {
+		t.isCopy, t.slot, t.priority = true, int(group.Move.Slot), copyPriority
+		t.destination = drive.LocateDrive(clusterMap, group.Move.DestinationDriveId)
+		return t
+	}
+	// Extents start at different slots, so that all replaced drives of a group are written at once.
+	t.slot = slots[(uint64(failureCount%stepCount)+row.Id)%uint64(len(slots))]
+	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
+	available := t.online &^ missing
+	t.priority = int32(geometry.Margin(available))
+	switch {
+	case geometry.Margin(available) <= max(geometry.DataShards()/6, 1):
+		t.class = drive.ClassRepairCritical
+	case !geometry.IsDurable(available):
+		t.class = drive.ClassRepairUrgent
+	}
+	return t
+}
+
+func (t *task) buildRequest(clusterMap *cluster.Map) *repairpb.RebuildRequest {
+	target := &repairpb.Target{
+		ExtentId: t.row.Id, Geometry: t.row.Geometry, Slot: uint32(t.slot), Class: uint32(t.class), Priority: t.priority,
+		DriveIds: make([]uint64, len(t.group.DriveIds)), NodeIds: make([]uint32, len(t.group.DriveIds)),
+	}
+	for slot := range t.online.All() {
+		address := drive.LocateDrive(clusterMap, t.group.DriveIds[slot])
+		target.DriveIds[slot], target.NodeIds[slot] = address.DriveID, address.NodeID
+	}
+	return &repairpb.RebuildRequest{
+		Target: target, DestinationDriveId: t.destination.DriveID, GroupGeneration: t.group.Generation,
+		BlockCount: t.row.BlockCount, MissingSlots: t.row.MissingSlots,
+	}
+}
+
+// runTask returns the extent's new row, or nil if it no longer exists.
+func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, error) {
+	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
+	defer cancel()
+	geometry, response := erasure.Geometry(t.row.Geometry), &repairpb.RebuildResponse{}
+	if geometry.Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
+		var err error
+		if response, err = rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map())); err != nil {
+			return t.row, err
+		}
+	}
+	s.config.Hook.Reach(PointBeforeRecord)
+	modify := func(row *clusterpb.Extent) bool { return t.recordCompletion(s.config.Source.Map(), row) }
+	var incompleteErr error
+	if response.UndecodableBlockCount > 0 {
+		incompleteErr = fmt.Errorf("%w: %d blocks, with no answer from slots %v", erasure.ErrTooFewShards, response.UndecodableBlockCount, erasure.SlotSet(response.UnansweredSlots))
+		modify = func(row *clusterpb.Extent) bool {
+			isNew := !row.Unrecoverable && response.UnansweredSlots == 0 && row.State == clusterpb.Extent_SEALED
+			row.Unrecoverable = true
+			return isNew
+		}
+	}
+	row, err := cluster.ModifyExtent(ctx, s.config.Table, t.row, modify)
+	switch {
+	case errors.Is(err, cluster.ErrExtentNotFound):
+		return nil, nil
+	case err != nil:
+		return t.row, fmt.Errorf("record result: %w", err)
+	}
+	return row, incompleteErr
+}
+
+// recordCompletion modifies row unless the group has changed. clusterMap is at least as new as row, and
+// a later slot change gives the row a new revision, which rejects the update.
+func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
+	group := clusterMap.Groups[t.group.Id]
+	switch {
+	case row.State != clusterpb.Extent_SEALED || group.Generation != t.group.Generation:
+		return false
+	case t.isCopy && group.Move.EqualVT(t.group.Move):
+		row.CopiedMoveId = group.Move.Id
+		return true
+	case !t.isCopy && group.DriveIds[t.slot] == t.destination.DriveID:
+		row.MissingSlots &^= 1 << t.slot
+		row.Unrecoverable = row.Unrecoverable && row.MissingSlots != 0
+		return true
+	default:
+		return false
+	}
+}
