@@ -18,7 +18,7 @@ import (
 
 const (
 	// DefaultReadBackConcurrency and DefaultRetryTimeout apply to the zero values of ReadBackConfig.
-	DefaultReadBackConcurrency = 256
+	DefaultReadBackConcurrency = 1024
 	DefaultRetryTimeout        = 30 * time.Second
 
 	readBackRetryInterval = 250 * time.Millisecond

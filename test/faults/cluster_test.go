@@ -1,0 +1,199 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/test/fixture"
+)
+
+const (
+	siteCount = 3
+	siteRTT   = 20 * time.Millisecond
+	firstPort = 17100
+	// recoveryTimeout bounds the time from the end of a fault until the cluster serves again.
+	recoveryTimeout = 90 * time.Second
+)
+
+// member is one node of a testCluster.
+type member struct {
+	devcluster.NodeDescription
+	site int
+	// faults is what the node's current process was last told to inject.
+	faults  node.Faults
+	running bool
+}
+
+// testCluster is a development cluster and the record of everything that clients did to it.
+type testCluster struct {
+	*devcluster.Cluster
+	t         *testing.T
+	directory string
+	members   []*member
+	target    bench.Target
+	// expectedExits holds the names of the nodes that the test is stopping.
+	expectedExits sync.Map
+
+	histories []history.History
+	outages   []history.Outage
+}
+
+// startCluster starts 3 sites of 4 nodes with 3 drives each. The exit of a node that the test did not stop fails the test.
+func startCluster(t *testing.T, settings map[string]string) *testCluster {
+	c := &testCluster{t: t}
+	var err error
+	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	c.requireSuccess(err)
+	t.Cleanup(c.removeDirectory)
+	basePort, release, err := fixture.ReservePorts(firstPort)
+	c.requireSuccess(err)
+	t.Cleanup(release)
+	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
+		Layout:        devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), Settings: settings},
+		DataDirectory: c.directory,
+		Executable:    executable,
+		OnNodeExit: func(name string, state *os.ProcessState) {
+			if _, expected := c.expectedExits.LoadAndDelete(name); !expected {
+				t.Errorf("%s: node %s exited by itself with %v", c.formatTime(), name, state)
+			}
+		},
+	})
+	c.requireSuccess(err)
+	t.Cleanup(c.Stop)
+	description := c.Describe()
+	c.target = bench.Target{Endpoints: description.Endpoints, Region: description.Region, Bucket: description.Bucket,
+		AccessKey: description.AccessKey, SecretKey: description.SecretKey}
+	for index, described := range description.Nodes {
+		c.members = append(c.members, &member{NodeDescription: described, site: index % siteCount, running: true})
+	}
+	return c
+}
+
+func (c *testCluster) removeDirectory() {
+	if c.t.Failed() && *workDirectory != "" {
+		c.t.Logf("logs, histories and data are kept in %s", c.directory)
+	} else if err := os.RemoveAll(c.directory); err != nil {
+		c.t.Error(err)
+	}
+}
+
+func (c *testCluster) requireSuccess(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatalf("%s: %v", c.formatTime(), err)
+	}
+}
+
+// formatTime returns the current time as the node logs and the history show it.
+func (c *testCluster) formatTime() string {
+	now := time.Now()
+	return fmt.Sprintf("%s (%.3f)", now.Format("15:04:05.000"), float64(now.UnixMilli())/1e3)
+}
+
+func (c *testCluster) logEvent(format string, arguments ...any) {
+	c.t.Helper()
+	c.t.Logf("%s %s", c.formatTime(), fmt.Sprintf(format, arguments...))
+}
+
+// waitUntil polls check until it returns nil, and fails the test with its last error after timeout.
+func (c *testCluster) waitUntil(timeout time.Duration, check func() error) {
+	c.t.Helper()
+	deadline := time.Now().Add(timeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			c.requireSuccess(fmt.Errorf("timeout after %s: %w", timeout, err))
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+func (c *testCluster) selectMembers(include func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !include(m) })
+}
+
+func (c *testCluster) selectSite(site int) []*member {
+	return c.selectMembers(func(m *member) bool { return m.site == site })
+}
+
+func (c *testCluster) selectOthers(excluded []*member) []*member {
+	return c.selectMembers(func(m *member) bool { return !slices.Contains(excluded, m) })
+}
+
+func listNames(members []*member) (names []string) {
+	for _, m := range members {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+func listEndpoints(members []*member) (endpoints []string) {
+	for _, m := range members {
+		endpoints = append(endpoints, m.Endpoint)
+	}
+	return endpoints
+}
+
+// stopNodes signals all the nodes at once and waits for their exit.
+func (c *testCluster) stopNodes(signal syscall.Signal, members ...*member) {
+	var group sync.WaitGroup
+	for _, m := range members {
+		m.running, m.faults = false, node.Faults{}
+		c.expectedExits.Store(m.Name, true)
+		group.Go(func() {
+			if err := c.StopNode(m.Name, signal); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (c *testCluster) startNodes(members ...*member) {
+	for _, m := range members {
+		c.requireSuccess(c.StartNode(m.Name))
+		m.running = true
+	}
+}
+
+func (c *testCluster) signalNodes(signal syscall.Signal, members ...*member) {
+	for _, m := range members {
+		c.requireSuccess(c.SignalNode(m.Name, signal))
+	}
+}
+
+func (c *testCluster) waitUntilReady(members ...*member) {
+	c.t.Helper()
+	for _, m := range members {
+		c.waitUntil(recoveryTimeout, func() error { return c.CheckReady(context.Background(), m.Name) })
+	}
+}
+
+// updateFaults changes the injected faults of running nodes.
+func (c *testCluster) updateFaults(members []*member, update func(*member, *node.Faults)) {
+	c.t.Helper()
+	for _, m := range members {
+		update(m, &m.faults)
+		c.waitUntil(recoveryTimeout, func() error { return c.SetFaults(context.Background(), m.Name, m.faults) })
+	}
+}
+
+// blockTraffic drops everything that the senders send to the receivers.
+func (c *testCluster) blockTraffic(senders, receivers []*member) {
+	c.updateFaults(senders, func(_ *member, faults *node.Faults) {
+		faults.BlockedPeers = append(faults.BlockedPeers, listNames(receivers)...)
+	})
+}
+
+func (c *testCluster) resolvePath(name string) string { return filepath.Join(c.directory, name) }

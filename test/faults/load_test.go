@@ -1,0 +1,111 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/workload"
+	"github.com/tristore/tristore/internal/history"
+)
+
+// requestTimeout exceeds the gateways' own deadlines, so that a hung request differs from a refused one.
+const requestTimeout = 45 * time.Second
+
+// newWorkload returns small PUTs of new keys under one date, with reads, deletes, overwrites of contended keys and paginated LISTs.
+func newWorkload() workload.Specification {
+	specification, _ := workload.LookupPreset("contended")
+	return specification
+}
+
+// load is an open loop that runs until it is stopped.
+type load struct {
+	cluster *testCluster
+	cancel  context.CancelFunc
+	done    sync.WaitGroup
+
+	measurements *result.Result
+	histories    []history.History
+	err          error
+}
+
+// recordHistory passes a new history file to record, and returns what it wrote.
+func (c *testCluster) recordHistory(record func(file io.Writer) error) ([]history.History, error) {
+	file, err := os.Create(c.resolvePath(time.Now().Format("150405.000000") + ".history"))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(record(file), file.Close()); err != nil {
+		return nil, err
+	}
+	return history.ReadFiles(file.Name())
+}
+
+func (c *testCluster) startLoad(specification workload.Specification, putRate float64) *load {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	started := &load{cluster: c, cancel: cancel}
+	config := bench.Config{Target: c.target, Workload: specification, Timeout: requestTimeout, Steps: []bench.Step{{Rate: putRate, Duration: 24 * time.Hour}}}
+	started.done.Go(func() {
+		started.histories, started.err = c.recordHistory(func(file io.Writer) (err error) {
+			config.History = file
+			started.measurements, err = bench.Run(ctx, config)
+			return err
+		})
+	})
+	c.t.Cleanup(started.done.Wait)
+	return started
+}
+
+// stop waits for the requests in flight, adds the history to the cluster's record, and returns the figures of the load.
+func (l *load) stop() result.StepSummary {
+	c := l.cluster
+	c.t.Helper()
+	l.cancel()
+	l.done.Wait()
+	c.requireSuccess(l.err)
+	c.histories = append(c.histories, l.histories...)
+	c.requireSuccess(l.measurements.WriteFile(c.resolvePath(l.measurements.Start.Local().Format("150405.000000") + ".result")))
+	summary := l.measurements.Summarize()
+	var text strings.Builder
+	summary.WriteText(&text)
+	c.logEvent("load ended: %s", &text)
+	if summary.WrongAnswerCount > 0 {
+		c.t.Errorf("the load received %d wrong answers", summary.WrongAnswerCount)
+	}
+	if len(summary.Steps) == 0 || summary.Steps[0].PutsPerSecond == 0 {
+		c.t.Fatal("no PUT was acknowledged")
+	}
+	return summary.Steps[0]
+}
+
+// beginOutage starts an interval in which every gateway but those of failed must keep P4. The returned function ends it.
+func (c *testCluster) beginOutage(failed []*member) (end func()) {
+	start := time.Now().UnixNano()
+	return func() {
+		c.outages = append(c.outages, history.Outage{Start: start, End: time.Now().UnixNano(), FailedEndpoints: listEndpoints(failed)})
+	}
+}
+
+// verifyHistory reads and lists every key through the running nodes, and checks the cluster's whole record.
+func (c *testCluster) verifyHistory() *history.Report {
+	c.t.Helper()
+	config := bench.ReadBackConfig{Target: c.target, Concurrency: chooseSize(64, 1024), Timeout: requestTimeout, RetryTimeout: recoveryTimeout}
+	config.Target.Endpoints = listEndpoints(c.selectMembers(func(m *member) bool { return m.running }))
+	histories, err := c.recordHistory(func(file io.Writer) error { return bench.ReadBack(c.t.Context(), config, c.histories, file) })
+	c.requireSuccess(err)
+	c.histories = append(c.histories, histories...)
+	report := history.Check(history.Options{RequireReadBack: true, Outages: c.outages}, c.histories...)
+	if err := report.Err(); err != nil {
+		c.requireSuccess(fmt.Errorf("the history violates the promises:\n%w", err))
+	}
+	c.logEvent("history checked: %d operations, %d keys read back, %d key observations by LIST, %d operations in outages, %d ambiguous reads",
+		report.OperationCount, report.ReadBackKeyCount, report.ListObservationCount, report.OutageOperationCount, report.AmbiguousReadCount)
+	return report
+}

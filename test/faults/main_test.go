@@ -1,0 +1,44 @@
+// Package faults tests clusters of real processes under load while nodes, links, drives and clocks fail.
+//
+// Every test records what its clients sent and received, reads all keys back, and checks the record
+// with package history. Short versions run by default; docs/durability.md has the commands of the
+// full-size ones.
+package faults
+
+import (
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/tristore/tristore/test/fixture"
+)
+
+var (
+	fullSize      = flag.Bool("faults.full", false, "run the scenarios at full size, and check P4 from the first instant of each outage")
+	scheduleCount = flag.Int("faults.schedules", 0, "number of random fault schedules to run")
+	firstSeed     = flag.Uint64("faults.seed", 1, "seed of the first random fault schedule")
+	workDirectory = flag.String("faults.directory", "", "parent of the clusters' directories, in which those of failed tests are kept (default: a temporary directory)")
+)
+
+// executable is the tristore binary. TestMain sets it.
+var executable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "tristore-faults-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		executable, err = fixture.BuildExecutable(directory)
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// chooseSize returns full with -faults.full, and otherwise short.
+func chooseSize[T any](short, full T) T {
+	if *fullSize {
+		return full
+	}
+	return short
+}

@@ -1,0 +1,117 @@
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/history"
+)
+
+// countSplits returns the number of index splits in the logs of all nodes.
+func (c *testCluster) countSplits() (splitCount int) {
+	for _, m := range c.members {
+		log, err := os.ReadFile(c.LogPath(m.Name))
+		c.requireSuccess(err)
+		splitCount += strings.Count(string(log), "index range split")
+	}
+	return splitCount
+}
+
+// startScenario starts a cluster and a load of five times the range write limit, and returns once the index has split under it.
+func startScenario(t *testing.T, putRate int) (*testCluster, *load) {
+	c := startCluster(t, map[string]string{"range_write_limit": fmt.Sprint(putRate / 5), "disable_presplit": "true"})
+	specification := newWorkload()
+	specification.PageSize = chooseSize(50, 1000)
+	specification.Mix[history.List] = chooseSize(2, 0.2)
+	running := c.startLoad(specification, float64(putRate))
+	c.waitUntil(recoveryTimeout, func() error {
+		if c.countSplits() == 0 {
+			return fmt.Errorf("no split at %d PUT/s", putRate)
+		}
+		return nil
+	})
+	time.Sleep(chooseSize(time.Second, 10*time.Second))
+	return c, running
+}
+
+func TestHotPrefixSplitsUnderLoad(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 20_000))
+	figures := running.stop()
+	c.verifyHistory()
+	if *fullSize && (figures.Total.SuccessCount != figures.Total.OfferedCount || c.countSplits() < 2) {
+		t.Errorf("%d of %d requests succeeded with %d splits, expected all with several", figures.Total.SuccessCount, figures.Total.OfferedCount, c.countSplits())
+	}
+}
+
+func TestKillAllNodesUnderLoad(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 10_000))
+	c.stopNodes(syscall.SIGKILL, c.members...)
+	c.startNodes(c.members...)
+	c.waitUntilReady(c.members...)
+	time.Sleep(chooseSize(0, 5*time.Second))
+	running.stop()
+	c.verifyHistory()
+}
+
+func TestKillAllNodesAndRestartTwoSites(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 10_000))
+	c.stopNodes(syscall.SIGKILL, c.members...)
+	running.stop()
+	c.startNodes(c.selectOthers(c.selectSite(0))...)
+	c.verifyHistory()
+}
+
+// chooseFullest returns the candidate with the most bytes in the files that getDirectory and pattern select.
+func chooseFullest[T any](candidates []T, getDirectory func(T) string, pattern string) T {
+	return slices.MaxFunc(candidates, func(a, b T) int {
+		return cmp.Compare(measureDirectory(getDirectory(a), pattern), measureDirectory(getDirectory(b), pattern))
+	})
+}
+
+// loseSiteAndDataDrive kills a site and destroys the fullest data drive of the next one.
+func (c *testCluster) loseSiteAndDataDrive(site int) {
+	var drives []string
+	for _, m := range c.selectSite((site + 1) % siteCount) {
+		drives = append(drives, m.Drives...)
+	}
+	drive := chooseFullest(drives, func(drive string) string { return drive }, "shards")
+	c.logEvent("kill site %d and destroy %s", site+1, drive)
+	c.stopNodes(syscall.SIGKILL, c.selectSite(site)...)
+	c.destroyDirectory(drive)
+}
+
+// observeOutage keeps the load running, and at full size checks P4 on the gateways other than those of failed.
+func (c *testCluster) observeOutage(failed []*member) {
+	if *fullSize {
+		defer c.beginOutage(failed)()
+	}
+	time.Sleep(chooseSize(2*time.Second, 15*time.Second))
+}
+
+func TestLoseSiteAndDataDrive(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 5_000))
+	c.loseSiteAndDataDrive(0)
+	c.observeOutage(c.selectSite(0))
+	running.stop()
+	c.verifyHistory()
+}
+
+func TestLoseSiteAndIndexDrive(t *testing.T) {
+	c, running := startScenario(t, chooseSize(200, 5_000))
+	// The store with the most bytes is a voter, not a spare.
+	voter := chooseFullest(c.selectSite(1), func(m *member) string { return m.IndexDirectory }, "/index/")
+	failed := append(c.selectSite(0), voter)
+	c.logEvent("kill site 1, and restart %s with an empty index directory", voter.Name)
+	c.stopNodes(syscall.SIGKILL, failed...)
+	c.emptyDirectory(voter.IndexDirectory)
+	c.startNodes(voter)
+	c.observeOutage(failed)
+	running.stop()
+	c.verifyHistory()
+}

@@ -1,0 +1,129 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench/workload"
+	"github.com/tristore/tristore/internal/history"
+)
+
+const (
+	episodeCount    = 10
+	schedulePutRate = 300
+)
+
+// newScheduleSettings shortens every background period, so that splits, seals, rebuilds, scrubbing,
+// collection and voter replacement all run during the faults.
+func newScheduleSettings() map[string]string {
+	return map[string]string{
+		"range_write_limit": "150", "range_max_bytes": "1MiB", "extent_max_age": "10s", "epoch_interval": "2s",
+		"writer_lease": "6s", "rebuild_delay": "8s", "voter_replacement_delay": "6s", "collection_interval": "3s",
+		"quarantine_period": "1s", "scrub_period": "20s", "audit_period": "30s", "scrub_bytes_per_second": "0", "abandoned_upload_age": "60s",
+	}
+}
+
+// newScheduleWorkload leaves enough garbage for compaction, and has a few objects that span stripes and parts.
+func newScheduleWorkload() workload.Specification {
+	specification := newWorkload()
+	specification.Mix = workload.Mix{history.Put: 45, history.Get: 30, history.Head: 5, history.Delete: 17, history.List: 3}
+	specification.Sizes = workload.Sizes{{Share: 0.99, Minimum: 8, Maximum: 8000}, {Share: 0.0098, Minimum: 60e3, Maximum: 300e3}, {Share: 0.0002, Minimum: 4e6, Maximum: 10e6}}
+	specification.ContendedShare, specification.ContendedKeyCount, specification.PageSize = 0.3, 50, 200
+	specification.DateChangeInterval = 50 * time.Second
+	return specification
+}
+
+// schedule injects a seeded sequence of faults.
+//
+// Faults that end can hit any nodes, in any number. Permanent damage stays within what P1 promises:
+// any drives of victimSite and extraDrive; and either any index directories of victimSite, or one rollback there.
+type schedule struct {
+	*testCluster
+	random     *rand.Rand
+	victimSite int
+	extraDrive drive
+	// rollsBackIndex selects the kind of index damage, and indexRolledBack records that the rollback happened.
+	rollsBackIndex, indexRolledBack bool
+}
+
+type drive struct {
+	owner     *member
+	directory string
+}
+
+func TestRandomFaultSchedules(t *testing.T) {
+	if *scheduleCount == 0 {
+		t.Skip("each schedule takes about three minutes; enable with -faults.schedules=N")
+	}
+	for seed := *firstSeed; seed < *firstSeed+uint64(*scheduleCount); seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runSchedule(t, seed) })
+	}
+}
+
+func runSchedule(t *testing.T, seed uint64) {
+	s := &schedule{testCluster: startCluster(t, newScheduleSettings()), random: rand.New(rand.NewPCG(seed, 0))}
+	s.victimSite, s.rollsBackIndex = s.random.IntN(siteCount), s.random.IntN(2) == 0
+	s.extraDrive = s.chooseDrive(s.selectOthers(s.selectSite(s.victimSite)))
+	running := s.startLoad(newScheduleWorkload(), schedulePutRate)
+	time.Sleep(3 * time.Second)
+	start := time.Now()
+	for range episodeCount {
+		s.runEpisode()
+	}
+	s.logEvent("faults ended after %.0f s", time.Since(start).Seconds())
+	running.stop()
+	s.verifyHistory()
+}
+
+func (s *schedule) chooseDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(s.random.Int64N(int64(maximum-minimum)))
+}
+
+func (s *schedule) chooseDrive(members []*member) drive {
+	owner := chooseOne(s.random, members)
+	return drive{owner, chooseOne(s.random, owner.Drives)}
+}
+
+// runEpisode injects one to three overlapping faults, ends them, and waits until every node is ready.
+// A single fault that the cluster must mask is checked against P4.
+func (s *schedule) runEpisode() {
+	faults := s.chooseFaults([]int{1, 1, 2, 3}[s.random.IntN(4)])
+	endOutage := func() {}
+	for _, injected := range faults {
+		s.logEvent("inject: %s", injected.description)
+		if len(faults) == 1 && injected.isMasked {
+			endOutage = s.beginOutage(injected.failedGateways)
+		}
+		injected.inject()
+		time.Sleep(s.chooseDuration(0, 2*time.Second))
+	}
+	time.Sleep(s.chooseDuration(time.Second, 12*time.Second))
+	endOutage()
+	for _, injected := range slices.Backward(faults) {
+		if injected.end != nil {
+			s.logEvent("end: %s", injected.description)
+			injected.end()
+			time.Sleep(s.chooseDuration(0, time.Second))
+		}
+	}
+	s.waitUntilReady(s.members...)
+	time.Sleep(s.chooseDuration(2*time.Second, 4*time.Second))
+}
+
+// chooseFaults returns up to count faults in the order of injection. Those that stop or pause nodes come last and
+// share no node, so that every other fault finds all nodes running when it starts and when it ends.
+func (s *schedule) chooseFaults(count int) []fault {
+	var faults []fault
+	var stopped []*member
+	for range count {
+		chosen := chooseOne(s.random, s.listFaultConstructors())()
+		if !slices.ContainsFunc(chosen.stoppedNodes, func(m *member) bool { return slices.Contains(stopped, m) }) {
+			faults, stopped = append(faults, chosen), append(stopped, chosen.stoppedNodes...)
+		}
+	}
+	slices.SortStableFunc(faults, func(a, b fault) int { return min(len(a.stoppedNodes), 1) - min(len(b.stoppedNodes), 1) })
+	return faults
+}
