@@ -1,0 +1,236 @@
+package objects
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/object"
+)
+
+func TestGatewayPausedUntilItsExtentIsDeletedCannotCommit(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const pausedGateway = 11
+		reached, resume := f.pauseAt(object.PointBeforeCommit)
+		result := make(chan error, 1)
+		go func() { result <- f.putThrough(f.Node(pausedGateway).Store, "late", generateBytes(1, 100_000)) }()
+		<-reached
+		if f.countShardBytes() == 0 {
+			t.Fatal("no shard was written before the commit")
+		}
+		f.Network.Isolate(f.ListNodeIDs(pausedGateway)...)
+		time.Sleep(30 * time.Second)
+		f.Network.Heal()
+		f.waitUntilDrivesAreEmpty()
+		resume()
+		requireError(t, <-result, index.ErrBelowEpochFloor)
+		f.requireAbsent("late")
+		f.requireNoDanglingEntry()
+	})
+}
+
+func TestLeaseOfSlowUploadHoldsTheCollectorBack(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		reached, resume := f.pauseAt(object.PointAfterFirstRecord)
+		data, result := generateBytes(1, 2<<20), make(chan error, 1)
+		go func() { result <- f.putThrough(f.store(), "slow", data) }()
+		<-reached
+		time.Sleep(30 * time.Second)
+		resume()
+		requireError(t, <-result, nil)
+		f.waitUntilCollected()
+		f.requireContent(1, "slow", data)
+	})
+}
+
+// writeSparseExtent stores "kept" in an extent whose other records are deleted.
+func (f *fixture) writeSparseExtent() (kept []byte, extentID uint64) {
+	kept = generateBytes(1, 50_000)
+	f.putObject("kept", kept)
+	f.putObject("deleted", generateBytes(2, 500_000))
+	extentID = f.getFirstLocator("kept").ExtentId
+	if other := f.getFirstLocator("deleted").ExtentId; other != extentID {
+		f.t.Fatalf("the objects are in extents %x and %x, expected one extent", extentID, other)
+	}
+	f.deleteObject("deleted")
+	return kept, extentID
+}
+
+func TestCompactionReturnsSpaceAndStaleReaderResolvesTheKeyAgain(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		kept, extentID := f.writeSparseExtent()
+		stale := f.getObject("kept")
+		f.waitUntilDeleted(extentID)
+		f.waitUntilCollected()
+		if total := f.countShardBytes(); total > 3*int64(len(kept)) {
+			t.Fatalf("the drives hold %d bytes for an object of %d bytes", total, len(kept))
+		}
+		var actual bytes.Buffer
+		requireError(t, f.Node(1).Store.WriteRange(t.Context(), &actual, stale, 0, stale.Size), nil)
+		if !bytes.Equal(actual.Bytes(), kept) {
+			t.Fatal("the stale reader returned other bytes")
+		}
+		f.deleteObject("kept")
+		f.waitUntilDrivesAreEmpty()
+		requireError(t, f.Node(2).Store.WriteRange(t.Context(), &actual, stale, 0, stale.Size), object.ErrConflict)
+	})
+}
+
+func TestOverwriteDuringRewriteWins(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		reached, resume := f.pauseAt(gc.PointBeforeRelocate)
+		_, extentID := f.writeSparseExtent()
+		<-reached
+		replacement := generateBytes(3, 50_000)
+		f.putObject("kept", replacement)
+		resume()
+		f.waitUntilDeleted(extentID)
+		f.waitUntilCollected()
+		f.requireContent(1, "kept", replacement)
+	})
+}
+
+func TestSelfCopyOfStaleRowKeepsRewrittenLocators(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		kept, extentID := f.writeSparseExtent()
+		stale := f.getObject("kept")
+		f.waitUntilDeleted(extentID)
+		_, err := f.store().ReplaceMetadata(t.Context(), stale, object.Metadata{ContentType: "image/heic"})
+		requireError(t, err, nil)
+		f.requireNoDanglingEntry()
+		f.requireContent(1, "kept", kept)
+	})
+}
+
+func TestCollectorCutOffDuringItsScanDeletesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		reached, resume := f.pauseAt(gc.PointAfterFloor)
+		kept, _ := f.writeSparseExtent()
+		collector := <-reached
+		f.Network.Isolate(f.ListNodeIDs(collector)...)
+		resume()
+		time.Sleep(45 * time.Second)
+		f.Network.Heal()
+		f.waitUntilCollected()
+		f.requireNoDanglingEntry()
+		f.requireContent(1, "kept", kept)
+	})
+}
+
+func TestPartsSurviveCollectionAndRepeatedCompletion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		address, data := f.toAddress("video"), generateBytes(1, object.MinPartSize+1000)
+		uploadID, err := f.store().CreateUpload(t.Context(), address, object.Upload{})
+		requireError(t, err, nil)
+		completion := object.Completion{Size: -1}
+		for i, partData := range [][]byte{data[:object.MinPartSize], data[object.MinPartSize:], generateBytes(2, 900_000)} {
+			part, err := f.store().PutPart(t.Context(), address, uploadID, i+1, newContent(partData))
+			requireError(t, err, nil)
+			completion.Parts = append(completion.Parts, part)
+		}
+		completion.Parts = completion.Parts[:2]
+		f.waitUntilCollected()
+		results := make(chan error)
+		for gatewayIndex := range 3 {
+			go func() {
+				_, err := f.Node(gatewayIndex).Store.CompleteUpload(t.Context(), address, uploadID, completion)
+				results <- err
+			}()
+		}
+		for range 3 {
+			requireError(t, <-results, nil)
+		}
+		requireError(t, f.store().AbortUpload(t.Context(), address, uploadID), object.ErrNoSuchUpload)
+		f.waitUntilCollected()
+		f.requireContent(1, "video", data)
+	})
+}
+
+func TestAbandonedUploadIsAbortedAndReclaimed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		address := f.toAddress("video")
+		uploadID, err := f.store().CreateUpload(t.Context(), address, object.Upload{})
+		requireError(t, err, nil)
+		_, err = f.store().PutPart(t.Context(), address, uploadID, 1, newContent(generateBytes(1, 100_000)))
+		requireError(t, err, nil)
+		time.Sleep(25 * time.Second)
+		_, _, _, err = f.store().GetUpload(t.Context(), address, uploadID, 0, 1)
+		requireError(t, err, nil)
+		f.waitUntilDrivesAreEmpty()
+		_, _, _, err = f.store().GetUpload(t.Context(), address, uploadID, 0, 1)
+		requireError(t, err, object.ErrNoSuchUpload)
+	}, "abandoned_upload_age=30s")
+}
+
+func TestExtentOfSiteOutageIsReencodedAfterTheSiteReturns(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.Kill(f.ListSite(2)...)
+		data := generateBytes(1, 200_000)
+		f.putObject("outage", data)
+		time.Sleep(30 * time.Second)
+		twoSite := f.getFirstLocator("outage")
+		if _, lacksSite := erasure.Geometry(twoSite.Geometry).ExcludedSite(); !lacksSite {
+			t.Fatalf("geometry is %v during the outage", erasure.Geometry(twoSite.Geometry))
+		}
+		f.Start(f.ListSite(2)...)
+		f.waitUntilDeleted(twoSite.ExtentId)
+		if actual := erasure.Geometry(f.getFirstLocator("outage").Geometry); actual != erasure.DefaultGeometry(12) {
+			t.Fatalf("geometry is %v after the outage", actual)
+		}
+		f.requireContent(2, "outage", data)
+	})
+}
+
+func TestAuditReportsDanglingEntryByKey(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("intact", generateBytes(1, 1000))
+		row := &indexpb.Object{Size: 1, Etag: make([]byte, 16), Locators: []*clusterpb.Locator{{ExtentId: cluster.ExtentID(1, 1<<40), Length: 1}}}
+		_, err := f.Node(0).Index.Put(t.Context(), index.Key{BucketID: f.BucketID, Name: "dangling"}, f.Node(0).Control.Map().Header.Epoch, row, index.Conditions{})
+		requireError(t, err, nil)
+		if report := f.audit(); report.KeyCount != 2 || report.DanglingCount != 1 || report.Dangling[0].Key != "dangling" {
+			t.Fatalf("report is %+v, expected the key dangling out of 2", report)
+		}
+	})
+}
+
+func TestAuditRecoversRecordFromWronglyQuarantinedExtent(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		data := generateBytes(1, 1000)
+		f.putObject("key", data)
+		f.waitUntilCollected()
+		row, err := f.Node(0).Control.GetExtent(t.Context(), f.getFirstLocator("key").ExtentId)
+		requireError(t, err, nil)
+		_, err = cluster.ModifyExtent(t.Context(), f.Node(0).Control, row, func(row *clusterpb.Extent) bool {
+			row.State, row.QuarantinedMs = clusterpb.Extent_QUARANTINED, time.Now().UnixMilli()
+			return true
+		})
+		requireError(t, err, nil)
+		f.waitUntilDeleted(row.Id)
+		f.requireContent(1, "key", data)
+	}, "quarantine_period=15s", "audit_period=10s")
+}
+
+func TestDeletedBucketReleasesIncompleteUploads(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		for i := range 3 {
+			address := f.toAddress(fmt.Sprint("video", i))
+			uploadID, err := f.store().CreateUpload(t.Context(), address, object.Upload{})
+			requireError(t, err, nil)
+			_, err = f.store().PutPart(t.Context(), address, uploadID, 1, newContent(generateBytes(1, 10_000)))
+			requireError(t, err, nil)
+		}
+		f.putObject("photo", generateBytes(2, 10))
+		requireError(t, f.store().DeleteBucket(t.Context(), f.BucketID), object.ErrBucketNotEmpty)
+		f.deleteObject("photo")
+		requireError(t, f.store().DeleteBucket(t.Context(), f.BucketID), nil)
+		requireError(t, f.putThrough(f.Node(1).Store, "photo", generateBytes(3, 10)), object.ErrNoSuchBucket)
+		f.waitUntilDrivesAreEmpty()
+	})
+}
