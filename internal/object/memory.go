@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/tristore/tristore/internal/extent"
 )
 
 // memoryTimeout is how long a request queues for memory before it is refused.
@@ -16,8 +14,12 @@ const memoryTimeout = 5 * time.Second
 // memoryBudget bounds the bytes of records in memory. A request waits for memory only while it
 // holds none, so requests cannot deadlock. Further records of a request draw on a separate
 // lookahead share without waiting, so large transfers cannot starve small ones.
+//
+// A slow client holds its reservation for a long time. Reservations above smallRecordSize
+// therefore have their own share too, and slow clients with large bodies delay only each other.
 type memoryBudget struct {
-	required  *semaphore.Weighted
+	small     *semaphore.Weighted
+	large     *semaphore.Weighted
 	lookahead *semaphore.Weighted
 }
 
@@ -27,23 +29,32 @@ type reservation struct {
 	size  int64
 }
 
-func newMemoryBudget(size int64) *memoryBudget {
+// newMemoryBudget gives half of size to small reservations, and the rest to large ones and lookahead.
+func newMemoryBudget(size, largeBytes int64) *memoryBudget {
 	return &memoryBudget{
-		required:  semaphore.NewWeighted(max(size-size/3, extent.MaxRecordSize)),
-		lookahead: semaphore.NewWeighted(size / 3),
+		small:     semaphore.NewWeighted(max(size/2, smallRecordSize)),
+		large:     semaphore.NewWeighted(largeBytes),
+		lookahead: semaphore.NewWeighted(max(size/2-largeBytes, 0)),
 	}
 }
 
 // reserve waits for size bytes. The caller holds no other reservation.
 func (b *memoryBudget) reserve(ctx context.Context, size int) (reservation, error) {
-	if !b.required.TryAcquire(int64(size)) {
+	share := b.small
+	if size > smallRecordSize {
+		if memory, ok := b.tryReserveLookahead(size); ok {
+			return memory, nil
+		}
+		share = b.large
+	}
+	if !share.TryAcquire(int64(size)) {
 		ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 		defer cancel()
-		if err := b.required.Acquire(ctx, int64(size)); err != nil {
+		if err := share.Acquire(ctx, int64(size)); err != nil {
 			return reservation{}, fmt.Errorf("%w: wait for %d bytes of buffer memory: %w", ErrSlowDown, size, err)
 		}
 	}
-	return reservation{b.required, int64(size)}, nil
+	return reservation{share, int64(size)}, nil
 }
 
 // tryReserveLookahead reserves size bytes if the lookahead share has them now.

@@ -12,6 +12,9 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
+// shortSegmentSize is what a large download reads at a time while memory is scarce.
+const shortSegmentSize = 256 << 10
+
 // Object is one version of an object. It holds no resources.
 type Object struct {
 	Info
@@ -120,8 +123,8 @@ func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segme
 			lookahead = s.extendLookahead(ctx, lookahead[1:], segments[1:])
 			read = <-result
 		} else {
-			memory, err := s.downloadMemory.reserve(ctx, segments[0].length)
-			if err != nil {
+			var memory reservation
+			if segments, memory, err = s.reserveFirstSegment(ctx, segments, written); err != nil {
 				return written, err
 			}
 			lookahead = s.extendLookahead(ctx, nil, segments[1:])
@@ -138,6 +141,22 @@ func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segme
 		written += int64(segments[0].length)
 	}
 	return written, nil
+}
+
+// reserveFirstSegment reserves memory for segments[0]. If the response is large and the lookahead
+// share is taken, it splits off a short first segment, so that a stalled client, such as a paused
+// video player, holds little of the memory that other requests wait for.
+func (s *Store) reserveFirstSegment(ctx context.Context, segments []segment, writtenBytes int64) ([]segment, reservation, error) {
+	first := segments[0]
+	if first.length > shortSegmentSize && (first.length > smallRecordSize || len(segments) > 1 || writtenBytes > 0) {
+		if memory, ok := s.downloadMemory.tryReserveLookahead(first.length); ok {
+			return segments, memory, nil
+		}
+		segments = slices.Replace(segments, 0, 1, segment{first.locator, first.offset, shortSegmentSize},
+			segment{first.locator, first.offset + shortSegmentSize, first.length - shortSegmentSize})
+	}
+	memory, err := s.downloadMemory.reserve(ctx, segments[0].length)
+	return segments, memory, err
 }
 
 // extendLookahead starts reads of the segments after the first len(lookahead), while memory is free.

@@ -66,9 +66,10 @@ func NewStore(config Config) *Store {
 		config.BufferBytes = DefaultBufferBytes
 	}
 	return &Store{
-		config:         config,
-		uploadMemory:   newMemoryBudget(config.BufferBytes / 2),
-		downloadMemory: newMemoryBudget(config.BufferBytes / 2),
+		config:       config,
+		uploadMemory: newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, extent.MaxRecordSize)),
+		// Downloads never wait for a large reservation: they read a shorter segment.
+		downloadMemory: newMemoryBudget(config.BufferBytes/2, 0),
 	}
 }
 
