@@ -33,7 +33,7 @@ func TestDigestsMatchPublishedCheckValues(t *testing.T) {
 
 func TestCombine(t *testing.T) {
 	data := make([]byte, 300_000)
-	rand.NewChaCha8([32]byte{1}).Read(data)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(data)
 	boundaries := []int{0, 1, 1, 70_001, 299_000, len(data)}
 	for _, algorithm := range Algorithms() {
 		var parts []Part

@@ -25,14 +25,14 @@ func newObjectHandler(size int) http.HandlerFunc {
 		header["ETag"] = []string{`"d41d8cd98f00b204e9800998ecf8427e"`}
 		header["x-amz-request-id"] = []string{"0123456789abcdef"}
 		if request.Method == http.MethodPut {
-			io.Copy(io.Discard, request.Body)
+			_, _ = io.Copy(io.Discard, request.Body)
 			return
 		}
 		header["Content-Length"] = length
 		header["Content-Type"] = []string{"image/jpeg"}
 		header["Last-Modified"] = []string{"Fri, 08 Jan 2027 00:00:00 GMT"}
 		if request.Method == http.MethodGet {
-			writer.Write(content)
+			_, _ = writer.Write(content)
 		}
 	}
 }
@@ -63,11 +63,11 @@ func BenchmarkServers(b *testing.B) {
 				if serverName == "http1" {
 					server := NewServer(options)
 					defer server.Close()
-					go server.Serve(listener)
+					go func() { _ = server.Serve(listener) }()
 				} else {
 					server := &http.Server{Handler: options.Handler, ReadHeaderTimeout: options.HeadTimeout, IdleTimeout: options.IdleTimeout}
 					defer server.Close()
-					go server.Serve(standardListener)
+					go func() { _ = server.Serve(standardListener) }()
 				}
 				runBenchmarkClients(b, dial, workload.method, workload.size)
 			})

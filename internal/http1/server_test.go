@@ -35,7 +35,7 @@ func newTestOptions(handler http.HandlerFunc) Options {
 func writeText(writer http.ResponseWriter, status int, text string) {
 	writer.Header().Set("Content-Length", strconv.Itoa(len(text)))
 	writer.WriteHeader(status)
-	io.WriteString(writer, text)
+	_, _ = io.WriteString(writer, text)
 }
 
 // echoRequest answers with the method, path and body, or with 403 for the path /deny.
@@ -146,7 +146,7 @@ func TestSmallResponseIsOneWrite(t *testing.T) {
 	socket := serveScript(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Length", "16384")
 		for range 4 {
-			writer.Write(make([]byte, 4096))
+			_, _ = writer.Write(make([]byte, 4096))
 		}
 	}, nextRequest)
 	if socket.writeCount != 1 || socket.output.Len() < 16384 {
@@ -158,7 +158,7 @@ func TestIncompleteResponseClosesConnection(t *testing.T) {
 	for name, finish := range map[string]func(){"return": func() {}, "abort": func() { panic(http.ErrAbortHandler) }, "panic": func() { panic("defect") }} {
 		socket := serveScript(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Length", "200000")
-			writer.Write(make([]byte, 100_000))
+			_, _ = writer.Write(make([]byte, 100_000))
 			finish()
 		}, nextRequest+nextRequest)
 		if actual := summarizeResponses(&socket.output); actual != "200 truncated" {
@@ -223,7 +223,7 @@ func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := NewServer(newTestOptions(echoRequest))
 		defer server.Close()
-		io.WriteString(connectPipe(server), nextRequest)
+		_, _ = io.WriteString(connectPipe(server), nextRequest)
 		time.Sleep(31 * time.Second)
 		if count := server.ConnectionCount(); count != 0 {
 			t.Fatalf("%d connections, expected 0", count)
@@ -239,7 +239,7 @@ func TestConnectionLimit(t *testing.T) {
 		defer server.Close()
 		sendRequest := func() string {
 			client := connectPipe(server)
-			io.WriteString(client, putHead+"Connection: close\r\n\r\n")
+			_, _ = io.WriteString(client, putHead+"Connection: close\r\n\r\n")
 			return summarizeResponses(client)
 		}
 		first := connectPipe(server)
@@ -259,7 +259,7 @@ func TestShutdownFinishesActiveRequestAndClosesIdleConnection(t *testing.T) {
 		server := NewServer(newTestOptions(echoRequest))
 		defer server.Close()
 		idle, active := connectPipe(server), connectPipe(server)
-		io.WriteString(active, putHead+"Content-Length: 1\r\n\r\n")
+		_, _ = io.WriteString(active, putHead+"Content-Length: 1\r\n\r\n")
 		synctest.Wait()
 		result := make(chan error)
 		go func() { result <- server.Shutdown(context.Background()) }()
@@ -268,7 +268,7 @@ func TestShutdownFinishesActiveRequestAndClosesIdleConnection(t *testing.T) {
 			t.Errorf("idle connection: responses = %q", actual)
 		}
 		synctest.Wait()
-		io.WriteString(active, "a")
+		_, _ = io.WriteString(active, "a")
 		if actual := summarizeResponses(active); actual != "200 PUT /a a" {
 			t.Errorf("active connection: responses = %q", actual)
 		}
@@ -289,10 +289,10 @@ func TestLargeBodiesOverTLS(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }()
 	for _, size := range []int{0, 20_000, 100_000, 3_000_000} {
 		content := make([]byte, size)
-		rand.NewChaCha8([32]byte{}).Read(content)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 		response, err := certificateSource.Client().Post(fmt.Sprintf("https://%s/a", listener.Addr()), "", io.MultiReader(bytes.NewReader(content)))
 		if err != nil {
 			t.Fatal(err)
@@ -319,7 +319,7 @@ func FuzzRequestAgreesWithNetHTTP(f *testing.F) {
 		serveScript(func(_ http.ResponseWriter, request *http.Request) {
 			content, err := io.ReadAll(request.Body)
 			if prefix, _ := reference.Peek(2); string(prefix) == "\r\n" {
-				reference.Discard(2)
+				_, _ = reference.Discard(2)
 			}
 			expected, expectedErr := http.ReadRequest(reference)
 			if expectedErr != nil {

@@ -114,7 +114,8 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 
 func parseCopySource(header string) (bucketName, key string, err error) {
 	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	// As in S3, "+" is a space here. s5cmd relies on that.
+	path, err := url.QueryUnescape(escapedPath)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
 		return "", "", errInvalidArgument.withMessage("x-amz-copy-source is %.200q, expected a percent-encoded BUCKET/KEY.", header)

@@ -1,0 +1,60 @@
+package clients_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/tristore/tristore/test/fixture"
+)
+
+func testMinioGo(t *testing.T, cluster *fixture.Cluster) {
+	const bucket = "minio-go"
+	transport, err := cluster.NewTransport()
+	checkError(t, err)
+	endpoint, err := url.Parse(cluster.Endpoints[1])
+	checkError(t, err)
+	newClient := func(useTrailers bool) *minio.Client {
+		client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4(cluster.AccessKey, cluster.SecretKey, ""),
+			Secure: endpoint.Scheme == "https", Transport: transport, TrailingHeaders: useTrailers})
+		checkError(t, err)
+		return client
+	}
+	ctx, files, client := t.Context(), generateFiles(), newClient(false)
+	checkError(t, client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{}))
+	// Over HTTP, an explicit checksum selects signed chunks with a signed trailer.
+	for uploader, options := range map[*minio.Client]minio.PutObjectOptions{client: {}, newClient(true): {Checksum: minio.ChecksumCRC32C}} {
+		for key, content := range files {
+			_, err := uploader.PutObject(ctx, bucket, key, bytes.NewReader(content), int64(len(content)), options)
+			checkError(t, err)
+			object, err := client.GetObject(ctx, bucket, key, minio.GetObjectOptions{})
+			checkError(t, err)
+			actual, err := io.ReadAll(object)
+			checkError(t, err)
+			expectBytes(t, key, actual, content)
+		}
+	}
+
+	listedCount := 0
+	for object := range client.ListObjects(ctx, bucket, minio.ListObjectsOptions{Recursive: true, MaxKeys: 3}) {
+		checkError(t, object.Err)
+		presigned, err := client.PresignedGetObject(ctx, bucket, object.Key, time.Hour, nil)
+		checkError(t, err)
+		expectBytes(t, object.Key, download(t, &http.Client{Transport: transport}, presigned.String()), files[object.Key])
+		listedCount++
+	}
+	if listedCount != len(files) {
+		t.Fatalf("listed %d objects, expected %d", listedCount, len(files))
+	}
+
+	for failure := range client.RemoveObjects(ctx, bucket, client.ListObjects(ctx, bucket, minio.ListObjectsOptions{Recursive: true}), minio.RemoveObjectsOptions{}) {
+		checkError(t, failure.Err)
+	}
+	checkError(t, client.RemoveBucket(ctx, bucket))
+}

@@ -1,0 +1,36 @@
+"""Copies the directory "source" through a bucket to "restored", and resumes an upload with a presigned URL."""
+
+import os
+import pathlib
+import urllib.request
+
+import boto3
+import botocore.config
+
+BUCKET = "boto3"
+endpoint_url = os.environ["AWS_ENDPOINT_URL"]
+client = boto3.client("s3", endpoint_url=endpoint_url)
+bucket = boto3.resource("s3", endpoint_url=endpoint_url).Bucket(BUCKET)
+
+client.create_bucket(Bucket=BUCKET)
+for path in pathlib.Path("source").rglob("*.*"):
+    key = str(path.relative_to("source"))
+    client.upload_file(str(path), BUCKET, "original/" + key, ExtraArgs={"Metadata": {"camera": "test"}})
+    client.copy({"Bucket": BUCKET, "Key": "original/" + key}, BUCKET, "restored/" + key)
+    assert client.head_object(Bucket=BUCKET, Key="original/" + key)["Metadata"] == {"camera": "test"}
+for summary in bucket.objects.filter(Prefix="restored/").page_size(3):
+    pathlib.Path(summary.key).parent.mkdir(parents=True, exist_ok=True)
+    client.download_file(BUCKET, summary.key, summary.key)
+
+client.create_multipart_upload(Bucket=BUCKET, Key="resumed")
+(listed_upload,) = client.list_multipart_uploads(Bucket=BUCKET)["Uploads"]
+upload = {"Bucket": BUCKET, "Key": listed_upload["Key"], "UploadId": listed_upload["UploadId"]}
+presigner = boto3.client("s3", endpoint_url=endpoint_url, config=botocore.config.Config(signature_version="s3v4"))
+url = presigner.generate_presigned_url("upload_part", Params={**upload, "PartNumber": 1})
+urllib.request.urlopen(urllib.request.Request(url, data=b"content", method="PUT"))
+parts = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]} for part in client.list_parts(**upload)["Parts"]]
+client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+assert client.get_object(Bucket=BUCKET, Key="resumed")["Body"].read() == b"content"
+
+bucket.objects.all().delete()
+bucket.delete()
