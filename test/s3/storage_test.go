@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,14 +63,19 @@ func (c client) visitDriveFiles(visit func(path string) error) {
 	}
 }
 
+// containsMarker returns false for a file that was deleted.
+func containsMarker(path, marker string) bool {
+	content, _ := os.ReadFile(path)
+	return bytes.Contains(content, []byte(marker))
+}
+
 // findShardFiles returns the files of all drives that contain marker.
 func (c client) findShardFiles(marker string) (paths []string) {
 	c.visitDriveFiles(func(path string) error {
-		content, err := os.ReadFile(path)
-		if bytes.Contains(content, []byte(marker)) {
+		if containsMarker(path, marker) {
 			paths = append(paths, path)
 		}
-		return err
+		return nil
 	})
 	return paths
 }
@@ -81,7 +87,15 @@ func (c client) waitUntilStored(marker string) {
 
 func (c client) waitUntilReclaimed(marker string) {
 	c.t.Helper()
-	waitUntil(c.t, "no drive has the marker", func() bool { return len(c.findShardFiles(marker)) == 0 })
+	var paths []string
+	waitUntil(c.t, "no drive has the marker", func() bool {
+		// A full scan is slow, so it runs only when the files of the previous one no longer have the marker.
+		if slices.ContainsFunc(paths, func(path string) bool { return containsMarker(path, marker) }) {
+			return false
+		}
+		paths = c.findShardFiles(marker)
+		return len(paths) == 0
+	})
 }
 
 func TestCase18InterruptedOverwriteIsInvisibleAndReclaimed(t *testing.T) {
