@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,6 +78,7 @@ func startTransports(b *testing.B, nodeCount uint32) map[uint32]*rpc.Transport {
 }
 
 func startBenchmarkCell(b *testing.B, modifySettings func(*clusterpb.Settings)) *benchmarkCell {
+	debug.SetGCPercent(300) // As in a server.
 	cell, source := &benchmarkCell{b: b, directory: b.TempDir()}, indextest.NewSource(1)
 	source.ModifyHeader(func(header *clusterpb.Header) { modifySettings(header.Settings) })
 	for nodeID, transport := range startTransports(b, uint32(indextest.CellSize+*gatewayCount)) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -218,9 +219,9 @@ func TestParentRejectsKeysThatItNoLongerOwns(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.split("k")
 		parent := f.locate("a")
-		command, err := (&indexpb.Command{FormatVersion: indexpb.FormatVersion, Batches: []*indexpb.WriterBatch{{Mutations: []*indexpb.Mutation{{
+		command, err := rangestate.EncodeCommand(&indexpb.WriterBatch{Mutations: []*indexpb.Mutation{{
 			Kind: indexpb.Mutation_PUT, Key: indexkey.Encode(bucketID, "m"), Epoch: epoch, Row: indexpb.EncodeRow(makeObject(1)),
-		}}}}}).MarshalVT()
+		}}})
 		f.expectSuccess(err)
 		results, err := f.Server(parent.LeaderNodeId).Host().Propose(f.ctx, parent.RangeId, command)
 		f.expectSuccess(err)

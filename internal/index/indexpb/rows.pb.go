@@ -642,7 +642,7 @@ func (x *WriterResults) GetStatuses() []byte {
 	return nil
 }
 
-// ResultRecord is a checkpoint of all writer results, or the changes of one command since then.
+// ResultRecord is a checkpoint of all writer results, or the changes of one log entry since then.
 type ResultRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	CheckpointNumber uint64                 `protobuf:"varint,1,opt,name=checkpoint_number,json=checkpointNumber,proto3" json:"checkpoint_number,omitempty"`

@@ -706,11 +706,11 @@ func (x *WriterBatch) GetMutations() []*Mutation {
 	return nil
 }
 
-// Command is the payload of one Raft entry.
+// Command is what a leader proposes. Concurrent commands share a Raft entry.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Batches       []*WriterBatch         `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batch         *WriterBatch           `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,9 +752,9 @@ func (x *Command) GetFormatVersion() uint32 {
 	return 0
 }
 
-func (x *Command) GetBatches() []*WriterBatch {
+func (x *Command) GetBatch() *WriterBatch {
 	if x != nil {
-		return x.Batches
+		return x.Batch
 	}
 	return nil
 }
@@ -1808,10 +1808,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
-	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"g\n" +
+	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"c\n" +
 	"\aCommand\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
-	"\abatches\x18\x02 \x03(\v2\x1b.tristore.index.WriterBatchR\abatches\"\xed\x02\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
+	"\x05batch\x18\x02 \x01(\v2\x1b.tristore.index.WriterBatchR\x05batch\"\xed\x02\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1983,7 +1983,7 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	25, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	4,  // 8: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	8,  // 9: tristore.index.Command.batches:type_name -> tristore.index.WriterBatch
+	8,  // 9: tristore.index.Command.batch:type_name -> tristore.index.WriterBatch
 	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
 	10, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status

@@ -182,13 +182,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.FormatVersion = m.FormatVersion
-	if rhs := m.Batches; rhs != nil {
-		tmpContainer := make([]*WriterBatch, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Batches = tmpContainer
-	}
+	r.Batch = m.Batch.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -826,22 +820,8 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
-	if len(this.Batches) != len(that.Batches) {
+	if !this.Batch.EqualVT(that.Batch) {
 		return false
-	}
-	for i, vx := range this.Batches {
-		vy := that.Batches[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &WriterBatch{}
-			}
-			if q == nil {
-				q = &WriterBatch{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1875,17 +1855,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Batches) > 0 {
-		for iNdEx := len(m.Batches) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Batches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
+	if m.Batch != nil {
+		size, err := m.Batch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
@@ -3035,11 +3013,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.FormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
-	if len(m.Batches) > 0 {
-		for _, e := range m.Batches {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Batch != nil {
+		l = m.Batch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4421,7 +4397,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Batches", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Batch", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4448,8 +4424,10 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Batches = append(m.Batches, &WriterBatch{})
-			if err := m.Batches[len(m.Batches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Batch == nil {
+				m.Batch = &WriterBatch{}
+			}
+			if err := m.Batch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

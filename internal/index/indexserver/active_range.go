@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tristore/tristore/internal/index/batching"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
 )
@@ -23,7 +22,6 @@ const (
 // activeRange is the leader's volatile state of a range that has recently had requests.
 type activeRange struct {
 	id           uint64
-	proposals    *batching.Queue[*submission]
 	pendingCount atomic.Int64
 	readCount    atomic.Uint64 // Since the last measurement.
 	writtenBytes atomic.Uint64 // Since the last size check.
@@ -59,7 +57,6 @@ func (s *Server) findActiveRange(rangeID uint64) *activeRange {
 	defer s.mutex.Unlock()
 	if active = s.activeRanges[rangeID]; active == nil {
 		active = &activeRange{id: rangeID}
-		active.proposals = batching.NewQueue(func(submissions []*submission, finish func()) { s.propose(active, submissions, finish) })
 		s.activeRanges[rangeID] = active
 	}
 	return active

@@ -7,12 +7,9 @@ import (
 	"github.com/tristore/tristore/internal/index/rangestate"
 )
 
-// submission is the admitted mutations of one request for one range.
-type submission struct {
-	batch   *indexpb.WriterBatch
+// commandOutcome is the outcome of the command that holds one range's share of a request.
+type commandOutcome struct {
 	indexes []int
-	done    chan<- *submission // Has room for every submission of the request.
-
 	results []indexpb.Result
 	err     error
 }
@@ -26,9 +23,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		return response, nil
 	}
 
-	done, pendingCount := make(chan *submission, len(shares)), 0
+	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {
-		if s.submit(request, share, response, done) {
+		if s.propose(request, share, response, done) {
 			pendingCount++
 		}
 	}
@@ -50,8 +47,8 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	return response, nil
 }
 
-// submit queues the mutations of share that the range admits, and reports whether there are any.
-func (s *Server) submit(request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- *submission) bool {
+// propose proposes the mutations of share that the range admits, and reports whether there are any.
+func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- commandOutcome) bool {
 	setStatus(response, share.indexes, indexpb.Status_OVERLOADED)
 	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor.GroupId)
 	admitted, plan := active.admit(request.Mutations, share.indexes, s.config.Source.Map().Settings().RangeWriteLimit, s.host.IsSpaceLow())
@@ -65,47 +62,29 @@ func (s *Server) submit(request *indexpb.WriterBatch, share *rangeShare, respons
 	}
 	setStatus(response, admitted, indexpb.Status_UNKNOWN)
 	batch := &indexpb.WriterBatch{WriterId: request.WriterId, Watermark: request.Watermark, Mutations: make([]*indexpb.Mutation, len(admitted))}
-	byteCount := 0
 	for j, i := range admitted {
 		batch.Mutations[j] = request.Mutations[i]
-		byteCount += len(request.Mutations[i].Key) + len(request.Mutations[i].Row)
 	}
-	active.writtenBytes.Add(uint64(byteCount))
-	active.proposals.Add(&submission{batch: batch, indexes: admitted, done: done}, byteCount)
+	deliverOutcome := func(result any, err error) {
+		active.pendingCount.Add(-int64(len(admitted)))
+		results, _ := result.([]indexpb.Result)
+		done <- commandOutcome{admitted, results, err}
+	}
+	if command, err := rangestate.EncodeCommand(batch); err != nil {
+		deliverOutcome(nil, err)
+	} else {
+		active.writtenBytes.Add(uint64(len(command)))
+		s.host.ProposeAsync(active.id, command, deliverOutcome)
+	}
 	return true
 }
 
-// propose replicates submissions as one command.
-func (s *Server) propose(active *activeRange, submissions []*submission, finish func()) {
-	batches := make([]*indexpb.WriterBatch, len(submissions))
-	for i, submission := range submissions {
-		batches[i] = submission.batch
-	}
-	deliverResults := func(result any, err error) {
-		results, _ := result.([]indexpb.Result)
-		for _, submission := range submissions {
-			active.pendingCount.Add(-int64(len(submission.indexes)))
-			if submission.err = err; err == nil {
-				submission.results, results = results[:len(submission.indexes)], results[len(submission.indexes):]
-			}
-			submission.done <- submission
-		}
-		finish()
-	}
-	command, err := rangestate.EncodeCommand(batches)
-	if err != nil {
-		deliverResults(nil, err)
+func (o commandOutcome) copyResults(response *indexpb.Response) {
+	if o.err != nil {
+		setStatus(response, o.indexes, convertError(o.err))
 		return
 	}
-	s.host.ProposeAsync(active.id, command, deliverResults)
-}
-
-func (s *submission) copyResults(response *indexpb.Response) {
-	if s.err != nil {
-		setStatus(response, s.indexes, convertError(s.err))
-		return
-	}
-	for j, i := range s.indexes {
-		response.Results[i] = &s.results[j]
+	for j, i := range o.indexes {
+		response.Results[i] = &o.results[j]
 	}
 }

@@ -97,7 +97,7 @@ func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request 
 		ParentRangeId: descriptor.GroupId, ParentGeneration: descriptor.Generation,
 	}
 	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RECORD_SPLIT, Key: descriptor.StartKey, Row: indexpb.EncodeRow(record)}
-	command, err := rangestate.EncodeCommand([]*indexpb.WriterBatch{{Mutations: []*indexpb.Mutation{mutation}}})
+	command, err := rangestate.EncodeCommand(&indexpb.WriterBatch{Mutations: []*indexpb.Mutation{mutation}})
 	if err == nil {
 		s.host.ProposeAsync(descriptor.GroupId, command, func(any, error) {})
 	}

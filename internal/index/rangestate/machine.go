@@ -28,7 +28,9 @@ type Machine struct {
 	epochFloor uint64
 	markers    map[uint64]*indexpb.BucketMarker
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
-	rowKey     []byte       // Scratch space.
+	// Scratch space.
+	rowKey          []byte
+	discardedResult indexpb.Result
 	// appliedCount counts the mutations of every range of the store.
 	appliedCount *atomic.Uint64
 }
@@ -47,9 +49,9 @@ func Load(view *replication.View, appliedCount *atomic.Uint64) (*Machine, error)
 	})
 }
 
-// EncodeCommand returns the command that applies batches in order.
-func EncodeCommand(batches []*indexpb.WriterBatch) ([]byte, error) {
-	return (&indexpb.Command{FormatVersion: indexpb.FormatVersion, Batches: batches}).MarshalVT()
+// EncodeCommand returns the command that applies the mutations of batch in order.
+func EncodeCommand(batch *indexpb.WriterBatch) ([]byte, error) {
+	return (&indexpb.Command{FormatVersion: indexpb.FormatVersion, Batch: batch}).MarshalVT()
 }
 
 // Apply implements replication.StateMachine. The proposer's result is a []indexpb.Result with one
@@ -69,42 +71,37 @@ func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 			return nil, err
 		}
 	}
-	mutationCount := 0
-	for _, writerBatch := range command.Batches {
-		mutationCount += len(writerBatch.Mutations)
-	}
-	m.appliedCount.Add(uint64(mutationCount))
+	mutations := command.Batch.GetMutations()
+	m.appliedCount.Add(uint64(len(mutations)))
 	var results []indexpb.Result
 	if batch.IsProposer() {
-		results = make([]indexpb.Result, mutationCount)
+		results = make([]indexpb.Result, len(mutations))
 	}
 
-	previousFloor, resultIndex := m.epochFloor, 0
-	var discarded indexpb.Result
-	for _, writerBatch := range command.Batches {
-		writer := m.results.beginWriter(writerBatch)
-		for _, mutation := range writerBatch.Mutations {
-			change := change{machine: m, batch: batch, mutation: mutation, result: &discarded}
-			if results != nil {
-				change.result = &results[resultIndex]
-				resultIndex++
-			}
-			var err error
-			if change.result.Status, err = change.applyOnce(writer); err != nil {
-				return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
-			}
+	previousFloor, writer := m.epochFloor, m.results.beginCommand(batch, command.Batch)
+	for i, mutation := range mutations {
+		change := change{machine: m, batch: batch, mutation: mutation, result: &m.discardedResult}
+		if results != nil {
+			change.result = &results[i]
+		}
+		var err error
+		if change.result.Status, err = change.applyOnce(writer); err != nil {
+			return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
 		}
 	}
 	if m.epochFloor > previousFloor {
 		m.results.dropWritersBelow(batch, m.epochFloor)
-	} else {
-		m.results.saveChanges(batch)
 	}
 	return results, nil
 }
 
-// Flush implements replication.StateMachine. Apply has written every row.
-func (m *Machine) Flush(*replication.Batch) error { return nil }
+// Flush implements replication.StateMachine.
+func (m *Machine) Flush(batch *replication.Batch) error {
+	if m.results != nil {
+		m.results.saveChanges(batch)
+	}
+	return nil
+}
 
 // change is the application of one mutation.
 type change struct {

@@ -11,21 +11,22 @@ import (
 
 const (
 	minJournalLength = 64
-	// resultsPerJournalRow bounds the checkpoint's amortized cost per command.
+	// resultsPerJournalRow bounds the checkpoint's amortized cost per log entry.
 	resultsPerJournalRow = 32
 )
 
 // resultTable holds the results that make mutations take effect at most once.
 //
-// It lives in memory. Its stored form is a checkpoint followed by one journal row per command.
+// It lives in memory. Its stored form is a checkpoint followed by one journal row per log entry.
 // The journal's slots are reused after each checkpoint, so no row is ever deleted; a row with an
 // older checkpoint number is obsolete.
 type resultTable struct {
 	writers       map[uint64]*indexpb.WriterResults
 	resultCount   int
 	journalLength int
-	// changes holds the checkpoint number, and the changes of the current command.
-	changes indexpb.ResultRecord
+	// changes holds the checkpoint number, and the unsaved changes of the entry at logIndex.
+	changes  indexpb.ResultRecord
+	logIndex uint64
 }
 
 func loadResultTable(reader rowReader) (*resultTable, error) {
@@ -82,13 +83,22 @@ func (t *resultTable) insertResult(writer *indexpb.WriterResults, sequence uint6
 	t.resultCount++
 }
 
-// beginWriter starts the changes of one WriterBatch, and returns the results of its writer.
-func (t *resultTable) beginWriter(batch *indexpb.WriterBatch) *indexpb.WriterResults {
-	t.changes.Writers = append(t.changes.Writers, &indexpb.WriterResults{
-		WriterId: batch.WriterId, Watermark: batch.Watermark,
-		Sequences: make([]uint64, 0, len(batch.Mutations)), Statuses: make([]byte, 0, len(batch.Mutations)),
-	})
-	return t.advanceWatermark(batch.WriterId, batch.Watermark)
+// beginCommand starts the changes of one command, and returns the results of its writer.
+func (t *resultTable) beginCommand(batch *replication.Batch, command *indexpb.WriterBatch) *indexpb.WriterResults {
+	if batch.Index() != t.logIndex {
+		t.saveChanges(batch)
+		t.logIndex = batch.Index()
+	}
+	// Reuse the memory of earlier entries.
+	count := len(t.changes.Writers)
+	t.changes.Writers = slices.Grow(t.changes.Writers, 1)[:count+1]
+	if t.changes.Writers[count] == nil {
+		t.changes.Writers[count] = new(indexpb.WriterResults)
+	}
+	change := t.changes.Writers[count]
+	change.WriterId, change.Watermark, change.MaxEpoch = command.GetWriterId(), command.GetWatermark(), 0
+	change.Sequences, change.Statuses = change.Sequences[:0], change.Statuses[:0]
+	return t.advanceWatermark(change.WriterId, change.Watermark)
 }
 
 func findResult(writer *indexpb.WriterResults, sequence uint64) (indexpb.Status, bool) {
@@ -98,7 +108,7 @@ func findResult(writer *indexpb.WriterResults, sequence uint64) (indexpb.Status,
 	return 0, false
 }
 
-// recordResult stores a result of the writer that beginWriter returned last.
+// recordResult stores a result of the writer that beginCommand returned last.
 func (t *resultTable) recordResult(writer *indexpb.WriterResults, mutation *indexpb.Mutation, status indexpb.Status) {
 	t.insertResult(writer, mutation.Sequence, byte(status))
 	writer.MaxEpoch = max(writer.MaxEpoch, mutation.Epoch)
@@ -107,15 +117,18 @@ func (t *resultTable) recordResult(writer *indexpb.WriterResults, mutation *inde
 	change.MaxEpoch = writer.MaxEpoch
 }
 
-// saveChanges writes the one row that makes the current command's changes durable.
+// saveChanges writes the one row that makes the changes of a log entry durable.
 func (t *resultTable) saveChanges(batch *replication.Batch) {
+	if len(t.changes.Writers) == 0 {
+		return
+	}
 	if t.journalLength >= max(minJournalLength, len(t.writers)+t.resultCount/resultsPerJournalRow) {
 		t.saveCheckpoint(batch)
 		return
 	}
 	batch.SetLocal(makeJournalKey(t.journalLength), indexpb.EncodeRow(&t.changes))
 	t.journalLength++
-	t.changes.Writers = nil
+	t.changes.Writers = t.changes.Writers[:0]
 }
 
 // dropWritersBelow drops the writers all of whose results have an epoch below floor. The floor
@@ -132,7 +145,7 @@ func (t *resultTable) dropWritersBelow(batch *replication.Batch, floor uint64) {
 
 func (t *resultTable) saveCheckpoint(batch *replication.Batch) {
 	t.changes.CheckpointNumber++
-	t.changes.Writers, t.journalLength = nil, 0
+	t.changes.Writers, t.journalLength = t.changes.Writers[:0], 0
 	checkpoint := indexpb.ResultRecord{CheckpointNumber: t.changes.CheckpointNumber}
 	for _, writerID := range slices.Sorted(maps.Keys(t.writers)) {
 		checkpoint.Writers = append(checkpoint.Writers, t.writers[writerID])
