@@ -39,9 +39,9 @@ type Config struct {
 	// MaxLogBytes is how much log a group retains for a lagging replica before that replica needs
 	// a snapshot; the default is 64 MiB.
 	MaxLogBytes int
-	// BatchInterval is the longest time for which a request waits for others to share its Raft
-	// round. A request never waits while no round is in flight. The default is 2 ms; see
-	// journal/raft-batching.md.
+	// BatchInterval is the time for which a request can wait for others to share its Raft round;
+	// it is longer while commits are slow. A request never waits while no round is in flight. The
+	// default is 2 ms; see journal/raft-batching.md.
 	BatchInterval time.Duration
 
 	Logger     *slog.Logger

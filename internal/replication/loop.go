@@ -4,6 +4,14 @@ import (
 	"time"
 )
 
+// A Raft round costs every store of the group some system calls and a sync, whatever its size.
+// The batch interval therefore grows with the commit latency, to which it adds a sixth on average.
+// See journal/index-commit-path.md.
+const (
+	roundsPerCommitLatency = 3
+	maxBatchInterval       = 10 * time.Millisecond
+)
+
 // loopState is the part of a Host that only the event loop uses.
 type loopState struct {
 	tickCount uint64
@@ -16,10 +24,12 @@ type loopState struct {
 	awakeReplicas []*replica
 	// busyReplicaCount counts the replicas with a proposal or read in flight.
 	busyReplicaCount int
-	requestBatch     []request
-	lastRequestID    uint64
-	earlyMessages    []earlyMessage
-	earlyBytes       int
+	// commitLatency is the exponentially weighted time from a proposal to its commit.
+	commitLatency time.Duration
+	requestBatch  []request
+	lastRequestID uint64
+	earlyMessages []earlyMessage
+	earlyBytes    int
 	// peersWithOutput have a nonempty outbox.
 	peersWithOutput []*peer
 	isDraining      bool
@@ -95,7 +105,7 @@ func (h *Host) runEventLoop() {
 				batchTimer.Stop()
 				break
 			}
-			batchTimer.Reset(h.config.BatchInterval)
+			batchTimer.Reset(min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval))
 			h.processReplicas()
 		}
 	}

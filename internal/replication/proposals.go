@@ -3,6 +3,7 @@ package replication
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -15,6 +16,7 @@ type proposal struct {
 	id        uint64
 	term      uint64
 	startTick uint64
+	startTime time.Time
 	// callbacks has one element per command.
 	callbacks []func(result any, err error)
 }
@@ -31,7 +33,7 @@ func (p *proposal) fail(err error) {
 
 func (r *replica) newProposal() *proposal {
 	r.host.lastRequestID++
-	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount}
+	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount, startTime: time.Now()}
 }
 
 // trackProposal records the outcome of handing p to Raft, which refuses it only if too many bytes
@@ -96,6 +98,7 @@ func (r *replica) takeProposal(term, proposalID uint64) *proposal {
 	for i, p := range r.proposals {
 		if p.id == proposalID {
 			r.proposals = slices.Delete(r.proposals, i, i+1)
+			r.host.commitLatency += (min(time.Since(p.startTime), 2*roundsPerCommitLatency*maxBatchInterval) - r.host.commitLatency) / 8
 			return p
 		}
 	}
