@@ -116,6 +116,13 @@ func (m *Map) GroupMaintainer(group *clusterpb.Group) uint32 {
 	return 0
 }
 
+// ListMaintainedGroups returns the IDs of the groups whose maintainer is nodeID, in ascending order.
+func (m *Map) ListMaintainedGroups(nodeID uint32) []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Groups)), func(groupID uint32) bool {
+		return m.GroupMaintainer(m.Groups[groupID]) != nodeID
+	})
+}
+
 func mergeEntities[K comparable, E any](current map[K]*E, changed []*E, getKey func(*E) K) map[K]*E {
 	if len(changed) == 0 {
 		return current

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -74,6 +75,15 @@ func VerifyBlocks(blocks []byte, extentID uint64, slot int, firstBlock uint32) B
 		}
 	}
 	return states
+}
+
+// foldBlocks returns the XOR of the payloads of blocks.
+func foldBlocks(blocks []byte) []byte {
+	fold := make([]byte, BlockPayloadSize)
+	for block := range slices.Chunk(blocks, BlockSize) {
+		subtle.XORBytes(fold, fold, block)
+	}
+	return fold
 }
 
 // computeTrailer returns the payload's CRC32C, combined with a hash of the block's position. It is

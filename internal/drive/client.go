@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -88,6 +89,17 @@ func (c *Client) Verify(ctx context.Context, class Class, shard Shard, firstBloc
 		return nil, fmt.Errorf("%v: received %d states, expected %d", shard, len(response.States), blockCount)
 	}
 	return response.GetStates(), annotateError(shard, err)
+}
+
+// VerifyAndFold is Verify that also returns the XOR of the blocks' payloads. The erasure code is linear,
+// so the folds of the same valid blocks in all slots form a code word.
+func (c *Client) VerifyAndFold(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (states BlockStates, fold []byte, err error) {
+	response, payload, err := verifyAndFoldMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	defer payload.Release()
+	if err == nil && (len(payload.Bytes) != BlockPayloadSize || len(response.States) != int(blockCount)) {
+		return nil, nil, fmt.Errorf("%v: received a fold of %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
+	}
+	return response.GetStates(), bytes.Clone(payload.Bytes), annotateError(shard, err)
 }
 
 // FenceExtent durably rejects all further appends to the extent on that drive, also if it has no file

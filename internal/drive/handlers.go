@@ -21,6 +21,7 @@ var (
 	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles")
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups")
 	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync")
+	verifyAndFoldMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](450, "drive.VerifyAndFold")
 )
 
 // shardCall is a validated ShardRequest.
@@ -72,6 +73,11 @@ func (s *Service) registerHandlers() {
 		states, payload, err := handleReadAvailable(ctx, call)
 		payload.Release()
 		return states, rpc.Payload{}, err
+	})
+	handleShardMethod(s, verifyAndFoldMethod, func(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
+		states, payload, err := handleReadAvailable(ctx, call)
+		defer payload.Release()
+		return states, rpc.Payload{Bytes: foldBlocks(payload.Bytes)}, err
 	})
 	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)

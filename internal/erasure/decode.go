@@ -1,8 +1,10 @@
 package erasure
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -25,6 +27,19 @@ func (g Geometry) Reconstruct(shards [][]byte, available, targets SlotSet) error
 		}
 	}
 	return nil
+}
+
+// IsCodeWord reports whether the shards in the available slots agree with each other. Up to k always do.
+func (g Geometry) IsCodeWord(shards [][]byte, available SlotSet) bool {
+	sources := (available & g.Slots()).Lowest(g.DataShards())
+	var expected []byte
+	for slot := range (available & g.Slots() &^ sources).All() {
+		expected = slices.Grow(expected[:0], len(shards[slot]))[:len(shards[slot])]
+		if g.ComputePartialSum(expected, slot, shards, sources, sources) != nil || !bytes.Equal(expected, shards[slot]) {
+			return false
+		}
+	}
+	return true
 }
 
 // ComputePartialSum overwrites sum with the contribution of the slots in subset to the shard in slot

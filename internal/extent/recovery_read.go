@@ -2,30 +2,39 @@ package extent
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
+// backgroundReadTimeout allows for the wait behind other classes and for rate limits.
+const backgroundReadTimeout = time.Minute
+
 // slotContents is everything that the drives of an extent have in one range of blocks.
 type slotContents struct {
-	blocks  blockRange
-	buffers []*buffer.Buffer // By slot; nil if the drive did not answer.
-	survey  blockSurvey      // Indexed from blocks.start.
+	extentID uint64
+	geometry erasure.Geometry
+	blocks   blockRange
+	buffers  []*buffer.Buffer // By slot; nil if the drive did not answer.
+	survey   blockSurvey      // Indexed from blocks.start.
 }
 
 // readAllSlots reads blocks from the medium of every reachable slot, whatever their state.
-func (r *Reader) readAllSlots(ctx context.Context, extentID uint64, geometry erasure.Geometry, blocks blockRange) *slotContents {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID uint64, geometry erasure.Geometry, blocks blockRange) *slotContents {
+	timeout := backgroundReadTimeout
+	if class == drive.ClassClient {
+		timeout = readTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	clusterMap := r.config.Source.Map()
-	contents := &slotContents{blocks, make([]*buffer.Buffer, geometry.Width()), blockSurvey{states: make([]drive.BlockStates, geometry.Width())}}
+	contents := &slotContents{extentID, geometry, blocks, make([]*buffer.Buffer, geometry.Width()), blockSurvey{states: make([]drive.BlockStates, geometry.Width())}}
 	runForSlots(geometry.Slots(), func(slot int) {
 		if shard := drive.LocateShard(clusterMap, extentID, slot); shard.NodeID != 0 && r.config.Drives.IsReachable(shard.NodeID) {
-			if result, states, err := r.config.Drives.ReadAvailable(ctx, r.class, shard, blocks.start, blocks.count()); err == nil {
+			if result, states, err := r.config.Drives.ReadAvailable(ctx, class, shard, blocks.start, blocks.count()); err == nil {
 				contents.buffers[slot], contents.survey.states[slot] = result, states
 			}
 		}
@@ -53,13 +62,13 @@ func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, need
 	return fmt.Errorf("%w: block %d is valid in slots %v, slots %v are unreachable, and %d are needed", cause, block, valid, c.survey.unreachable, neededCount)
 }
 
-// electHeader returns the unit header that most slots have in their first block.
-func (c *slotContents) electHeader(extentID uint64) (UnitHeader, error) {
+// electHeader returns the unit header that most slots have in block.
+func (c *slotContents) electHeader(block uint32) (UnitHeader, error) {
 	var elected UnitHeader
 	voteCounts, mostVotes := map[string]int{}, 0
-	for slot := range c.survey.assessBlock(0).valid.All() {
-		header, err := ParseUnitHeader(c.buffers[slot].Bytes, extentID, c.blocks.start)
-		if err != nil {
+	for slot := range c.survey.assessBlock(block - c.blocks.start).valid.All() {
+		header, err := ParseUnitHeader(c.getBlock(slot, block), c.extentID, block)
+		if err != nil || header.Geometry != c.geometry {
 			continue
 		}
 		encoded := string(header.encode())
@@ -68,64 +77,86 @@ func (c *slotContents) electHeader(extentID uint64) (UnitHeader, error) {
 		}
 	}
 	if mostVotes == 0 {
-		return elected, c.explainShortage(c.blocks.start, 0, 1)
+		return elected, c.explainShortage(block, 0, 1)
 	}
 	return elected, nil
 }
 
-// classifyUnits compares the units of a whole stripe with its header. A wrong unit has valid blocks
-// but other contents than the writer's. An incomplete unit has absent or corrupt blocks.
-func (c *slotContents) classifyUnits(extentID uint64) (correct, wrong, incomplete erasure.SlotSet) {
-	header, headerErr := c.electHeader(extentID)
+func (c *slotContents) getBlock(slot int, block uint32) []byte {
+	return blockWindow{c.blocks.start, c.buffers[slot].Bytes}.slice(blockRange{block, block + 1})
+}
+
+// unitClasses divides the slots that answered by the state of their unit of one stripe.
+type unitClasses struct {
+	correct    erasure.SlotSet
+	wrong      erasure.SlotSet // Valid blocks, but other contents than the writer's.
+	incomplete erasure.SlotSet // Absent or corrupt blocks.
+}
+
+// classifyUnits compares the units of a whole stripe with its header.
+func (c *slotContents) classifyUnits() (classes unitClasses) {
+	header, headerErr := c.electHeader(c.blocks.start)
 	for slot, unit := range c.buffers {
 		switch {
 		case unit == nil:
 		case !c.survey.states[slot].AllValid():
-			incomplete = incomplete.With(slot)
+			classes.incomplete = classes.incomplete.With(slot)
 		case headerErr == nil && header.VerifyUnit(slot, unit.Bytes) == nil:
-			correct = correct.With(slot)
+			classes.correct = classes.correct.With(slot)
 		default:
-			wrong = wrong.With(slot)
+			classes.wrong = classes.wrong.With(slot)
 		}
 	}
-	return correct, wrong, incomplete
+	return classes
+}
+
+// decodeSegment makes the blocks of needed correct in c.buffers. Without k correct units it decodes
+// each block from the slots in which that block is valid, which tolerates damage in more slots than
+// the code has parity.
+func (c *slotContents) decodeSegment(needed segment, classes unitClasses) error {
+	if c.buffers[needed.slot] == nil {
+		c.buffers[needed.slot] = buffer.Get(int(c.blocks.count()) * drive.BlockSize)
+	}
+	codeWord := make([][]byte, c.geometry.Width())
+	for block := needed.blocks.start; block < needed.blocks.end; block++ {
+		sources := classes.correct
+		if c.geometry.Margin(sources) < 0 {
+			sources = c.survey.assessBlock(block-c.blocks.start).valid &^ classes.wrong
+		}
+		if sources.Contains(needed.slot) {
+			continue
+		}
+		if c.geometry.Margin(sources) < 0 {
+			return c.explainShortage(block, sources, c.geometry.DataShards())
+		}
+		for slot := range sources.With(needed.slot).All() {
+			codeWord[slot] = c.getBlock(slot, block)
+		}
+		if err := c.geometry.Reconstruct(codeWord, sources, erasure.SlotSetOf(needed.slot)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recoverSegments is the last resort of a read. It reads the whole stripe from all slots, which exposes
-// units with wrong contents under valid trailers, and decodes block by block, which tolerates damage in
-// more slots than the code has parity as long as it is in different blocks.
+// units with wrong contents under valid trailers.
 func (r *Reader) recoverSegments(ctx context.Context, extentID uint64, layout stripeLayout, segments []segment, consume func([]blockWindow) error) error {
-	geometry := layout.geometry
-	contents := r.readAllSlots(ctx, extentID, geometry, layout.blocks)
+	contents := r.readAllSlots(ctx, r.class, extentID, layout.geometry, layout.blocks)
 	defer contents.release()
-	correct, wrong, incomplete := contents.classifyUnits(extentID)
-	r.damage.report(extentID, wrong|incomplete)
-
-	windows, shards := make([]blockWindow, geometry.Width()), make([][]byte, geometry.Width())
-	for slot := range geometry.Slots().All() {
-		if contents.buffers[slot] == nil {
-			contents.buffers[slot] = buffer.Get(int(layout.blocks.count()) * drive.BlockSize)
-		}
-		windows[slot] = blockWindow{layout.blocks.start, contents.buffers[slot].Bytes}
+	classes := contents.classifyUnits()
+	r.damage.report(extentID, classes.wrong)
+	for slot := range classes.incomplete.All() {
+		shard := drive.LocateShard(r.config.Source.Map(), extentID, slot)
+		r.damage.reportReadError(shard, layout.blocks, contents.survey.states[slot].Err(layout.blocks.start))
 	}
+
+	windows := make([]blockWindow, layout.geometry.Width())
 	for _, needed := range segments {
-		for block := needed.blocks.start; block < needed.blocks.end; block++ {
-			sources := correct
-			if geometry.Margin(correct) < 0 {
-				sources = contents.survey.assessBlock(block-layout.blocks.start).valid &^ wrong
-			}
-			if sources.Contains(needed.slot) {
-				continue
-			}
-			for slot := range geometry.Slots().All() {
-				shards[slot] = windows[slot].slice(blockRange{block, block + 1})
-			}
-			if err := geometry.Reconstruct(shards, sources, erasure.SlotSetOf(needed.slot)); errors.Is(err, erasure.ErrTooFewShards) {
-				return contents.explainShortage(block, sources, geometry.DataShards())
-			} else if err != nil {
-				return err
-			}
+		if err := contents.decodeSegment(needed, classes); err != nil {
+			return err
 		}
+		windows[needed.slot] = blockWindow{layout.blocks.start, contents.buffers[needed.slot].Bytes}
 	}
 	r.metrics.degradedReads.Inc()
 	return consume(windows)

@@ -86,9 +86,9 @@ func (s *stripeScanner) readHeader(ctx context.Context, block, readAhead uint32)
 	if err := s.reader.checkExtentExists(ctx, s.row.Id); err != nil {
 		return UnitHeader{}, err
 	}
-	contents := s.reader.readAllSlots(ctx, s.row.Id, geometry, headerBlock)
+	contents := s.reader.readAllSlots(ctx, s.reader.class, s.row.Id, geometry, headerBlock)
 	defer contents.release()
-	return contents.electHeader(s.row.Id)
+	return contents.electHeader(block)
 }
 
 func (s *stripeScanner) readDirectory(ctx context.Context, header UnitHeader) (entries []DirectoryEntry, err error) {

@@ -144,6 +144,7 @@ func TestTransientSkipIsSealedWithinSeconds(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(WriterConfig{})
 		f.Nodes[7].Stop()
+		time.Sleep(time.Second) // The connection has ended, so the next write dials and finds the node down.
 		record := f.writeRecordWithin(writer, 1000, oneRoundTrip)
 		time.Sleep(10 * time.Second)
 		f.writeRecordWithin(writer, 1000, oneRoundTrip)

@@ -17,8 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -100,7 +98,7 @@ func (c *Collector) Close() {
 
 func (c *Collector) runCollection(ctx context.Context) {
 	for round := c.config.NodeID; c.waitForInterval(ctx); round++ {
-		groupIDs := listMaintainedGroups(c.config.Source.Map(), c.config.NodeID)
+		groupIDs := c.config.Source.Map().ListMaintainedGroups(c.config.NodeID)
 		if len(groupIDs) == 0 {
 			continue
 		}
@@ -128,12 +126,6 @@ func (c *Collector) waitForInterval(ctx context.Context) bool {
 			return false
 		}
 	}
-}
-
-func listMaintainedGroups(clusterMap *cluster.Map, nodeID uint32) []uint32 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Groups)), func(groupID uint32) bool {
-		return clusterMap.GroupMaintainer(clusterMap.Groups[groupID]) != nodeID
-	})
 }
 
 // collectGroups handles every collectable extent. One that fails is tried again in the next round.

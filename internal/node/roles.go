@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/s3"
+	"github.com/tristore/tristore/internal/scrub"
 )
 
 // The subdirectories of a node's index directory.
@@ -97,6 +98,11 @@ func (n *Node) startStorage() {
 		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	})
 	n.addCloser(collector.Close)
+	scrubber := scrub.Start(scrub.Config{
+		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Drives: n.Drives, Reader: reader,
+		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+	})
+	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Sealer: extent.NewSealer(dependencies),
 		Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,

@@ -19,8 +19,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -109,13 +107,6 @@ func (s *Service) Close() {
 	partialSumMethod.Unregister(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()
-}
-
-// listMaintainedGroups returns the IDs of the groups whose maintainer is this node.
-func (s *Service) listMaintainedGroups(clusterMap *cluster.Map) []uint32 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(clusterMap.Groups)), func(groupID uint32) bool {
-		return clusterMap.GroupMaintainer(clusterMap.Groups[groupID]) != s.config.Transport.NodeID()
-	})
 }
 
 func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter cluster.ExtentFilter) (rows []*clusterpb.Extent, err error) {

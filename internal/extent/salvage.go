@@ -1,0 +1,138 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// headerSearchBlocks is the size of the reads that look for the next stripe after one whose header is lost.
+const headerSearchBlocks = 32
+
+// RecoverUnit returns the verified unit of slot, with its trailers, for the stripe that starts at block
+// of a sealed extent. It reads the stripe from every slot, so it is for damage that k whole units cannot
+// repair, and it reports other slots whose units have wrong contents.
+//
+// nextBlock is the start of the next stripe that has a header, also after ErrCorrupt (the unit is lost)
+// and ErrUnavailable (unreachable slots may have it). It is zero if fewer than k drives answer.
+func (r *Reader) RecoverUnit(ctx context.Context, class drive.Class, row *clusterpb.Extent, slot int, block uint32) (unit []byte, nextBlock uint32, err error) {
+	header, contents, nextBlock, err := r.readStripeFromAllSlots(ctx, class, row, block)
+	if err != nil {
+		return nil, nextBlock, err
+	}
+	defer contents.release()
+	classes := contents.classifyUnits()
+	r.damage.report(row.Id, classes.wrong.Without(slot))
+	if err := contents.decodeSegment(segment{slot, contents.blocks}, classes); err != nil {
+		return nil, nextBlock, err
+	}
+	unit = bytes.Clone(contents.buffers[slot].Bytes)
+	if err := header.FinishUnit(slot, unit); err != nil {
+		return nil, nextBlock, err
+	}
+	return unit, nextBlock, nil
+}
+
+// readStripeFromAllSlots returns the stripe at block. nextBlock is as for RecoverUnit.
+func (r *Reader) readStripeFromAllSlots(ctx context.Context, class drive.Class, row *clusterpb.Extent, block uint32) (header UnitHeader, contents *slotContents, nextBlock uint32, err error) {
+	geometry := erasure.Geometry(row.Geometry)
+	read := func(blocks blockRange) (*slotContents, error) {
+		contents := r.readAllSlots(ctx, class, row.Id, geometry, blocks)
+		if answered := geometry.Slots() &^ contents.survey.unreachable; geometry.Margin(answered) < 0 {
+			contents.release()
+			return nil, fmt.Errorf("%w: only slots %v of extent %#x answered", ErrUnavailable, answered, row.Id)
+		}
+		return contents, nil
+	}
+	var lostErr error // Set if there is no header at block.
+	for searched := (blockRange{block, block + 1}); searched.count() > 0; searched = (blockRange{searched.end, min(searched.end+headerSearchBlocks, row.BlockCount)}) {
+		if contents, err = read(searched); err != nil {
+			return header, nil, 0, err
+		}
+		for candidate := searched.start; candidate < searched.end && header.BlockCount == 0; candidate++ {
+			if header, err = contents.electHeader(candidate); candidate == block {
+				lostErr = err
+			}
+		}
+		contents.release()
+		switch {
+		case header.BlockCount == 0:
+		case lostErr != nil:
+			return header, nil, header.StripeBlock, lostErr
+		case block+header.BlockCount > row.BlockCount:
+			return header, nil, row.BlockCount, fmt.Errorf("%w: stripe at block %d ends after the %d blocks of extent %#x", ErrCorrupt, block, row.BlockCount, row.Id)
+		default:
+			if contents, err = read(header.layout().blocks); err != nil {
+				return header, nil, 0, err
+			}
+			return header, contents, block + header.BlockCount, nil
+		}
+	}
+	return header, nil, row.BlockCount, lostErr
+}
+
+// Inspection is the state of every stripe of an extent.
+type Inspection struct {
+	// DamagedSlots have units that are incomplete or differ from what the writer produced.
+	DamagedSlots erasure.SlotSet
+	// InconsistentStripeCount counts the stripes whose parity was computed wrongly by their writer.
+	InconsistentStripeCount int
+	// LostRecords cannot be read in full, although their drives answer.
+	LostRecords []DirectoryEntry
+	// UnnamedBlockCount is the length of the stripes whose header or record directory is lost, so that
+	// only the index knows the keys of their records.
+	UnnamedBlockCount uint32
+}
+
+// InspectExtent transfers all units of a sealed extent to this node, to find out exactly what is damaged.
+// It returns ErrUnavailable if unreachable drives leave that open.
+func (r *Reader) InspectExtent(ctx context.Context, row *clusterpb.Extent) (Inspection, error) {
+	var inspection Inspection
+	for block := uint32(0); block < row.BlockCount; {
+		header, contents, nextBlock, err := r.readStripeFromAllSlots(ctx, drive.ClassScrub, row, block)
+		if err == nil {
+			err = r.inspectStripe(ctx, row, header, contents, &inspection)
+			contents.release()
+		}
+		if errors.Is(err, ErrCorrupt) {
+			inspection.UnnamedBlockCount += nextBlock - block
+		} else if err != nil {
+			return inspection, fmt.Errorf("inspect extent %#x: %w", row.Id, err)
+		}
+		block = nextBlock
+	}
+	return inspection, nil
+}
+
+// inspectStripe returns ErrCorrupt if the stripe's record directory is lost.
+func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, header UnitHeader, contents *slotContents, inspection *Inspection) error {
+	classes := contents.classifyUnits()
+	inspection.DamagedSlots |= classes.wrong | classes.incomplete
+	isConsistent, codeWord := true, make([][]byte, header.Geometry.Width())
+	for block := contents.blocks.start; block < contents.blocks.end && isConsistent; block++ {
+		for slot := range classes.correct.All() {
+			codeWord[slot] = contents.getBlock(slot, block)[:drive.BlockPayloadSize]
+		}
+		isConsistent = header.Geometry.IsCodeWord(codeWord, classes.correct)
+	}
+	if !isConsistent {
+		inspection.InconsistentStripeCount++
+	} else if header.Geometry.Margin(classes.correct) >= 0 {
+		return nil
+	}
+
+	entries, err := (&stripeScanner{reader: r, row: row}).readDirectory(ctx, header)
+	for index := 0; err == nil && index < len(entries); index++ {
+		var record Record
+		if record, err = r.ReadRecord(ctx, entries[index]); errors.Is(err, ErrCorrupt) {
+			inspection.LostRecords, err = append(inspection.LostRecords, entries[index]), nil
+		}
+		record.Data.Release()
+	}
+	return err
+}

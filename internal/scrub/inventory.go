@@ -1,0 +1,217 @@
+package scrub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	// inventoryIntervalPerExtent spaces the inventories of a large group, so that control serves four
+	// rows per second and group however much is stored.
+	inventoryIntervalPerExtent = 250 * time.Millisecond
+	// trimGracePeriod leaves the trimming of a new seal to its sealer.
+	trimGracePeriod = 10 * time.Second
+	// newestFileCount exceeds the number of extents that are written in one group at the same time.
+	newestFileCount = 16
+)
+
+// groupInventory is what the last inventory of a group left for the next.
+type groupInventory struct {
+	dueTime          time.Time
+	online           erasure.SlotSet // In the last map.
+	returned         erasure.SlotSet // Came online after the last inventory.
+	lostRecordCounts map[uint64]int  // By unrecoverable extent, once its records were reported.
+}
+
+func (s *Scrubber) runInventories(ctx context.Context) {
+	inventories := map[uint32]*groupInventory{}
+	hasAnyDriveReturned := func(clusterMap *cluster.Map) (hasReturned bool) {
+		for groupID, inventory := range inventories {
+			hasReturned = inventory.followMap(clusterMap, groupID) || hasReturned
+		}
+		return hasReturned
+	}
+	for s.waitForRound(ctx, time.Now(), hasAnyDriveReturned) {
+		groupIDs := s.config.Source.Map().ListMaintainedGroups(s.config.NodeID)
+		maps.DeleteFunc(inventories, func(groupID uint32, _ *groupInventory) bool { return !slices.Contains(groupIDs, groupID) })
+		lostRecordCount := 0
+		for _, groupID := range groupIDs {
+			if inventories[groupID] == nil {
+				inventories[groupID] = &groupInventory{}
+			}
+			inventory := inventories[groupID]
+			if inventory.followMap(s.config.Source.Map(), groupID); !time.Now().Before(inventory.dueTime) {
+				s.logFailure(ctx, "compare shard files with the extent table", s.takeInventory(ctx, groupID, inventory))
+			}
+			for _, count := range inventory.lostRecordCounts {
+				lostRecordCount += count
+			}
+		}
+		s.metrics.lostRecords.Set(float64(lostRecordCount))
+	}
+}
+
+// followMap makes the inventory due, and returns true, if a drive of the group has come online. It
+// may have returned with an old or a damaged filesystem.
+func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
+	previous := i.online
+	if i.online = cluster.SelectSlots(clusterMap.Groups[groupID], clusterMap.IsDriveOnline); i.online&^previous == 0 {
+		return false
+	}
+	i.dueTime, i.returned = time.Time{}, i.returned|i.online&^previous
+	return true
+}
+
+// takeInventory reads the rows before the listings: a slot that a sealed row calls complete has had
+// its whole file since before the row was read.
+func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory *groupInventory) error {
+	var rows []*clusterpb.Extent
+	listContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := cluster.VisitExtents(listContext, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
+		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
+			rows = append(rows, row)
+		}
+		return nil
+	})
+	if err != nil || len(rows) == 0 {
+		inventory.lostRecordCounts = nil
+		return err
+	}
+	fileLengths, listErr := s.listFileLengths(ctx, groupID)
+	failures := []error{listErr}
+	slices.SortFunc(rows, func(a, b *clusterpb.Extent) int { return cmp.Compare(b.SealedMs, a.SealedMs) })
+	for slot := range inventory.returned.All() {
+		if err := s.probeNewestFiles(ctx, rows, slot, fileLengths[slot]); err != nil {
+			failures = append(failures, err)
+		} else if fileLengths[slot] != nil {
+			inventory.returned = inventory.returned.Without(slot)
+		}
+	}
+	lostRecordCounts := map[uint64]int{}
+	for _, row := range rows {
+		failures = append(failures, s.compareFileLengths(ctx, row, fileLengths))
+		if !row.Unrecoverable {
+			continue
+		}
+		count, isReported := inventory.lostRecordCounts[row.Id]
+		if !isReported {
+			inspection, err := s.inspectExtent(ctx, row)
+			count, isReported, failures = len(inspection.LostRecords), err == nil, append(failures, err)
+		}
+		if isReported {
+			lostRecordCounts[row.Id] = count
+		}
+	}
+	inventory.lostRecordCounts = lostRecordCounts
+	if listErr == nil {
+		period := cluster.Duration(s.config.Source.Map().Settings().ScrubPeriodMs)
+		inventory.dueTime = time.Now().Add(min(time.Duration(len(rows))*inventoryIntervalPerExtent, period/4))
+	}
+	return errors.Join(failures...)
+}
+
+// listFileLengths returns block counts by slot and extent ID. The entry of a slot that was not listed is nil.
+func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[uint64]uint32, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	clusterMap := s.config.Source.Map()
+	group := clusterMap.Groups[groupID]
+	fileLengths, failures := make([]map[uint64]uint32, len(group.DriveIds)), make([]error, len(group.DriveIds))
+	var listings sync.WaitGroup
+	for slot := range cluster.SelectSlots(group, clusterMap.IsDriveOnline).All() {
+		listings.Go(func() {
+			var files []drive.ShardFile
+			if files, failures[slot] = s.config.Drives.ListShardFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), groupID); failures[slot] != nil {
+				return
+			}
+			fileLengths[slot] = make(map[uint64]uint32, len(files))
+			for _, file := range files {
+				if file.Slot == slot {
+					fileLengths[slot][file.ExtentID] = file.BlockCount
+				}
+			}
+		})
+	}
+	listings.Wait()
+	return fileLengths, errors.Join(failures...)
+}
+
+// probeNewestFiles sets the length to zero for those of a slot's newest files that lack their last block.
+// A file that was open at the time of a rollback includes preallocated space, so its length can equal
+// the sealed one. rows are ordered newest first.
+func (s *Scrubber) probeNewestFiles(ctx context.Context, rows []*clusterpb.Extent, slot int, fileLengths map[uint64]uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, windowTimeout)
+	defer cancel()
+	probeCount := 0
+	for _, row := range rows {
+		if fileLengths[row.Id] != row.BlockCount {
+			continue
+		}
+		states, err := s.config.Drives.Verify(ctx, drive.ClassScrub, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount-1, 1)
+		if err != nil {
+			return err
+		}
+		if !states.AllValid() {
+			fileLengths[row.Id] = 0
+		}
+		if probeCount++; probeCount == newestFileCount {
+			break
+		}
+	}
+	return nil
+}
+
+// compareFileLengths marks the slots whose file is absent or short. A file that is too long was not
+// trimmed after the seal, or was rolled back to a time when its length included unwritten space, so it
+// is verified before it is trimmed.
+func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent, fileLengths []map[uint64]uint32) error {
+	var damaged, untrimmed erasure.SlotSet
+	for slot := range findCompleteSlots(row).All() {
+		switch length := fileLengths[slot][row.Id]; {
+		case fileLengths[slot] == nil:
+		case length < row.BlockCount:
+			damaged = damaged.With(slot)
+		case length > row.BlockCount && s.config.Now().Sub(time.UnixMilli(row.SealedMs)) > trimGracePeriod:
+			untrimmed = untrimmed.With(slot)
+		}
+	}
+	var result verification
+	if untrimmed != 0 {
+		result = s.verifySlots(ctx, row, untrimmed)
+	}
+	if damaged |= result.damaged; damaged|untrimmed == 0 {
+		return nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if damaged != 0 {
+		// After any change of the row, such as its deletion, the next inventory looks again.
+		marked := row.CloneVT()
+		marked.MissingSlots |= uint64(damaged)
+		if _, err := s.config.Table.UpdateExtent(ctx, marked); errors.Is(err, cluster.ErrRevisionMismatch) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("mark slots %v of extent %#x missing: %w", damaged, row.Id, err)
+		}
+		s.logDamage(row, damaged)
+	}
+	for slot := range (untrimmed &^ (result.damaged | result.unanswered)).All() {
+		if err := s.config.Drives.Trim(ctx, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,268 @@
+package scrub
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivetest"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	scrubPeriod = 20 * time.Minute
+	recordSize  = 1 << 20
+)
+
+// fixture is one group with one sealed extent of two stripes, each with one record.
+type fixture struct {
+	*drivetest.Cluster
+	t        *testing.T
+	table    *extenttest.Table
+	reader   *extent.Reader
+	extentID uint64
+	locators []*clusterpb.Locator
+	// oldDisk is the drive of slot 5 after the first stripe.
+	oldDisk *drivefs.Memory
+
+	logMutex sync.Mutex
+	log      bytes.Buffer
+}
+
+func runWithExtent(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Cluster: drivetest.NewCluster(t, 1, 12, 1), t: t}
+		f.table = extenttest.NewTable(f.Source)
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ScrubPeriodMs = scrubPeriod.Milliseconds() })
+		dependencies := extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}
+		f.reader = extent.NewReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
+		t.Cleanup(f.reader.Close)
+		writer, random := extent.NewWriter(extent.WriterConfig{Dependencies: dependencies}), rand.NewChaCha8([32]byte{})
+		for index := range 2 {
+			time.Sleep(time.Second)
+			f.oldDisk = f.Nodes[5].Memory.Clone()
+			data := buffer.Get(recordSize)
+			random.Read(data.Bytes)
+			record := extent.Record{Owner: extent.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}
+			locator, err := writer.NewUpload().Append(record).Wait(t.Context())
+			f.requireNoError(err)
+			f.extentID, f.locators = locator.ExtentId, append(f.locators, locator)
+		}
+		f.requireNoError(writer.Close(t.Context()))
+		test(t, f)
+	})
+}
+
+func (f *fixture) Write(line []byte) (int, error) {
+	f.logMutex.Lock()
+	defer f.logMutex.Unlock()
+	return f.log.Write(line)
+}
+
+func (f *fixture) requireLogCount(text string, expected int) {
+	f.t.Helper()
+	f.logMutex.Lock()
+	defer f.logMutex.Unlock()
+	if actual := strings.Count(f.log.String(), text); actual != expected {
+		f.t.Fatalf("the log has %q %d times, expected %d:\n%s", text, actual, expected, &f.log)
+	}
+}
+
+func (f *fixture) startScrubber() *Scrubber {
+	clusterMap := f.Source.Map()
+	scrubber := Start(Config{
+		NodeID: clusterMap.GroupMaintainer(clusterMap.Groups[1]), Source: f.Source, Table: f.table, Drives: f.Client, Reader: f.reader,
+		Now: time.Now, Logger: slog.New(slog.NewTextHandler(f, nil)),
+	})
+	f.t.Cleanup(scrubber.Close)
+	return scrubber
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) getRow() *clusterpb.Extent {
+	row, err := f.table.GetExtent(f.t.Context(), f.extentID)
+	f.requireNoError(err)
+	return row
+}
+
+func (f *fixture) locateShard(slot int) drive.Shard {
+	return drive.LocateShard(f.Source.Map(), f.extentID, slot)
+}
+
+func (f *fixture) requireState(isScrubbed bool, missingSlots ...int) {
+	f.t.Helper()
+	row := f.getRow()
+	if actual, expected := erasure.SlotSet(row.MissingSlots), erasure.SlotSetOf(missingSlots...); actual != expected || (row.ScrubbedMs != 0) != isScrubbed {
+		f.t.Fatalf("missing slots are %v and scrubbed_ms is %d, expected %v and scrubbed %t", actual, row.ScrubbedMs, expected, isScrubbed)
+	}
+}
+
+func (f *fixture) flipBit(slot int, block uint32) {
+	f.requireNoError(f.Nodes[slot].Memory.FlipBit(drive.ShardFilePath(f.extentID, slot), int64(block)*drive.BlockSize+2000))
+}
+
+// rewriteBlocks applies modify to blocks of a slot, and stores them with valid trailers.
+func (f *fixture) rewriteBlocks(slot int, start, count uint32, modify func([]byte)) {
+	blocks, err := f.Client.Read(f.t.Context(), drive.ClassClient, f.locateShard(slot), start, count)
+	f.requireNoError(err)
+	modify(blocks.Bytes)
+	drive.WriteTrailers(blocks.Bytes, f.extentID, slot, start)
+	f.requireNoError(f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, f.locateShard(slot), start, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}))
+}
+
+func (f *fixture) setNodeDown(slot int, isDown bool) {
+	node := f.Source.Map().Nodes[f.Nodes[slot].ID].CloneVT()
+	node.Down = isDown
+	f.Source.Update(&clusterpb.MapUpdate{Nodes: []*clusterpb.Node{node}})
+}
+
+func TestIntactExtentIsVerifiedOncePerPeriodAcrossRestarts(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		scrubber := f.startScrubber()
+		time.Sleep(scrubPeriod - time.Minute)
+		f.requireState(false)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true)
+		first := f.getRow().ScrubbedMs
+
+		scrubber.Close()
+		f.startScrubber()
+		time.Sleep(scrubPeriod / 2)
+		if actual := f.getRow().ScrubbedMs; actual != first {
+			t.Fatalf("scrubbed_ms is %d within the period, expected %d", actual, first)
+		}
+		time.Sleep(scrubPeriod / 2)
+		if f.getRow().ScrubbedMs == first {
+			t.Fatal("the extent was not verified in the next period")
+		}
+		f.requireLogCount("level=", 0)
+	})
+}
+
+func TestVerificationFindsSilentDamage(t *testing.T) {
+	for name, damage := range map[string]func(f *fixture, slot int){
+		"bit rot": func(f *fixture, slot int) { f.flipBit(slot, f.getRow().BlockCount-2) },
+		"misdirected write": func(f *fixture, slot int) {
+			block, err := f.Client.Read(f.t.Context(), drive.ClassClient, f.locateShard(slot), 3, 1)
+			f.requireNoError(err)
+			file, err := f.Nodes[slot].Memory.Open(drive.ShardFilePath(f.extentID, slot), drivefs.ModeWrite)
+			f.requireNoError(err)
+			f.requireNoError(file.WriteAt([][]byte{block.Bytes}, 4*drive.BlockSize))
+		},
+		"wrong bytes under a valid trailer": func(f *fixture, slot int) {
+			f.rewriteBlocks(slot, 50, 1, func(block []byte) { block[7] ^= 1 })
+		},
+	} {
+		for _, slot := range []int{0, 10} {
+			t.Run(fmt.Sprint(name, " in slot ", slot), func(t *testing.T) {
+				runWithExtent(t, func(t *testing.T, f *fixture) {
+					damage(f, slot)
+					time.Sleep(scrubPeriod)
+					f.startScrubber()
+					time.Sleep(2 * time.Minute)
+					f.requireState(true, slot)
+					f.requireLogCount("level=ERROR", 0)
+				})
+			})
+		}
+	}
+}
+
+func TestInventoryFindsAbsentTruncatedAndRolledBackFilesWithinMinutes(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.requireNoError(f.Client.Delete(t.Context(), f.locateShard(2)))
+		f.requireNoError(f.Client.Trim(t.Context(), f.locateShard(9), f.getRow().BlockCount-1))
+		f.Nodes[5].Stop()
+		f.Nodes[5].Start(f.oldDisk)
+		f.startScrubber()
+		time.Sleep(90 * time.Second)
+		f.requireState(false, 2, 5, 9)
+	})
+}
+
+func TestReturningDriveIsListedAtOnce(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.startScrubber()
+		time.Sleep(70 * time.Second)
+		f.Nodes[5].Stop()
+		f.setNodeDown(5, true)
+		time.Sleep(time.Second)
+		f.Nodes[5].Start(f.oldDisk)
+		f.setNodeDown(5, false)
+		time.Sleep(5 * time.Second)
+		f.requireState(false, 5)
+	})
+}
+
+func TestUntrimmedFileIsTrimmedAndNotRepaired(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		blockCount, block := f.getRow().BlockCount, buffer.Get(drive.BlockSize)
+		drive.WriteTrailers(block.Bytes, f.extentID, 3, blockCount+5)
+		f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), blockCount+5, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
+		f.startScrubber()
+		time.Sleep(90 * time.Second)
+		f.requireState(false)
+		files, err := f.Client.ListShardFiles(t.Context(), f.Nodes[3].Address(), 1)
+		if err != nil || len(files) != 1 || files[0].BlockCount != blockCount {
+			t.Fatalf("listing is %v, %v, expected one file of %d blocks", files, err, blockCount)
+		}
+	})
+}
+
+func TestUnansweringDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
+	for _, isDownInMap := range []bool{false, true} {
+		t.Run(fmt.Sprint("down in the map: ", isDownInMap), func(t *testing.T) {
+			runWithExtent(t, func(t *testing.T, f *fixture) {
+				f.Nodes[7].Stop()
+				f.setNodeDown(7, isDownInMap)
+				f.startScrubber()
+				time.Sleep(scrubPeriod*3/2 - time.Minute)
+				f.requireState(false)
+				f.flipBit(4, 0)
+				time.Sleep(3 * time.Minute)
+				f.requireState(true, 4)
+			})
+		})
+	}
+}
+
+func TestUnrecoverableRecordsAreReportedByKeyOnce(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		for slot := range 12 {
+			f.flipBit(slot, f.locators[0].StripeBlock) // The first stripe loses its header and directory.
+		}
+		for slot := range 7 {
+			f.flipBit(slot, f.locators[1].StripeBlock+10)
+		}
+		_, err := cluster.ModifyExtent(t.Context(), f.table, f.getRow(), func(row *clusterpb.Extent) bool {
+			row.Unrecoverable = true // As repair does.
+			return true
+		})
+		f.requireNoError(err)
+		f.startScrubber()
+		time.Sleep(5 * time.Minute)
+		f.requireLogCount("key=photo1", 1)
+		f.requireLogCount("key=photo0", 0)
+		f.requireLogCount(fmt.Sprint("block_count=", f.locators[0].UnitBlockCount), 1)
+	})
+}

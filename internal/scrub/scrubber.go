@@ -1,0 +1,100 @@
+// Package scrub finds damaged shards of sealed extents and marks their slots missing, which queues
+// their repair. It never changes the bytes inside a seal.
+//
+// Each storage node scrubs the groups that it maintains, in two ways. The inventory compares file
+// lengths with the extent table, about once a minute and when a drive returns. The verification reads
+// every block once per scrub period, at the drives and at the rate that they enforce for scrubbing.
+//
+// Invariants:
+//  1. A drive that does not answer is never reported as damaged.
+//  2. An extent's scrubbed time and its damaged slots are stored by one update, so an interrupted
+//     verification is repeated, on this node or on the group's next maintainer.
+//  3. A false report costs repair one verification of that shard file, so two maintainers are harmless.
+package scrub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+)
+
+const (
+	// maxRoundInterval is the time between rounds, unless the scrub period is short.
+	maxRoundInterval = time.Minute
+	minRoundInterval = time.Second
+	// callTimeout bounds a call to control, and a drive's listing.
+	callTimeout = 30 * time.Second
+)
+
+// Config holds the dependencies of a Scrubber.
+type Config struct {
+	NodeID     uint32
+	Source     cluster.Source
+	Table      cluster.ExtentTable
+	Drives     *drive.Client
+	Reader     *extent.Reader // It uses the background class.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Scrubber scrubs the groups that its node maintains.
+type Scrubber struct {
+	config  Config
+	metrics metrics
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Start starts a Scrubber.
+func Start(config Config) *Scrubber {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Scrubber{config: config, metrics: newMetrics(config.Registerer), cancel: cancel}
+	s.workers.Go(func() { s.runInventories(ctx) })
+	s.workers.Go(func() { s.runVerifications(ctx) })
+	return s
+}
+
+// Close stops the Scrubber and waits for its goroutines.
+func (s *Scrubber) Close() {
+	s.cancel()
+	s.workers.Wait()
+}
+
+func computeRoundInterval(clusterMap *cluster.Map) time.Duration {
+	return max(min(cluster.Duration(clusterMap.Settings().ScrubPeriodMs)/4, maxRoundInterval), minRoundInterval)
+}
+
+// waitForRound waits until one round interval after start, or until a map change satisfies isDue.
+// It returns false once ctx has ended.
+func (s *Scrubber) waitForRound(ctx context.Context, start time.Time, isDue func(*cluster.Map) bool) bool {
+	for ctx.Err() == nil {
+		changed := s.config.Source.MapChanged()
+		clusterMap := s.config.Source.Map()
+		if isDue(clusterMap) {
+			return true
+		}
+		select {
+		case <-time.After(computeRoundInterval(clusterMap) - time.Since(start)):
+			return true
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (s *Scrubber) logFailure(ctx context.Context, task string, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrExtentNotFound) && !errors.Is(err, extent.ErrExtentGone) {
+		s.metrics.failures.Inc()
+		s.config.Logger.Warn("scrub task failed and will be repeated", "task", task, "error", err)
+	}
+}

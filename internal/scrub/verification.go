@@ -1,0 +1,166 @@
+package scrub
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+)
+
+const (
+	// windowBlocks keeps one scrub read as short as a large client read: 7 ms of a hard disk's transfer.
+	windowBlocks = 256
+	// windowTimeout allows for the wait behind other classes and behind the drive's scrub rate limit.
+	windowTimeout = 2 * time.Minute
+	// verificationPageSize bounds how stale a row is when its turn comes.
+	verificationPageSize = 64
+)
+
+// verification is the result of reading some slots of an extent.
+type verification struct {
+	damaged, unanswered erasure.SlotSet
+	// hasMismatch is set if blocks with valid trailers do not form a code word.
+	hasMismatch bool
+}
+
+// findCompleteSlots returns the slots that a sealed extent's row does not already leave to repair.
+func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
+	return erasure.Geometry(row.Geometry).Slots() &^ erasure.SlotSet(row.MissingSlots)
+}
+
+func (s *Scrubber) runVerifications(ctx context.Context) {
+	for s.waitForRound(ctx, time.Now(), func(*cluster.Map) bool { return false }) {
+		// Groups share few drives, and each drive enforces the scrub rate.
+		var groups sync.WaitGroup
+		for _, groupID := range s.config.Source.Map().ListMaintainedGroups(s.config.NodeID) {
+			groups.Go(func() { s.logFailure(ctx, "list unscrubbed extents", s.verifyGroup(ctx, groupID)) })
+		}
+		groups.Wait()
+	}
+}
+
+func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
+	query := cluster.ExtentQuery{GroupIDs: []uint32{groupID}, Filter: cluster.UnscrubbedExtents, Limit: verificationPageSize}
+	for {
+		listContext, cancel := context.WithTimeout(ctx, callTimeout)
+		rows, err := s.config.Table.ListExtents(listContext, query)
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			clusterMap := s.config.Source.Map()
+			if ctx.Err() != nil || clusterMap.GroupMaintainer(clusterMap.Groups[groupID]) != s.config.NodeID {
+				return nil
+			}
+			s.logFailure(ctx, "verify an extent", s.verifyExtent(ctx, clusterMap, row))
+			query.AfterID = row.Id
+		}
+		if len(rows) < query.Limit {
+			return nil
+		}
+	}
+}
+
+// verifyExtent verifies an extent and records the result. It waits for drives that are offline, but
+// only for half a period: they must not keep the other drives from being scrubbed.
+func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
+	slots, online := findCompleteSlots(row), cluster.SelectSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)], clusterMap.IsDriveOnline)
+	isOverdue := s.config.Now().UnixMilli()-max(row.SealedMs, row.ScrubbedMs) >= clusterMap.Settings().ScrubPeriodMs*3/2
+	if slots&^online != 0 && !isOverdue {
+		return nil
+	}
+	result := s.verifySlots(ctx, row, slots&online)
+	var inspectionErr error
+	if result.hasMismatch {
+		var inspection extent.Inspection
+		inspection, inspectionErr = s.inspectExtent(ctx, row)
+		result.damaged |= inspection.DamagedSlots & slots
+	}
+	isFinished := inspectionErr == nil && (result.unanswered == 0 || isOverdue && result.unanswered != slots&online)
+	if !isFinished && result.damaged == 0 {
+		return inspectionErr
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
+		modified.MissingSlots |= uint64(result.damaged)
+		if isFinished {
+			modified.ScrubbedMs = s.config.Now().UnixMilli()
+		}
+		return modified.State == clusterpb.Extent_SEALED
+	})
+	if err != nil {
+		return fmt.Errorf("record the verification of extent %#x: %w", row.Id, err)
+	}
+	if stored.State == clusterpb.Extent_SEALED && result.damaged != 0 {
+		s.logDamage(row, result.damaged)
+	}
+	if isFinished {
+		s.metrics.verifiedExtents.Inc()
+	}
+	return inspectionErr
+}
+
+// verifySlots has the drives check every block's trailer, and checks parity against data on the XOR
+// of each window's blocks, so that 4 KiB per MiB cross the network (journal/scrubbing.md).
+func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots erasure.SlotSet) (result verification) {
+	clusterMap, geometry := s.config.Source.Map(), erasure.Geometry(row.Geometry)
+	states, folds, failures := make([]drive.BlockStates, geometry.Width()), make([][]byte, geometry.Width()), make([]error, geometry.Width())
+	for start := uint32(0); start < row.BlockCount && slots != 0; start += windowBlocks {
+		blockCount := min(windowBlocks, row.BlockCount-start)
+		windowContext, cancel := context.WithTimeout(ctx, windowTimeout)
+		var calls sync.WaitGroup
+		for slot := range slots.All() {
+			calls.Go(func() {
+				states[slot], folds[slot], failures[slot] = s.config.Drives.VerifyAndFold(windowContext, drive.ClassScrub, drive.LocateShard(clusterMap, row.Id, slot), start, blockCount)
+			})
+		}
+		calls.Wait()
+		cancel()
+		for slot := range slots.All() {
+			if failures[slot] != nil {
+				result.unanswered = result.unanswered.With(slot)
+			} else if !states[slot].AllValid() {
+				result.damaged = result.damaged.With(slot) // Repair verifies the rest of its file.
+			}
+		}
+		slots &^= result.unanswered | result.damaged
+		result.hasMismatch = result.hasMismatch || !geometry.IsCodeWord(folds, slots)
+		s.metrics.verifiedBytes.Add(float64(slots.Count() * int(blockCount) * drive.BlockSize))
+	}
+	return result
+}
+
+// inspectExtent finds out exactly what is damaged, and logs what repair cannot restore.
+func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (extent.Inspection, error) {
+	inspection, err := s.config.Reader.InspectExtent(ctx, row)
+	if err != nil {
+		return inspection, err
+	}
+	logger := s.config.Logger.With("extent_id", row.Id)
+	for _, entry := range inspection.LostRecords {
+		bucketName := s.config.Source.Map().Buckets[entry.BucketID].GetName()
+		logger.Error("record is unrecoverable", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID)
+	}
+	if inspection.UnnamedBlockCount > 0 {
+		logger.Error("stripes are unrecoverable together with the keys of their records", "block_count", inspection.UnnamedBlockCount)
+	}
+	if inspection.InconsistentStripeCount > 0 {
+		s.metrics.inconsistentStripes.Add(float64(inspection.InconsistentStripeCount))
+		logger.Error("stripes were written with wrong parity; check the memory of the gateways", "stripe_count", inspection.InconsistentStripeCount)
+	}
+	return inspection, nil
+}
+
+func (s *Scrubber) logDamage(row *clusterpb.Extent, slots erasure.SlotSet) {
+	s.metrics.damagedShards.Add(float64(slots.Count()))
+	s.config.Logger.Warn("damaged shards were marked for repair", "extent_id", row.Id, "slots", slots)
+}
