@@ -12,8 +12,9 @@ import (
 
 // Stalls are counted in checks and not in elapsed time, so that a paused process does not blame its drives.
 const (
-	slowCheckCount   = 3
-	failedStallCount = 60
+	slowCheckCount    = 3
+	startupStallCount = 15
+	failedStallCount  = 60
 )
 
 // directory follows one configured path, which holds different drives over time.
@@ -55,6 +56,12 @@ func (c *directory) startCheck() <-chan struct{} {
 		}
 		if c.stallCount >= failedStallCount {
 			_ = current.fail(fmt.Errorf("no I/O has completed for %v", failedStallCount*CheckInterval))
+		}
+	}
+	if current == nil && c.failure == nil && c.runningCheck != nil {
+		// The node's reports wait for every directory, so one that hangs at startup must not stay silent.
+		if c.stallCount++; c.stallCount >= startupStallCount {
+			c.failure = fmt.Errorf("directory %s has not answered for %v", c.filesystem.Path(), startupStallCount*CheckInterval)
 		}
 	}
 	if c.runningCheck == nil {

@@ -147,6 +147,18 @@ func TestHungDriveIsReportedSlowAndThenFailed(t *testing.T) {
 	})
 }
 
+func TestDriveThatHangsAtStartupIsReportedAndLaterOpened(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: 5 * time.Minute})
+		f.restartWith(drive.Config{Directories: []drivefs.FS{f.node.Throttled}})
+		time.Sleep(time.Minute)
+		f.requireFailure("has not answered")
+		f.node.Throttled.SetSpeed(drivefs.Speed{})
+		time.Sleep(5 * time.Minute)
+		f.requireFailure("")
+	})
+}
+
 func TestRealDirectoryWithFewDescriptors(t *testing.T) {
 	path := t.TempDir()
 	runWithFixture(t, 1, func(f *fixture) {

@@ -41,7 +41,7 @@ func makeBlocks(shard drive.Shard, firstBlock, blockCount uint32) []byte {
 	blocks := make([]byte, blockCount*drive.BlockSize)
 	for index := range blockCount {
 		block := firstBlock + index
-		rand.NewChaCha8([32]byte{byte(shard.ExtentID), byte(block), byte(block >> 8)}).Read(blocks[index*drive.BlockSize:][:drive.BlockSize])
+		_, _ = rand.NewChaCha8([32]byte{byte(shard.ExtentID), byte(block), byte(block >> 8)}).Read(blocks[index*drive.BlockSize:][:drive.BlockSize])
 	}
 	drive.WriteTrailers(blocks, shard.ExtentID, shard.Slot, firstBlock)
 	return blocks

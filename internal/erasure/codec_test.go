@@ -15,7 +15,7 @@ func makeRandomShards(width, shardBytes int) [][]byte {
 	random := rand.NewChaCha8([32]byte{byte(width)})
 	shards := reedsolomon.AllocAligned(width, shardBytes)
 	for _, shard := range shards {
-		random.Read(shard)
+		_, _ = random.Read(shard)
 	}
 	return shards
 }

@@ -102,7 +102,7 @@ func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *stor
 	stored, upload := &storedExtent{}, writer.NewUpload()
 	for index, size := range sizes {
 		data := buffer.Get(size)
-		f.random.Read(data.Bytes)
+		_, _ = f.random.Read(data.Bytes)
 		locator, err := upload.Append(extent.Record{Owner: extent.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}).Wait(f.Context())
 		f.requireNoError(err)
 		stored.stripes = append(stored.stripes, locator)

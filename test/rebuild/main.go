@@ -1,0 +1,104 @@
+// Command rebuild measures a site outage during a rebuild, on a development cluster of real processes.
+//
+// It stores data in every placement group, starts a client load, deletes random drives of two sites,
+// stops the processes of the third, follows the repair, and reads every object back with that site still
+// stopped. It exits with status 1 if an object is unreadable or the history violates a promise.
+//
+//	go build -o /tmp/tristore ./cmd/tristore
+//	go run ./test/rebuild -executable /tmp/tristore -data-dir /dev/shm/rebuild
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/tristore/tristore/internal/devcluster"
+)
+
+// The orders of the two faults.
+const (
+	// timingAtOnce stops the site and deletes the drives in the same instant.
+	timingAtOnce = "at-once"
+	// timingMidRebuild stops the site once the first shards have been rebuilt.
+	timingMidRebuild = "mid-rebuild"
+	// timingDeferred is timingAtOnce with repair suspended for one window, which measures the clients
+	// in the same outage without repair, and then reads every object before any repair.
+	timingDeferred = "deferred"
+)
+
+type options struct {
+	devcluster.Options
+	timing           string
+	width            int
+	failedDriveCount int
+	preloadBytes     int64
+	extentBytes      int64
+	putRate          float64
+	sizeScale        float64
+	window           time.Duration
+	hardDisks        bool
+	seed             uint64
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.Executable, "executable", "tristore", "path of the tristore binary")
+	flag.StringVar(&o.DataDirectory, "data-dir", "", "directory to create for the cluster, and to delete afterwards")
+	flag.IntVar(&o.BasePort, "base-port", devcluster.DefaultBasePort, "port before the cluster's ports")
+	flag.IntVar(&o.NodesPerSite, "nodes-per-site", 12, "processes per site")
+	flag.IntVar(&o.DrivesPerNode, "drives-per-node", 250, "drive directories per process")
+	o.SiteRTT = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
+	flag.StringVar(&o.timing, "timing", timingAtOnce, "at-once, mid-rebuild or deferred")
+	flag.IntVar(&o.width, "width", 36, "slots per placement group: 36 is 18+18, 12 is 6+6")
+	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
+	flag.Int64Var(&o.preloadBytes, "preload-bytes", 1<<30, "least object bytes to store before the faults")
+	flag.Int64Var(&o.extentBytes, "extent-bytes", 64<<10, "extent size during the preload; small extents reach every group with few bytes")
+	flag.Float64Var(&o.putRate, "rate", 1000, "PUT/s of the main workload during the faults; 0 is no client load")
+	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")
+	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of each period of client load")
+	flag.BoolVar(&o.hardDisks, "hard-disks", false, "slow every drive to hard-disk speed after the preload")
+	flag.Uint64Var(&o.seed, "seed", 1, "seed of the choice of drives")
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, o)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, o options) (err error) {
+	if o.timing != timingAtOnce && o.timing != timingMidRebuild && o.timing != timingDeferred {
+		return fmt.Errorf("-timing is %q, expected %s, %s or %s", o.timing, timingAtOnce, timingMidRebuild, timingDeferred)
+	}
+	if err := os.Mkdir(o.DataDirectory, 0o700); err != nil {
+		return fmt.Errorf("create -data-dir: %w", err)
+	}
+	defer func() {
+		if err == nil {
+			err = os.RemoveAll(o.DataDirectory)
+		} else {
+			err = errors.Join(err, fmt.Errorf("%s was kept for inspection", o.DataDirectory))
+		}
+	}()
+	o.Settings = map[string]string{"group_width": strconv.Itoa(o.width), "extent_max_bytes": strconv.FormatInt(o.extentBytes, 10)}
+	processes, err := devcluster.Start(ctx, o.Options)
+	if err != nil {
+		return err
+	}
+	defer processes.Stop()
+	observer, err := connectObserver(processes)
+	if err != nil {
+		return err
+	}
+	defer observer.close()
+	return (&scenario{options: o, processes: processes, observer: observer}).run(ctx)
+}

@@ -1,0 +1,241 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
+)
+
+const (
+	stoppedSite      = 2
+	progressInterval = 500 * time.Millisecond
+	repairTimeout    = 5 * time.Minute
+	// settleTime lets control notice the faults, so that both measured periods see the same outage.
+	settleTime = 8 * time.Second
+)
+
+type scenario struct {
+	options
+	processes *devcluster.Cluster
+	observer  *observer
+	history   bytes.Buffer
+	isDeleted map[uint64]bool
+}
+
+func (s *scenario) run(ctx context.Context) error {
+	if err := s.preload(ctx); err != nil {
+		return err
+	}
+	if err := s.slowDrives(ctx); err != nil {
+		return err
+	}
+	defer func() { _ = s.signalStoppedSite(syscall.SIGKILL) }() // A stopped process ignores SIGTERM.
+	var readBackErr error
+	startRepair := func() error {
+		if s.timing == timingAtOnce {
+			return errors.Join(s.signalStoppedSite(syscall.SIGSTOP), s.deleteDrives())
+		}
+		return s.deleteDrives()
+	}
+	if s.timing == timingDeferred {
+		if err := errors.Join(s.suspendRepair(ctx, time.Hour), s.signalStoppedSite(syscall.SIGSTOP), s.deleteDrives()); err != nil {
+			return err
+		}
+		time.Sleep(settleTime)
+		measured, err := s.runLoad(ctx)
+		if err != nil {
+			return err
+		}
+		if measured != nil {
+			logLatencies("outage without repair", measured, time.Second, s.window)
+		}
+		readBackErr = s.checkReadBack(ctx)
+		startRepair = func() error { return s.suspendRepair(ctx, 0) }
+	}
+	if err := s.measureRepair(ctx, startRepair); err != nil {
+		return errors.Join(readBackErr, err)
+	}
+	return errors.Join(readBackErr, s.checkReadBack(ctx))
+}
+
+// preload writes until every group has a sealed extent, and then restores the default extent size.
+func (s *scenario) preload(ctx context.Context) error {
+	for roundBytes, totalBytes := s.preloadBytes, int64(0); ; roundBytes = s.preloadBytes / 4 {
+		if _, err := s.runClients(ctx, "put", bench.Step{Concurrency: 256, Duration: 5 * time.Minute}, roundBytes); err != nil {
+			return err
+		}
+		totalBytes += roundBytes
+		p, err := s.observer.measureProgress(ctx, nil)
+		if err != nil {
+			return err
+		}
+		log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), p.groupsWithData, p.groupCount, p.extentCount, p.storedBytes/1e6)
+		if p.groupsWithData == p.groupCount {
+			break
+		}
+		if totalBytes >= 2*s.preloadBytes {
+			return errors.New("twice -preload-bytes did not reach every group; raise it or lower -extent-bytes")
+		}
+	}
+	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := m.Header.CloneVT()
+		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}
+
+func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
+	siteName := s.processes.Config.SiteNames()[stoppedSite]
+	return slices.DeleteFunc(s.processes.Describe().Nodes, func(member devcluster.NodeDescription) bool { return (member.Site == siteName) != inStoppedSite })
+}
+
+func (s *scenario) slowDrives(ctx context.Context) error {
+	if !s.hardDisks {
+		return nil
+	}
+	speed := drivefs.HardDiskSpeed()
+	for _, member := range s.processes.Describe().Nodes {
+		faults := node.Faults{Drives: map[string]node.DriveFault{}}
+		for _, path := range member.Drives {
+			faults.Drives[path] = node.DriveFault{SeekTimeMs: speed.SeekTime.Milliseconds(), BytesPerSecond: speed.BytesPerSecond}
+		}
+		if err := s.processes.SetFaults(ctx, member.Name, faults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scenario) signalStoppedSite(signal syscall.Signal) (err error) {
+	for _, member := range s.listNodes(true) {
+		err = errors.Join(err, s.processes.SignalNode(member.Name, signal))
+	}
+	log.Printf("site %d: %v", stoppedSite+1, signal)
+	return err
+}
+
+func (s *scenario) deleteDrives() error {
+	clusterMap := s.observer.Map()
+	drives := slices.SortedFunc(maps.Values(clusterMap.Drives), func(a, b *clusterpb.Drive) int { return cmp.Compare(a.Path, b.Path) })
+	drives = slices.DeleteFunc(drives, func(d *clusterpb.Drive) bool { return clusterMap.Nodes[d.NodeId].Site == stoppedSite })
+	if s.failedDriveCount > len(drives) {
+		return fmt.Errorf("-failed-drives is %d, and two sites have %d drives", s.failedDriveCount, len(drives))
+	}
+	rand.New(rand.NewPCG(s.seed, 0)).Shuffle(len(drives), func(i, j int) { drives[i], drives[j] = drives[j], drives[i] })
+	s.isDeleted = map[uint64]bool{}
+	for _, victim := range drives[:s.failedDriveCount] {
+		s.isDeleted[victim.Id] = true
+		// The rename is atomic, so the node cannot create files during the deletion.
+		if err := errors.Join(os.Rename(victim.Path, victim.Path+".deleted"), os.RemoveAll(victim.Path+".deleted")); err != nil {
+			return err
+		}
+	}
+	log.Printf("deleted %d drives", s.failedDriveCount)
+	return nil
+}
+
+// suspendRepair puts every node in maintenance, during which control replaces no drive.
+func (s *scenario) suspendRepair(ctx context.Context, duration time.Duration) error {
+	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		update := &clusterpb.MapUpdate{}
+		for _, member := range m.Nodes {
+			member = member.CloneVT()
+			member.MaintenanceUntilMs = time.Now().Add(duration).UnixMilli()
+			update.Nodes = append(update.Nodes, member)
+		}
+		return update, nil
+	})
+}
+
+// runLoad runs the main workload for one window. It returns nil without client load.
+func (s *scenario) runLoad(ctx context.Context) (*result.Result, error) {
+	if s.putRate == 0 {
+		return nil, nil
+	}
+	return s.runClients(ctx, "main", bench.Step{Rate: s.putRate, Duration: s.window}, 0)
+}
+
+// measureRepair calls start one second into a window of client load, and follows the repair to its end.
+func (s *scenario) measureRepair(ctx context.Context, start func() error) error {
+	var measured *result.Result
+	var load errgroup.Group
+	load.Go(func() (err error) {
+		measured, err = s.runLoad(ctx)
+		return err
+	})
+	time.Sleep(time.Second)
+	err := start()
+	var firstTime, endTime time.Time
+	if err == nil {
+		firstTime, endTime, err = s.followRepair(ctx)
+	}
+	if err := errors.Join(err, load.Wait()); err != nil {
+		return err
+	}
+	totals, err := sumMetrics(ctx, s.listNodes(false))
+	if err != nil {
+		return err
+	}
+	written, duration := totals["tristore_repair_written_bytes_total"], endTime.Sub(firstTime)
+	log.Printf("rebuilt %.0f MB in %.1f s (%.0f MB/s); %.2f inter-site bytes per byte; %.0f failed attempts", written/1e6, duration.Seconds(),
+		written/1e6/duration.Seconds(), totals["tristore_repair_inter_site_bytes_total"]/written, totals["tristore_repair_failures_total"])
+	if measured != nil {
+		logLatencies("whole window", measured, time.Second, s.window)
+		if first := firstTime.Sub(measured.Start); first < s.window {
+			logLatencies("outage with repair", measured, max(first, 0), endTime.Sub(measured.Start))
+		}
+	}
+	return nil
+}
+
+// followRepair returns the last time before any shard was rebuilt, and the time at which all were.
+func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Time, err error) {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	var previous progress
+	hasStarted := false
+	for firstTime = time.Now(); ; time.Sleep(progressInterval) {
+		p, err := s.observer.measureProgress(ctx, s.isDeleted)
+		if err != nil {
+			return firstTime, endTime, fmt.Errorf("follow repair with %d bytes pending: %w", previous.pendingBytes, err)
+		}
+		if p.pendingBytes != previous.pendingBytes {
+			log.Printf("%d kB pending; extents by margin: %v", p.pendingBytes/1e3, p.marginCounts)
+		}
+		if !hasStarted && p.pendingBytes < previous.pendingBytes {
+			if hasStarted = true; s.timing == timingMidRebuild {
+				if err := s.signalStoppedSite(syscall.SIGSTOP); err != nil {
+					return firstTime, endTime, err
+				}
+			}
+		} else if !hasStarted {
+			firstTime = time.Now()
+		}
+		if previous = p; p.pendingBytes == 0 && endTime.IsZero() {
+			endTime = time.Now()
+		}
+		if p.pendingBytes == 0 && (p.fencedExtentCount == 0 || time.Since(endTime) > settleTime) {
+			log.Printf("%d open extents still wait for a seal", p.fencedExtentCount)
+			return firstTime, endTime, nil
+		}
+	}
+}
