@@ -59,7 +59,7 @@ func main() {
 	flag.StringVar(&o.timing, "timing", timingAtOnce, "at-once, mid-rebuild or deferred")
 	flag.IntVar(&o.width, "width", 36, "slots per placement group: 36 is 18+18, 12 is 6+6")
 	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
-	flag.Int64Var(&o.preloadBytes, "preload-bytes", 1<<30, "least object bytes to store before the faults")
+	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "least object bytes to store before the faults")
 	flag.Int64Var(&o.extentBytes, "extent-bytes", 64<<10, "extent size during the preload; small extents reach every group with few bytes")
 	flag.Float64Var(&o.putRate, "rate", 1000, "PUT/s of the main workload during the faults; 0 is no client load")
 	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")
@@ -95,6 +95,7 @@ func run(ctx context.Context, o options) (err error) {
 		return err
 	}
 	defer processes.Stop()
+	log.Printf("started %d processes", len(processes.Config.Nodes))
 	observer, err := connectObserver(processes)
 	if err != nil {
 		return err

@@ -48,8 +48,8 @@ func (o *observer) close() {
 
 // progress describes the extents, given the drives that the scenario has made unavailable.
 type progress struct {
-	groupCount, groupsWithData int
-	extentCount, storedBytes   uint64
+	hasData                  map[uint32]bool // By group ID.
+	extentCount, storedBytes uint64
 	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt.
 	pendingBytes uint64
 	// fencedExtentCount is the number of open extents in groups with a deleted drive.
@@ -67,11 +67,11 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 	if err != nil {
 		return progress{}, err
 	}
-	p := progress{groupCount: len(clusterMap.Groups), marginCounts: map[int]uint64{}}
+	p := progress{hasData: map[uint32]bool{}, marginCounts: map[int]uint64{}}
 	for _, summary := range status.Groups {
 		deleted := cluster.SelectSlots(clusterMap.Groups[summary.GroupId], func(driveID uint64) bool { return isDeleted[driveID] })
 		if cluster.CountSlotBlocks(summary) > 0 {
-			p.groupsWithData++
+			p.hasData[summary.GroupId] = true
 		}
 		for _, class := range summary.Classes {
 			if class.State == clusterpb.Extent_OPEN && deleted|erasure.SlotSet(class.MissingSlots) != 0 {

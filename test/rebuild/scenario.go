@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ import (
 const (
 	stoppedSite      = 2
 	progressInterval = 500 * time.Millisecond
+	maxFillBytes     = 1 << 30
 	repairTimeout    = 5 * time.Minute
 	// settleTime lets control notice the faults, so that both measured periods see the same outage.
 	settleTime = 8 * time.Second
@@ -79,28 +81,66 @@ func (s *scenario) run(ctx context.Context) error {
 
 // preload writes until every group has a sealed extent, and then restores the default extent size.
 func (s *scenario) preload(ctx context.Context) error {
-	for roundBytes, totalBytes := s.preloadBytes, int64(0); ; roundBytes = s.preloadBytes / 4 {
-		if _, err := s.runClients(ctx, "put", bench.Step{Concurrency: 256, Duration: 5 * time.Minute}, roundBytes); err != nil {
-			return err
+	const roundBytes = 32 << 20
+	var isFilled atomic.Bool
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer isFilled.Store(true)
+		return s.closeGroupsUntilAllHaveData(taskContext)
+	})
+	tasks.Go(func() (err error) {
+		for totalBytes := int64(0); err == nil && (!isFilled.Load() || totalBytes < s.preloadBytes); totalBytes += roundBytes {
+			if totalBytes > s.preloadBytes+maxFillBytes {
+				return fmt.Errorf("%d bytes did not reach every group; lower -extent-bytes", totalBytes)
+			}
+			_, err = s.runClients(taskContext, "put", bench.Step{Concurrency: 64, Duration: time.Minute}, max(roundBytes, s.preloadBytes-totalBytes))
+			totalBytes = max(totalBytes, s.preloadBytes-roundBytes)
 		}
-		totalBytes += roundBytes
-		p, err := s.observer.measureProgress(ctx, nil)
-		if err != nil {
-			return err
-		}
-		log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), p.groupsWithData, p.groupCount, p.extentCount, p.storedBytes/1e6)
-		if p.groupsWithData == p.groupCount {
-			break
-		}
-		if totalBytes >= 2*s.preloadBytes {
-			return errors.New("twice -preload-bytes did not reach every group; raise it or lower -extent-bytes")
-		}
+		return err
+	})
+	if err := tasks.Wait(); err != nil {
+		return err
 	}
+	p, err := s.observer.measureProgress(ctx, nil)
+	if err != nil {
+		return err
+	}
+	log.Printf("%d drives; all %d groups hold data: %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), len(s.observer.Map().Groups), p.extentCount, p.storedBytes/1e6)
 	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
+}
+
+// closeGroupsUntilAllHaveData directs new extents to the empty groups, and then reopens all groups.
+// Writers otherwise keep a group for several extents, and would need many times the data.
+func (s *scenario) closeGroupsUntilAllHaveData(ctx context.Context) error {
+	for isFilled := false; !isFilled; time.Sleep(progressInterval / 2) {
+		p, err := s.observer.measureProgress(ctx, nil)
+		if err != nil {
+			return err
+		}
+		if err := s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+			isFilled = len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
+			update := &clusterpb.MapUpdate{}
+			for groupID := range p.hasData {
+				group := m.Groups[groupID].CloneVT()
+				if isFilled && group.State == clusterpb.Group_CLOSED {
+					group.State = clusterpb.Group_ACTIVE
+				} else if !isFilled && group.State == clusterpb.Group_ACTIVE {
+					group.State = clusterpb.Group_CLOSED
+				} else {
+					continue
+				}
+				update.Groups = append(update.Groups, group)
+			}
+			return update, nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
