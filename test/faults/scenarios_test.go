@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
-	"strings"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -13,14 +14,20 @@ import (
 	"github.com/tristore/tristore/internal/history"
 )
 
-// countSplits returns the number of index splits in the logs of all nodes.
-func (c *testCluster) countSplits() (splitCount int) {
+// countRanges returns the number of index ranges, from the splits in the logs of all nodes. One split can create many ranges.
+func (c *testCluster) countRanges() int {
+	splitPattern := regexp.MustCompile(`index range split.* range_count=(\d+)`)
+	rangeCount := 1
 	for _, m := range c.members {
 		log, err := os.ReadFile(c.LogPath(m.Name))
 		c.requireSuccess(err)
-		splitCount += strings.Count(string(log), "index range split")
+		for _, match := range splitPattern.FindAllStringSubmatch(string(log), -1) {
+			childCount, err := strconv.Atoi(match[1])
+			c.requireSuccess(err)
+			rangeCount += childCount - 1
+		}
 	}
-	return splitCount
+	return rangeCount
 }
 
 // startScenario starts a cluster and a load of five times the range write limit, and returns once the index has split under it.
@@ -31,7 +38,7 @@ func startScenario(t *testing.T, putRate int) (*testCluster, *load) {
 	specification.Mix[history.List] = chooseSize(2, 0.2)
 	running := c.startLoad(specification, float64(putRate))
 	c.waitUntil(recoveryTimeout, func() error {
-		if c.countSplits() == 0 {
+		if c.countRanges() == 1 {
 			return fmt.Errorf("no split at %d PUT/s", putRate)
 		}
 		return nil
@@ -44,8 +51,8 @@ func TestHotPrefixSplitsUnderLoad(t *testing.T) {
 	c, running := startScenario(t, chooseSize(200, 20_000))
 	figures := running.stop()
 	c.verifyHistory()
-	if *fullSize && (figures.Total.SuccessCount != figures.Total.OfferedCount || c.countSplits() < 2) {
-		t.Errorf("%d of %d requests succeeded with %d splits, expected all with several", figures.Total.SuccessCount, figures.Total.OfferedCount, c.countSplits())
+	if *fullSize && (figures.Total.SuccessCount != figures.Total.OfferedCount || c.countRanges() < 5) {
+		t.Errorf("%d of %d requests succeeded on %d ranges, expected all on at least 5", figures.Total.SuccessCount, figures.Total.OfferedCount, c.countRanges())
 	}
 }
 
