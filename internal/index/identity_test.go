@@ -219,10 +219,9 @@ func TestParentRejectsKeysThatItNoLongerOwns(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.split("k")
 		parent := f.locate("a")
-		command, err := rangestate.EncodeCommand(&indexpb.WriterBatch{Mutations: []*indexpb.Mutation{{
+		command := rangestate.EncodeCommand(1, 0, &indexpb.Mutation{
 			Kind: indexpb.Mutation_PUT, Key: indexkey.Encode(bucketID, "m"), Epoch: epoch, Row: indexpb.EncodeRow(makeObject(1)),
-		}}})
-		f.expectSuccess(err)
+		})
 		results, err := f.Server(parent.LeaderNodeId).Host().Propose(f.ctx, parent.RangeId, command)
 		f.expectSuccess(err)
 		if status := results.([]indexpb.Result)[0].Status; status != indexpb.Status_WRONG_OWNER {

@@ -23,8 +23,9 @@ func (c Conditions) encode() *indexpb.Arguments {
 	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch}
 }
 
-// Released is the bytes of the locators that a mutation dropped, by extent. It is a hint: it is
-// empty if the first answer to the mutation was lost.
+// Released is the bytes of the locators that a mutation dropped, by extent. It is only a hint: it
+// is empty if the first answer to the mutation was lost, and can repeat that of a concurrent
+// mutation of the same key.
 type Released = []*clusterpb.ExtentBytes
 
 // Put replaces the object of key. epoch is the minimum epoch of the extents in object.Locators,

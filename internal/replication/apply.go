@@ -97,6 +97,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 		return nil, err
 	}
 	batch := newBatch(h.store.database, task.descriptor)
+	defer batch.closeIterator()
 	for i, entry := range task.entries {
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
 		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {

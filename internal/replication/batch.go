@@ -18,6 +18,8 @@ type Batch struct {
 	descriptor *Descriptor
 	index      uint64
 	isProposer bool
+	// committedRows serves PeekCommitted, and is nil until then.
+	committedRows *pebble.Iterator
 	// writeError is the first failed write; it fails the commit.
 	writeError error
 }
@@ -66,6 +68,19 @@ func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
 	return value, true, closer.Close()
 }
 
+// PeekCommitted returns the row at key as it was before the batch, for a key that is expected to
+// be absent. It leaves the batch unindexed and, unlike Get, consults the lowest level's bloom
+// filters. The value depends on where batches end, so it may influence results but not rows. It is
+// valid until the next call.
+func (b *Batch) PeekCommitted(key []byte) (value []byte, found bool, err error) {
+	if b.committedRows == nil {
+		if b.committedRows, err = b.database.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, false, err
+		}
+	}
+	return seekRow(b.committedRows, key)
+}
+
 // GetLocal is Get for a group-local row.
 func (b *Batch) GetLocal(key []byte) (value []byte, found bool, err error) {
 	return b.Get(makeLocalRowKey(b.descriptor.GroupId, key))
@@ -97,6 +112,13 @@ func (b *Batch) buildIndex() {
 	b.recordError(indexed.Apply(b.writes, nil))
 	b.recordError(b.writes.Close())
 	b.writes = indexed
+}
+
+// closeIterator ends the use of PeekCommitted.
+func (b *Batch) closeIterator() {
+	if b.committedRows != nil {
+		_ = b.committedRows.Close() // only repeats a read error, which the failed read has returned
+	}
 }
 
 // commit applies the batch and releases it.

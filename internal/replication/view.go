@@ -26,10 +26,14 @@ func (v *View) StateMachine() StateMachine { return v.stateMachine }
 
 // Get returns the row at key. The value is valid until the next Get, GetLocal or Close.
 func (v *View) Get(key []byte) (value []byte, found bool, err error) {
-	if !v.iterator.SeekPrefixGE(key) || !bytes.Equal(v.iterator.Key(), key) {
-		return nil, false, v.iterator.Error()
+	return seekRow(v.iterator, key)
+}
+
+func seekRow(iterator *pebble.Iterator, key []byte) (value []byte, found bool, err error) {
+	if !iterator.SeekPrefixGE(key) || !bytes.Equal(iterator.Key(), key) {
+		return nil, false, iterator.Error()
 	}
-	value, err = v.iterator.ValueAndErr()
+	value, err = iterator.ValueAndErr()
 	return value, err == nil, err
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// FormatVersion is the first byte of every row, and a field of every Command.
+// FormatVersion is the first byte of every row and of every command.
 const FormatVersion = 1
 
 // The procedures of an index store.

@@ -124,7 +124,7 @@ const (
 	Mutation_DECIDE_BUCKET_DELETION Mutation_Kind = 35
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
 	Mutation_RECORD_SPLIT           Mutation_Kind = 37 // row is a SplitRecord.
-	// The leader executes the last two, which are never part of a Command.
+	// The leader executes the last two, which are never part of a command.
 	Mutation_SPLIT Mutation_Kind = 38
 	Mutation_MOVE  Mutation_Kind = 39
 )
@@ -259,7 +259,7 @@ func (x Read_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Kind.Descriptor instead.
 func (Read_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type SplitRecord_Reason int32
@@ -311,7 +311,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -706,59 +706,6 @@ func (x *WriterBatch) GetMutations() []*Mutation {
 	return nil
 }
 
-// Command is what a leader proposes. Concurrent commands share a Raft entry.
-type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Batch         *WriterBatch           `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Command) Reset() {
-	*x = Command{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Command) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Command) ProtoMessage() {}
-
-func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Command.ProtoReflect.Descriptor instead.
-func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Command) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
-func (x *Command) GetBatch() *WriterBatch {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
 // Read is a linearizable read of the range that owns key. Scans start at key, and stop at the
 // limit or at the end of the range.
 type Read struct {
@@ -776,7 +723,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +735,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +748,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetKind() Read_Kind {
@@ -862,7 +809,7 @@ type ReadBatch struct {
 
 func (x *ReadBatch) Reset() {
 	*x = ReadBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +821,7 @@ func (x *ReadBatch) String() string {
 func (*ReadBatch) ProtoMessage() {}
 
 func (x *ReadBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +834,7 @@ func (x *ReadBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatch.ProtoReflect.Descriptor instead.
 func (*ReadBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadBatch) GetReads() []*Read {
@@ -909,7 +856,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +868,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +881,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetStatus() Status {
@@ -984,7 +931,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +943,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +956,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Details) GetNextKey() []byte {
@@ -1093,7 +1040,7 @@ type ListedUpload struct {
 
 func (x *ListedUpload) Reset() {
 	*x = ListedUpload{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1052,7 @@ func (x *ListedUpload) String() string {
 func (*ListedUpload) ProtoMessage() {}
 
 func (x *ListedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1065,7 @@ func (x *ListedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedUpload.ProtoReflect.Descriptor instead.
 func (*ListedUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListedUpload) GetKey() string {
@@ -1148,7 +1095,7 @@ type KeyReferences struct {
 
 func (x *KeyReferences) Reset() {
 	*x = KeyReferences{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1107,7 @@ func (x *KeyReferences) String() string {
 func (*KeyReferences) ProtoMessage() {}
 
 func (x *KeyReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1120,7 @@ func (x *KeyReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReferences.ProtoReflect.Descriptor instead.
 func (*KeyReferences) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyReferences) GetBucketId() uint64 {
@@ -1215,7 +1162,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1174,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1187,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1273,7 +1220,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1232,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1245,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetRangeId() uint64 {
@@ -1360,7 +1307,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1319,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1332,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetKeys() [][]byte {
@@ -1404,7 +1351,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1363,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1376,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -1457,7 +1404,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1416,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1429,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -1562,7 +1509,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1521,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1534,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -1642,7 +1589,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1601,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1614,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -1690,7 +1637,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1649,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1662,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreLoad) GetLedWritesPerSecond() float64 {
@@ -1808,10 +1755,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
-	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"c\n" +
-	"\aCommand\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
-	"\x05batch\x18\x02 \x01(\v2\x1b.tristore.index.WriterBatchR\x05batch\"\xed\x02\n" +
+	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"\xed\x02\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1941,7 +1885,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -1952,65 +1896,63 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*ETag)(nil),                  // 6: tristore.index.ETag
 	(*PartVersion)(nil),           // 7: tristore.index.PartVersion
 	(*WriterBatch)(nil),           // 8: tristore.index.WriterBatch
-	(*Command)(nil),               // 9: tristore.index.Command
-	(*Read)(nil),                  // 10: tristore.index.Read
-	(*ReadBatch)(nil),             // 11: tristore.index.ReadBatch
-	(*Result)(nil),                // 12: tristore.index.Result
-	(*Details)(nil),               // 13: tristore.index.Details
-	(*ListedUpload)(nil),          // 14: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 15: tristore.index.KeyReferences
-	(*Response)(nil),              // 16: tristore.index.Response
-	(*Route)(nil),                 // 17: tristore.index.Route
-	(*LookupRequest)(nil),         // 18: tristore.index.LookupRequest
-	(*RangeStatusList)(nil),       // 19: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 20: tristore.index.RangeStatus
-	(*SplitRecord)(nil),           // 21: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 22: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 23: tristore.index.StoreLoad
-	(*clusterpb.Locator)(nil),     // 24: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 25: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 26: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 27: tristore.index.Upload
-	(*Part)(nil),                  // 28: tristore.index.Part
+	(*Read)(nil),                  // 9: tristore.index.Read
+	(*ReadBatch)(nil),             // 10: tristore.index.ReadBatch
+	(*Result)(nil),                // 11: tristore.index.Result
+	(*Details)(nil),               // 12: tristore.index.Details
+	(*ListedUpload)(nil),          // 13: tristore.index.ListedUpload
+	(*KeyReferences)(nil),         // 14: tristore.index.KeyReferences
+	(*Response)(nil),              // 15: tristore.index.Response
+	(*Route)(nil),                 // 16: tristore.index.Route
+	(*LookupRequest)(nil),         // 17: tristore.index.LookupRequest
+	(*RangeStatusList)(nil),       // 18: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 19: tristore.index.RangeStatus
+	(*SplitRecord)(nil),           // 20: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 21: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 22: tristore.index.StoreLoad
+	(*clusterpb.Locator)(nil),     // 23: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 24: tristore.index.BucketMarker
+	(*clusterpb.ExtentBytes)(nil), // 25: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 26: tristore.index.Upload
+	(*Part)(nil),                  // 27: tristore.index.Part
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	5,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	6,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	7,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	24, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	24, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	25, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	23, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	23, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	24, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	4,  // 8: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	8,  // 9: tristore.index.Command.batch:type_name -> tristore.index.WriterBatch
-	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	10, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status
-	26, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	13, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
-	25, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	24, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	27, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	28, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
-	14, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	15, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	17, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
-	27, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	24, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	27, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	12, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
-	17, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
-	20, // 27: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	17, // 28: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	21, // 29: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	3,  // 30: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	21, // 31: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 9: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	9,  // 10: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 11: tristore.index.Result.status:type_name -> tristore.index.Status
+	25, // 12: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	12, // 13: tristore.index.Result.details:type_name -> tristore.index.Details
+	24, // 14: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	23, // 15: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	26, // 16: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	27, // 17: tristore.index.Details.parts:type_name -> tristore.index.Part
+	13, // 18: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	14, // 19: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	16, // 20: tristore.index.Details.route:type_name -> tristore.index.Route
+	26, // 21: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	23, // 22: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	26, // 23: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	11, // 24: tristore.index.Response.results:type_name -> tristore.index.Result
+	16, // 25: tristore.index.Response.routes:type_name -> tristore.index.Route
+	19, // 26: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	16, // 27: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	20, // 28: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	3,  // 29: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	20, // 30: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2025,7 +1967,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,21 +61,17 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 		return false
 	}
 	setStatus(response, admitted, indexpb.Status_UNKNOWN)
-	batch := &indexpb.WriterBatch{WriterId: request.WriterId, Watermark: request.Watermark, Mutations: make([]*indexpb.Mutation, len(admitted))}
+	mutations := make([]*indexpb.Mutation, len(admitted))
 	for j, i := range admitted {
-		batch.Mutations[j] = request.Mutations[i]
+		mutations[j] = request.Mutations[i]
 	}
-	deliverOutcome := func(result any, err error) {
+	command := rangestate.EncodeCommand(request.WriterId, request.Watermark, mutations...)
+	active.writtenBytes.Add(uint64(len(command)))
+	s.host.ProposeAsync(active.id, command, func(result any, err error) {
 		active.pendingCount.Add(-int64(len(admitted)))
 		results, _ := result.([]indexpb.Result)
 		done <- commandOutcome{admitted, results, err}
-	}
-	if command, err := rangestate.EncodeCommand(batch); err != nil {
-		deliverOutcome(nil, err)
-	} else {
-		active.writtenBytes.Add(uint64(len(command)))
-		s.host.ProposeAsync(active.id, command, deliverOutcome)
-	}
+	})
 	return true
 }
 

@@ -75,9 +75,7 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 		children[i] = replication.SplitChild{GroupID: firstRangeID + 1 + rand.Uint64N(math.MaxInt64), StartKey: keys[i], LeaderNodeID: leaderID}
 	}
 	s.config.FaultHook.Reach(PointSplitBeforePropose)
-	if err := s.proposeSplitRecord(descriptor, request, len(children)+1); err != nil {
-		return err
-	}
+	s.proposeSplitRecord(descriptor, request, len(children)+1)
 	if err := s.host.Split(ctx, descriptor, children); err != nil {
 		return fmt.Errorf("split range %d into %d ranges: %w", descriptor.GroupId, len(children)+1, err)
 	}
@@ -91,17 +89,13 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 }
 
 // proposeSplitRecord does not wait: the history only informs operators, and must not delay a split.
-func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, rangeCount int) error {
+func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, rangeCount int) {
 	record := &indexpb.SplitRecord{
 		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(rangeCount), OfferedWritesPerSecond: request.offeredRate,
 		ParentRangeId: descriptor.GroupId, ParentGeneration: descriptor.Generation,
 	}
 	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RECORD_SPLIT, Key: descriptor.StartKey, Row: indexpb.EncodeRow(record)}
-	command, err := rangestate.EncodeCommand(&indexpb.WriterBatch{Mutations: []*indexpb.Mutation{mutation}})
-	if err == nil {
-		s.host.ProposeAsync(descriptor.GroupId, command, func(any, error) {})
-	}
-	return err
+	s.host.ProposeAsync(descriptor.GroupId, rangestate.EncodeCommand(0, 0, mutation), func(any, error) {})
 }
 
 // noteSplitError keeps the error of an automatic split for operators. The next check tries again.
@@ -132,7 +126,8 @@ func (s *Server) splitBySize(ctx context.Context, active *activeRange, descripto
 		active.setObstacle(obstacleIndivisibleSize)
 		return nil
 	}
-	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE})
+	rates, _ := active.describe()
+	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE, offeredRate: rates.offered})
 }
 
 func (s *Server) findKeysBySize(descriptor *replication.Descriptor, size, rangeCount uint64) ([][]byte, error) {

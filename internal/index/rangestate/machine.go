@@ -29,6 +29,7 @@ type Machine struct {
 	markers    map[uint64]*indexpb.BucketMarker
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// Scratch space.
+	mutation        indexpb.Mutation
 	rowKey          []byte
 	discardedResult indexpb.Result
 	// appliedCount counts the mutations of every range of the store.
@@ -49,42 +50,34 @@ func Load(view *replication.View, appliedCount *atomic.Uint64) (*Machine, error)
 	})
 }
 
-// EncodeCommand returns the command that applies the mutations of batch in order.
-func EncodeCommand(batch *indexpb.WriterBatch) ([]byte, error) {
-	return (&indexpb.Command{FormatVersion: indexpb.FormatVersion, Batch: batch}).MarshalVT()
-}
-
 // Apply implements replication.StateMachine. The proposer's result is a []indexpb.Result with one
 // element per mutation.
 func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
-	var command indexpb.Command
-	if err := command.UnmarshalVT(encoded); err != nil {
-		return nil, fmt.Errorf("decode index command at log index %d: %w", batch.Index(), err)
-	}
-	if command.FormatVersion != indexpb.FormatVersion {
-		return nil, fmt.Errorf("index command at log index %d has format version %d, expected %d",
-			batch.Index(), command.FormatVersion, indexpb.FormatVersion)
+	command, err := parseCommand(encoded)
+	if err != nil {
+		return nil, err
 	}
 	if m.results == nil {
-		var err error
 		if m.results, err = loadResultTable(batch); err != nil {
 			return nil, err
 		}
 	}
-	mutations := command.Batch.GetMutations()
-	m.appliedCount.Add(uint64(len(mutations)))
+	m.appliedCount.Add(uint64(command.mutationCount))
 	var results []indexpb.Result
 	if batch.IsProposer() {
-		results = make([]indexpb.Result, len(mutations))
+		results = make([]indexpb.Result, command.mutationCount)
 	}
 
-	previousFloor, writer := m.epochFloor, m.results.beginCommand(batch, command.Batch)
-	for i, mutation := range mutations {
+	previousFloor, writer := m.epochFloor, m.results.beginCommand(batch, command.writerID, command.watermark)
+	mutation := &m.mutation
+	for i := range command.mutationCount {
+		if err := command.decodeNext(mutation); err != nil {
+			return nil, err
+		}
 		change := change{machine: m, batch: batch, mutation: mutation, result: &m.discardedResult}
 		if results != nil {
 			change.result = &results[i]
 		}
-		var err error
 		if change.result.Status, err = change.applyOnce(writer); err != nil {
 			return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
 		}

@@ -9,8 +9,14 @@ import (
 )
 
 func (c *change) putOrDeleteObject() (indexpb.Status, error) {
+	c.machine.rowKey = appendObjectKey(c.machine.rowKey[:0], c.mutation.Key)
 	if c.mutation.Arguments != nil || c.batch.IsProposer() {
-		previous, err := loadObject(c.batch, c.mutation.Key)
+		// Without conditions, the previous row serves only the hint of released bytes.
+		get := c.batch.PeekCommitted
+		if c.mutation.Arguments != nil {
+			get = c.batch.Get
+		}
+		previous, err := loadObjectRow(get, c.machine.rowKey)
 		if err != nil {
 			return 0, err
 		}
@@ -19,7 +25,6 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 		}
 		c.release(previous.GetLocators())
 	}
-	c.machine.rowKey = appendObjectKey(c.machine.rowKey[:0], c.mutation.Key)
 	if c.mutation.Kind == indexpb.Mutation_PUT {
 		c.batch.Set(c.machine.rowKey, c.mutation.Row)
 	} else {

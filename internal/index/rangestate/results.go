@@ -84,7 +84,7 @@ func (t *resultTable) insertResult(writer *indexpb.WriterResults, sequence uint6
 }
 
 // beginCommand starts the changes of one command, and returns the results of its writer.
-func (t *resultTable) beginCommand(batch *replication.Batch, command *indexpb.WriterBatch) *indexpb.WriterResults {
+func (t *resultTable) beginCommand(batch *replication.Batch, writerID, watermark uint64) *indexpb.WriterResults {
 	if batch.Index() != t.logIndex {
 		t.saveChanges(batch)
 		t.logIndex = batch.Index()
@@ -96,9 +96,9 @@ func (t *resultTable) beginCommand(batch *replication.Batch, command *indexpb.Wr
 		t.changes.Writers[count] = new(indexpb.WriterResults)
 	}
 	change := t.changes.Writers[count]
-	change.WriterId, change.Watermark, change.MaxEpoch = command.GetWriterId(), command.GetWatermark(), 0
+	change.WriterId, change.Watermark, change.MaxEpoch = writerID, watermark, 0
 	change.Sequences, change.Statuses = change.Sequences[:0], change.Statuses[:0]
-	return t.advanceWatermark(change.WriterId, change.Watermark)
+	return t.advanceWatermark(writerID, watermark)
 }
 
 func findResult(writer *indexpb.WriterResults, sequence uint64) (indexpb.Status, bool) {

@@ -121,11 +121,16 @@ func loadRow(get func([]byte) ([]byte, bool, error), rowKey []byte, message rpc.
 
 // loadObject returns the object of key, or nil.
 func loadObject(reader rowReader, key []byte) (*indexpb.Object, error) {
-	object := new(indexpb.Object)
-	if found, err := loadRow(reader.Get, makeObjectKey(key), object); !found || err != nil {
+	return loadObjectRow(reader.Get, makeObjectKey(key))
+}
+
+func loadObjectRow(get func([]byte) ([]byte, bool, error), rowKey []byte) (*indexpb.Object, error) {
+	row, found, err := get(rowKey)
+	if !found {
 		return nil, err
 	}
-	return object, nil
+	object := new(indexpb.Object)
+	return object, indexpb.DecodeRow(row, object)
 }
 
 func loadEpochFloor(reader rowReader) (uint64, error) {

@@ -1,0 +1,67 @@
+package rangestate
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// A command is the format version, the writer ID, the watermark and the mutation count, followed by
+// length-prefixed mutations. It is not one message, so that a replica decodes it without allocating.
+const commandHeaderSize = 1 + 8 + 8 + 4
+
+// EncodeCommand returns the command that applies one writer's mutations in order.
+func EncodeCommand(writerID, watermark uint64, mutations ...*indexpb.Mutation) []byte {
+	size := commandHeaderSize
+	for _, mutation := range mutations {
+		size += protowire.SizeBytes(mutation.SizeVT())
+	}
+	encoded := append(make([]byte, 0, size), indexpb.FormatVersion)
+	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, writerID), watermark)
+	encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(mutations)))
+	for _, mutation := range mutations {
+		size := mutation.SizeVT()
+		encoded = protowire.AppendVarint(encoded, uint64(size))
+		encoded = encoded[:len(encoded)+size]
+		if _, err := mutation.MarshalToSizedBufferVT(encoded); err != nil {
+			panic(fmt.Sprintf("encode index mutation %v: %v", mutation.Kind, err))
+		}
+	}
+	return encoded
+}
+
+type command struct {
+	writerID, watermark uint64
+	mutationCount       int
+	remainder           []byte
+}
+
+func parseCommand(encoded []byte) (command, error) {
+	if len(encoded) < commandHeaderSize || encoded[0] != indexpb.FormatVersion {
+		return command{}, fmt.Errorf("index command of %d bytes starts with %x, expected a header with format version %d",
+			len(encoded), encoded[:min(1, len(encoded))], indexpb.FormatVersion)
+	}
+	return command{
+		writerID: binary.BigEndian.Uint64(encoded[1:]), watermark: binary.BigEndian.Uint64(encoded[9:]),
+		mutationCount: int(binary.BigEndian.Uint32(encoded[17:])), remainder: encoded[commandHeaderSize:],
+	}, nil
+}
+
+// decodeNext reuses the memory of mutation's key and row.
+func (c *command) decodeNext(mutation *indexpb.Mutation) error {
+	encoded, size := protowire.ConsumeBytes(c.remainder)
+	if size < 0 {
+		return fmt.Errorf("decode index command with %d bytes left: %w", len(c.remainder), protowire.ParseError(size))
+	}
+	c.remainder = c.remainder[size:]
+	const maxRetainedRowSize = 4096
+	row := mutation.Row[:0]
+	if cap(row) > maxRetainedRowSize {
+		row = nil
+	}
+	*mutation = indexpb.Mutation{Key: mutation.Key[:0], Row: row}
+	return mutation.UnmarshalVT(encoded)
+}
