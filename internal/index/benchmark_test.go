@@ -113,7 +113,7 @@ func (c *benchmarkCell) offer(nextName func() string, rate int, duration time.Du
 }
 
 // measureLoad reports latency and the CPU time of the whole process, and verifies the listing of prefix.
-func (c *benchmarkCell) measureLoad(label, prefix string, nextName func() string, duration time.Duration) {
+func (c *benchmarkCell) measureLoad(label, prefix string, nextName func() string, duration time.Duration, earlierNames ...string) {
 	cpuTime := measureCPUTime()
 	report := c.offer(nextName, *offeredRate, duration)
 	c.b.ReportMetric(float64((measureCPUTime()-cpuTime).Microseconds())/float64(len(report.names)), label+"cpu-us/put")
@@ -122,6 +122,7 @@ func (c *benchmarkCell) measureLoad(label, prefix string, nextName func() string
 	for name, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99} {
 		c.b.ReportMetric(report.latencies[int(quantile*float64(len(report.latencies)))].Seconds()*1000, label+name)
 	}
+	report.names = append(report.names, earlierNames...)
 	c.b.Cleanup(func() {
 		names, err := listAll(context.Background(), c.clients[0], index.ListQuery{BucketID: bucketID, Prefix: prefix, Limit: 50_000})
 		if slices.Sort(report.names); err != nil || !slices.Equal(names, report.names) {
@@ -156,24 +157,27 @@ func BenchmarkIncreasingKeys(b *testing.B) {
 	cell.reportRangeCount()
 }
 
+// BenchmarkCommit is a steady load, on one range or on those that the write limit has produced.
+func BenchmarkCommit(b *testing.B) {
+	for _, writeLimit := range []uint32{0, 4000} {
+		b.Run(fmt.Sprint("limit=", writeLimit), func(b *testing.B) {
+			cell := startBenchmarkCell(b, func(settings *clusterpb.Settings) {
+				settings.RangeWriteLimit, settings.DisablePresplit = writeLimit, true
+			})
+			nextName := makePhotoNames(1, "2027/01/08")
+			earlierNames := cell.offer(nextName, *offeredRate, 2*time.Second).names
+			cell.measureLoad("", "2027/01/08", nextName, 5*time.Second, earlierNames...)
+			cell.reportRangeCount()
+		})
+	}
+}
+
 func (c *benchmarkCell) splitEvenly(prefix string, rangeCount int) {
 	keys := make([]index.Key, rangeCount)
 	for i := range keys {
 		keys[i] = makeKey(fmt.Sprintf("%s/u%08x", prefix, i<<32/rangeCount))
 	}
 	check(c.b, c.clients[0].Split(c.b.Context(), keys))
-}
-
-// BenchmarkCommit is a steady load on ranges that exist already.
-func BenchmarkCommit(b *testing.B) {
-	for _, rangeCount := range []int{1, 20} {
-		b.Run(fmt.Sprint("ranges=", rangeCount), func(b *testing.B) {
-			cell := startBenchmarkCell(b, func(settings *clusterpb.Settings) { settings.DisablePresplit = true })
-			cell.splitEvenly("2027/01/08", rangeCount)
-			cell.measureLoad("", "2027/01/08", makePhotoNames(1, "2027/01/08"), 8*time.Second)
-			cell.reportRangeCount()
-		})
-	}
 }
 
 // runClosedLoop calls operation count times from concurrency goroutines, and reports rate and CPU time.

@@ -65,8 +65,8 @@ func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 			f.expectListed(date, report.names)
 		}
 		ranges := f.listRanges()
-		if leaderCount := countDistinct(ranges, getLeaderID); len(ranges) < 20 || len(ranges) > 80 || leaderCount != indextest.CellSize {
-			t.Errorf("%d ranges have %d leaders, expected 20 to 80 ranges and every store as a leader", len(ranges), leaderCount)
+		if leaderCount := countDistinct(ranges, getLeaderID); len(ranges) < 20 || len(ranges) > 80 || leaderCount < 3 {
+			t.Errorf("%d ranges have %d leaders, expected 20 to 80 ranges and at least 3 leaders", len(ranges), leaderCount)
 		}
 		if history := ranges[len(ranges)-1].Splits; len(history) < 2 || history[0].Reason != indexpb.SplitRecord_LOAD || history[0].RangeCount < 10 {
 			t.Errorf("the last range has the history %v, expected two multi-way splits by load", history)

@@ -10,12 +10,15 @@ const (
 	// batchesPerRoundTrip is the pipeline depth under load. An item waits for at most this
 	// fraction of the observed latency, so batches grow when the receiver slows down.
 	batchesPerRoundTrip = 4
-	maxInterval         = 5 * time.Millisecond
-	maxBatchItems       = 1024
-	maxBatchBytes       = 1 << 20
+	maxInterval         = 8 * time.Millisecond
+	// Items often arrive in bursts, such as the commits of one stripe. If the last batch had several
+	// items, an idle queue waits this fraction of an interval for the rest of the next burst.
+	burstDelayDivisor = 16
+	maxBatchItems     = 1024
+	maxBatchBytes     = 1 << 20
 )
 
-// Queue sends an item at once if no batch is in flight, and otherwise paces its batches.
+// Queue sends a lone item at once, and paces its batches while one is in flight.
 // Its callers bound the number of items that they have outstanding.
 type Queue[T any] struct {
 	send func(items []T, finish func())
@@ -25,6 +28,7 @@ type Queue[T any] struct {
 	pendingBytes  int
 	inFlightCount int
 	lastSend      time.Time
+	wasBurst      bool
 	latency       time.Duration // Exponentially weighted.
 	timer         *time.Timer
 	timerIsSet    bool
@@ -41,7 +45,7 @@ func (q *Queue[T]) Add(item T, byteCount int) {
 	q.mutex.Lock()
 	q.pending = append(q.pending, item)
 	q.pendingBytes += byteCount
-	if q.inFlightCount > 0 && len(q.pending) < maxBatchItems && q.pendingBytes < maxBatchBytes {
+	if (q.inFlightCount > 0 || q.wasBurst) && len(q.pending) < maxBatchItems && q.pendingBytes < maxBatchBytes {
 		if q.timerIsSet || q.setTimer() {
 			q.mutex.Unlock()
 			return
@@ -52,7 +56,14 @@ func (q *Queue[T]) Add(item T, byteCount int) {
 
 // setTimer schedules the next batch, or returns false if it is already due.
 func (q *Queue[T]) setTimer() bool {
-	delay := min(q.latency/batchesPerRoundTrip, maxInterval) - time.Since(q.lastSend)
+	interval := min(q.latency/batchesPerRoundTrip, maxInterval)
+	var delay time.Duration
+	if q.inFlightCount > 0 {
+		delay = interval - time.Since(q.lastSend)
+	}
+	if q.wasBurst {
+		delay = max(delay, interval/burstDelayDivisor)
+	}
 	if delay <= 0 {
 		return false
 	}
@@ -80,6 +91,7 @@ func (q *Queue[T]) sendAndUnlock() {
 	}
 	start := time.Now()
 	q.pending, q.pendingBytes, q.lastSend = make([]T, 0, len(items)), 0, start
+	q.wasBurst = len(items) > 1
 	q.inFlightCount++
 	q.mutex.Unlock()
 	q.send(items, func() { q.finishBatch(time.Since(start)) })

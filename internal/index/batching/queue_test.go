@@ -52,3 +52,24 @@ func TestQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstSharesOneBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const burstCount = 20
+		var r receiver
+		queue := NewQueue(r.send)
+		for range burstCount {
+			for range 10 {
+				queue.Add(time.Now(), 1)
+				time.Sleep(time.Microsecond)
+			}
+			time.Sleep(10 * roundTrip)
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		// The first two bursts teach the queue its latency and that items arrive in bursts.
+		if maxBatchCount := burstCount + 10; r.batchCount > maxBatchCount {
+			t.Fatalf("%d bursts took %d batches, expected at most %d", burstCount, r.batchCount, maxBatchCount)
+		}
+	})
+}

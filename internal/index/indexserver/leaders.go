@@ -2,18 +2,27 @@ package indexserver
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
+// Every store that leads busy ranges runs its own Raft rounds and receives its own batch from each
+// gateway, so a cell spreads its load over only as many leaders as it needs.
+const (
+	targetLedRate  = 8000 // Writes per second.
+	minLeaderCount = cluster.SiteCount
+)
+
 // voterLoad is the writes per second that a voter's store leads.
 type voterLoad struct {
-	nodeID uint32
-	rate   float64
+	nodeID, site uint32
+	rate         float64
 }
 
 // listLiveVoters returns the voters that can lead the range, this store included, in random order.
@@ -28,14 +37,32 @@ func (s *Server) listLiveVoters(descriptor *replication.Descriptor) []voterLoad 
 	var voters []voterLoad
 	for _, replica := range descriptor.Replicas {
 		if rate, isLive := rates[replica.NodeId]; isLive && replica.Role == replicationpb.Role_ROLE_VOTER {
-			voters = append(voters, voterLoad{replica.NodeId, rate})
+			voters = append(voters, voterLoad{replica.NodeId, replica.Site, rate})
 		}
 	}
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	return voters
 }
 
-// chooseChildLeaders gives each child to the voter that leads the fewest writes by then.
+// selectLeaders returns as many voters as their load and addedRate need. It prefers those that lead
+// the most already, and then those in other sites.
+func selectLeaders(voters []voterLoad, addedRate float64) []voterLoad {
+	totalRate := addedRate
+	for _, voter := range voters {
+		totalRate += voter.rate
+	}
+	leaderCount := min(max(int(math.Ceil(totalRate/targetLedRate)), minLeaderCount), len(voters))
+	countsBySite := make(map[uint32]int)
+	for i := range leaderCount {
+		slices.SortStableFunc(voters[i:], func(a, b voterLoad) int {
+			return cmp.Or(cmp.Compare(b.rate, a.rate), cmp.Compare(countsBySite[a.site], countsBySite[b.site]))
+		})
+		countsBySite[voters[i].site]++
+	}
+	return voters[:leaderCount]
+}
+
+// chooseChildLeaders gives each child to the selected voter that leads the fewest writes by then.
 func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCount int, request splitRequest) []uint32 {
 	voters, leaderIDs := s.listLiveVoters(descriptor), make([]uint32, childCount)
 	if len(voters) == 0 {
@@ -50,6 +77,7 @@ func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCou
 			voters[i].rate = max(0, voters[i].rate-request.offeredRate) + childRate
 		}
 	}
+	voters = selectLeaders(voters, request.offeredRate-childRate)
 	for i := range leaderIDs {
 		slices.SortStableFunc(voters, func(a, b voterLoad) int { return cmp.Compare(a.rate, b.rate) })
 		leaderIDs[i] = voters[0].nodeID
@@ -68,7 +96,7 @@ func (s *Server) balanceLeaders(ranges []measuredRange, minRate float64) {
 		if rate < minRate || ledRate <= margin*rate {
 			continue
 		}
-		for _, voter := range s.listLiveVoters(candidate.descriptor) {
+		for _, voter := range selectLeaders(s.listLiveVoters(candidate.descriptor), 0) {
 			if ledRate-voter.rate > max(margin*rate, ledRate/4) {
 				s.host.TransferLeadership(candidate.descriptor.GroupId, voter.nodeID)
 				return
