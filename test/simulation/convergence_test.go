@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+func newCheckContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), 20*time.Second)
+}
+
+// attestStores is the operator's statement that no surviving index disk was rolled back.
+func (s *simulation) attestStores() {
+	s.waitUntil("the stores are attested", func() error {
+		var failures []error
+		for _, index := range s.cluster.ListNodes() {
+			if server := s.cluster.Node(index).IndexServer(); server != nil {
+				_, err := server.Host().AttestStore()
+				failures = append(failures, err)
+			}
+			if server := s.cluster.Node(index).ControlServer(); server != nil {
+				_, err := server.AttestStore()
+				failures = append(failures, err)
+			}
+		}
+		return errors.Join(failures...)
+	})
+}
+
+// visitRanges calls visit for the leader of each range, and fails unless the ranges tile the key space.
+func (s *simulation) visitRanges(visit func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error) error {
+	hosts := make(map[uint32]*replication.Host)
+	leadersByStartKey := make(map[string]replication.ReplicaStatus)
+	for _, index := range s.cluster.ListNodes() {
+		server := s.cluster.Node(index).IndexServer()
+		if server == nil {
+			return fmt.Errorf("the index store of %s has failed", s.cluster.Config.Nodes[index].Name)
+		}
+		hosts[s.cluster.Config.Nodes[index].ID()] = server.Host()
+		for _, status := range server.Host().ListReplicas() {
+			if startKey := string(status.Descriptor.StartKey); status.IsLeader && status.Term > leadersByStartKey[startKey].Term {
+				leadersByStartKey[startKey] = status
+			}
+		}
+	}
+	for startKey := ""; ; {
+		leader, found := leadersByStartKey[startKey]
+		if !found {
+			return fmt.Errorf("no leader has a range that starts at %q", startKey)
+		}
+		if err := visit(hosts, leader); err != nil {
+			return fmt.Errorf("range %x: %w", leader.Descriptor.GroupId, err)
+		}
+		if startKey = string(leader.Descriptor.EndKey); startKey == "" {
+			return nil
+		}
+	}
+}
+
+func (s *simulation) checkIndexRedundancy() error {
+	return s.visitRanges(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+		var voterCounts [cluster.SiteCount]int
+		for _, replica := range leader.Descriptor.Replicas {
+			host := hosts[replica.NodeId]
+			status, _ := host.Status(leader.Descriptor.GroupId)
+			if replica.Role != replicationpb.Role_ROLE_VOTER || host.StoreID() != replica.StoreId || !status.IsConfirmed {
+				return fmt.Errorf("replica %v is not a confirmed voter; its node has store %d", replica, host.StoreID())
+			}
+			voterCounts[replica.Site]++
+		}
+		if voterCounts != [...]int{placement.VotersPerSite, placement.VotersPerSite, placement.VotersPerSite} {
+			return fmt.Errorf("the sites have %v voters", voterCounts)
+		}
+		return nil
+	})
+}
+
+// checkIndexConsistency fails the test at once for a divergence, which no injected fault can cause.
+func (s *simulation) checkIndexConsistency() error {
+	return s.visitRanges(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+		ctx, cancel := newCheckContext()
+		defer cancel()
+		report, err := hosts[leader.LeaderNodeID].CheckConsistency(ctx, leader.Descriptor.GroupId)
+		if len(report.DivergedNodeIDs) > 0 {
+			s.t.Fatalf("FAILURE: replicas of range %x diverged: %+v", leader.Descriptor.GroupId, report)
+		}
+		if err == nil && len(report.MatchingNodeIDs) < placement.VoterCount {
+			err = fmt.Errorf("nodes %v did not report", report.SilentNodeIDs)
+		}
+		return err
+	})
+}
+
+// checkDataRedundancy reads every block, and does not trust the missing slots that control records.
+func (s *simulation) checkDataRedundancy() error {
+	ctx, cancel := newCheckContext()
+	defer cancel()
+	observer := s.cluster.Node(0)
+	clusterMap, err := observer.Control.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	var query cluster.ExtentQuery
+	for _, group := range clusterMap.Groups {
+		if online := cluster.SelectSlots(group, clusterMap.IsDriveOnline); online.Count() != len(group.DriveIds) || group.State == clusterpb.Group_FENCING {
+			return fmt.Errorf("group %d is %v with online slots %v", group.Id, group.State, online)
+		}
+		query.GroupIDs = append(query.GroupIDs, group.Id)
+	}
+	var rows []*clusterpb.Extent
+	err = cluster.VisitExtents(ctx, observer.Control, query, func(row *clusterpb.Extent) error {
+		if row.State == clusterpb.Extent_OPEN {
+			return s.checkUnwritten(row)
+		}
+		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
+			if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite || row.MissingSlots != 0 || row.Unrecoverable {
+				return fmt.Errorf("extent %x is degraded: %v", row.Id, row)
+			}
+			rows = append(rows, row)
+		}
+		return nil
+	})
+	var blocks errgroup.Group
+	for _, row := range rows {
+		for slot := 0; err == nil && slot < erasure.Geometry(row.Geometry).Width(); slot++ {
+			blocks.Go(func() error {
+				shard := drive.LocateShard(clusterMap, row.Id, slot)
+				states, err := observer.Drives.Verify(ctx, drive.ClassClient, shard, 0, row.BlockCount)
+				if err = cmp.Or(err, states.Err(0)); err != nil {
+					return fmt.Errorf("%v of extent row %v: %w", shard, row, err)
+				}
+				return nil
+			})
+		}
+	}
+	return cmp.Or(err, blocks.Wait())
+}
+
+// checkUnwritten fails if an open extent has a shard file. Writers keep empty extents open.
+func (s *simulation) checkUnwritten(row *clusterpb.Extent) error {
+	prefix, _, _ := strings.Cut(drive.ShardFilePath(row.Id, 0), ".")
+	return s.visitShardFiles(func(path string, file drivefs.Entry) error {
+		if strings.HasPrefix(file.Name, prefix) {
+			return fmt.Errorf("extent %x is still open, with file %s on %s: %v", row.Id, file.Name, path, row)
+		}
+		return nil
+	})
+}
+
+func (s *simulation) visitShardFiles(visit func(drivePath string, file drivefs.Entry) error) error {
+	for _, index := range s.cluster.ListNodes() {
+		for _, filesystem := range s.cluster.Disks(index).Drives {
+			for _, file := range listShardFiles(filesystem) {
+				if err := visit(filesystem.Path(), file); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkAudit fails the test at once for a dangling entry, which must never exist.
+func (s *simulation) checkAudit() error {
+	ctx, cancel := newCheckContext()
+	defer cancel()
+	report, err := gc.Audit(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, nil, nil)
+	if report.DanglingCount > 0 {
+		s.t.Fatalf("FAILURE: dangling entries: %+v", report.Dangling)
+	}
+	return err
+}
+
+func (s *simulation) checkDrivesEmpty() error {
+	return s.visitShardFiles(func(path string, file drivefs.Entry) error {
+		return fmt.Errorf("drive %s holds %s of %d bytes", path, file.Name, file.Size)
+	})
+}

@@ -1,0 +1,17 @@
+// Package simulation runs whole clusters in one process, in virtual time, under seeded fault
+// schedules. It holds only tests.
+//
+// Each schedule sends S3 requests while faults are injected, ends the faults, and then requires:
+//  1. The recorded history satisfies P1 to P4, and every key reads back.
+//  2. Every range has nine confirmed, identical replicas, three in each site.
+//  3. Every extent has a three-site geometry, and every block of every slot verifies on its drive.
+//  4. No index entry dangles.
+//  5. After all keys are deleted, no drive holds a shard file.
+//
+// A seed fixes the faults and the requests. It does not fix the order in which goroutines run, so a
+// failure may need several runs of its seed to recur.
+//
+//	go test ./test/simulation                                      # the quick set
+//	go test ./test/simulation -run TestSchedules -first-seed 17 -seed-count 1 -v
+//	go test ./test/simulation -run TestLongRun -long -seed-count 10000 -timeout 0 -v
+package simulation

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	isLong          = flag.Bool("long", false, "run TestLongRun")
+	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
+	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of failed schedules")
+)
+
+// TestLongRun runs each schedule in its own process, so that a panic or a deadlock names its seed
+// and ends no other schedule.
+func TestLongRun(t *testing.T) {
+	if !*isLong {
+		t.Skip("needs -long")
+	}
+	failurePattern := regexp.MustCompile(`(FAILURE|panic|fatal error|DATA RACE).*`)
+	pointPattern := regexp.MustCompile(`SIMULATION point (\S+)`)
+	var mutex sync.Mutex
+	var cpuTime time.Duration
+	failureCount, pointCounts := 0, make(map[string]int)
+	var workers errgroup.Group
+	workers.SetLimit(*workerCount)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		workers.Go(func() error {
+			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", "-test.timeout=5m",
+				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug))
+			// One thread is cheapest. Every fourth schedule has two, for other interleavings.
+			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=400")
+			output, err := command.CombinedOutput()
+			if command.ProcessState == nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			cpuTime += command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+			for _, match := range pointPattern.FindAllSubmatch(output, -1) {
+				pointCounts[string(match[1])]++
+			}
+			if err == nil {
+				return nil
+			}
+			failureCount++
+			logPath := filepath.Join(*outputDirectory, fmt.Sprintf("tristore-seed-%d.log", seed))
+			t.Errorf("seed %d: %.300s", seed, failurePattern.Find(output))
+			return os.WriteFile(logPath, output, 0o644)
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d of %d schedules failed (logs in %s); %v of CPU per schedule; faults at points: %v",
+		failureCount, *seedCount, *outputDirectory, (cpuTime / time.Duration(*seedCount)).Round(time.Millisecond), pointCounts)
+}

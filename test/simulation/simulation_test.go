@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	seedCount = flag.Uint64("seed-count", 8, "number of schedules")
+	isDebug   = flag.Bool("debug-log", false, "include the nodes' debug records in the log")
+)
+
+// faultDuration is the virtual time during which requests are sent and faults begin.
+const faultDuration = 20 * time.Second
+
+// simulation is one run of one schedule.
+type simulation struct {
+	t        *testing.T
+	cluster  *testcluster.Cluster
+	injector *injector
+	workload *workload
+}
+
+func TestSchedules(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed) })
+		})
+	}
+}
+
+func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return (low + time.Duration(random.Int64N(int64(high-low)))).Round(time.Millisecond)
+}
+
+// drawOptions shortens every period, so that leases expire and background work runs during the faults.
+func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
+	options := testcluster.Options{
+		Seed:    seed,
+		SiteRTT: choose(random, 2*time.Millisecond, 20*time.Millisecond, 70*time.Millisecond),
+		Settings: map[string]string{
+			"epoch_interval": "1s", "node_down_timeout": "3s", "writer_lease": "4s", "collection_interval": "1s",
+			"scrub_period": "15s", "audit_period": "15s", "abandoned_upload_age": "20s",
+			"extent_max_age":          choose(random, "2s", "6s"),
+			"extent_max_bytes":        choose(random, "256KiB", "1GiB"),
+			"quarantine_period":       choose(random, "0s", "3s"),
+			"rebuild_delay":           choose(random, "4s", "15m"),
+			"voter_replacement_delay": choose(random, "2s", "20s"),
+			"range_write_limit":       choose(random, "0", "0", "10"),
+			"range_max_bytes":         choose(random, "4KiB", "512MiB", "512MiB"),
+		},
+	}
+	switch random.IntN(10) {
+	case 0:
+		options.NodesPerSite = 3 // no spare voter, and two shards of a group on one node
+	case 1:
+		options.IndexCells = 2
+	case 2:
+		options.Settings["group_width"] = choose(random, "24", "36")
+		options.DrivesPerNode = 4
+	}
+	if *isDebug {
+		options.LogLevel = slog.LevelDebug
+	}
+	return options
+}
+
+func newSimulation(t *testing.T, options testcluster.Options) *simulation {
+	s := &simulation{t: t, injector: newInjector(t)}
+	options.Hook = s.injector.reachPoint
+	s.cluster = testcluster.New(t, options)
+	s.injector.cluster = s.cluster
+	s.workload = newWorkload(s.cluster, options.Seed)
+	return s
+}
+
+func runSchedule(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 2))
+	options := drawOptions(seed, random)
+	logEvent(t, "options %+v", options)
+	s := newSimulation(t, options)
+	plan := drawSchedule(s.injector, random)
+
+	requestsDone := make(chan struct{})
+	go func() {
+		defer close(requestsDone)
+		s.workload.sendRequests(faultDuration)
+	}()
+	start := s.workload.recorder.Now()
+	s.injector.runEvents(plan.events, faultDuration)
+	checkOptions := history.Options{RequireReadBack: true}
+	if plan.outage != nil {
+		<-requestsDone // P4 is checked with the site still gone
+		outage := history.Outage{Start: start + int64(plan.outage.start), End: s.workload.recorder.Now()}
+		for _, index := range s.cluster.ListSite(plan.outage.site) {
+			outage.FailedEndpoints = append(outage.FailedEndpoints, s.cluster.Config.Nodes[index].Name)
+		}
+		checkOptions.Outages = []history.Outage{outage}
+	}
+	s.injector.endFaults()
+	<-requestsDone
+	if plan.needsAttestation {
+		s.attestStores()
+	}
+	s.verify(checkOptions)
+}
+
+// verify checks the package's five requirements.
+func (s *simulation) verify(checkOptions history.Options) {
+	s.readBack(checkOptions)
+	s.waitUntil("the index has full redundancy", s.checkIndexRedundancy)
+	s.waitUntil("the replicas of the index agree", s.checkIndexConsistency)
+	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
+	s.waitUntil("the audit completes", s.checkAudit)
+	report := s.readBack(checkOptions)
+	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
+	s.waitUntil("the drives are empty", s.checkDrivesEmpty)
+	logEvent(s.t, "outcomes %v", report.OutcomeCounts)
+	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
+		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")
+	}
+}
+
+func (s *simulation) readBack(checkOptions history.Options) *history.Report {
+	s.waitUntil("every key reads back", s.workload.readAllKeys)
+	report := history.Check(checkOptions, s.workload.recorder.History())
+	if err := report.Err(); err != nil {
+		s.t.Fatalf("FAILURE: %v", err)
+	}
+	return report
+}
+
+// waitUntil fails the test unless check succeeds within a few virtual minutes.
+func (s *simulation) waitUntil(condition string, check func() error) {
+	const timeout = 4 * time.Minute
+	deadline := time.Now().Add(timeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
+		}
+		time.Sleep(time.Second)
+	}
+	logEvent(s.t, "%s", condition)
+}
+
+// logEvent writes a line that sorts with the nodes' log records.
+func logEvent(t *testing.T, format string, arguments ...any) {
+	fmt.Fprintf(t.Output(), "time=%s SIMULATION %s\n", time.Now().UTC().Format("2006-01-02T15:04:05.000Z"), fmt.Sprintf(format, arguments...))
+}
