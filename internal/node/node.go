@@ -236,7 +236,7 @@ func (n *Node) Shutdown(drainTimeout time.Duration) {
 	if server := n.IndexServer(); server != nil {
 		handOffs = append(handOffs, server.Host().HandOffLeadership)
 	}
-	if server, _ := n.controlStore.load(); server != nil {
+	if server := n.ControlServer(); server != nil {
 		handOffs = append(handOffs, server.HandOffLeadership)
 	}
 	n.runShutdownSteps("transfer leaderships", handOffTimeout, handOffs...)

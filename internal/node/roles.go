@@ -64,6 +64,12 @@ func (n *Node) startControl() error {
 	return nil
 }
 
+// ControlServer returns the control store, or nil if the node lacks the role or the store did not open.
+func (n *Node) ControlServer() *control.Server {
+	server, _ := n.controlStore.load()
+	return server
+}
+
 func (n *Node) startIndex() {
 	n.indexStore = superviseStore(IndexStoreDirectory, n.logger, func(registerer prometheus.Registerer) (openStore[*indexserver.Server], error) {
 		server, err := indexserver.Open(indexserver.Config{

@@ -10,14 +10,24 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // quietDuration precedes the first fault, so that every schedule has objects to lose.
 const quietDuration = 2 * time.Second
+
+var faultPoints = slices.Concat(
+	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, control.FaultPoints, gc.FaultPoints,
+)
 
 // schedule is a seeded list of faults. Transient faults are unlimited. Faults that destroy synced
 // bytes stay within P1 and I10: they hit one site plus one drive, and roll back at most one node.
@@ -218,7 +228,7 @@ func (s *schedule) addSplit() {
 // addTrigger crashes or pauses the node that next reaches a fault point.
 func (s *schedule) addTrigger() {
 	j, length := s.injector, s.drawLength()
-	armed := trigger{point: choose(s.random, node.FaultPoints...), skipCount: choose(s.random, 0, 0, 1, 5)}
+	armed := trigger{point: choose(s.random, faultPoints...), skipCount: choose(s.random, 0, 0, 1, 5)}
 	switch s.random.IntN(7) {
 	case 0, 1:
 		armed.description = "crash"
