@@ -45,6 +45,8 @@ type ServerConfig struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
+	// MaxLogBytes is that of replication.Config.
+	MaxLogBytes int
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
 	// the cluster exists. Nil Settings select the defaults.
@@ -135,6 +137,7 @@ func (s *Server) openHost(registerer prometheus.Registerer) error {
 		OnReplicaRemoved: func(uint64) { signal(s.replicaChange) },
 		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
+		MaxLogBytes:      s.config.MaxLogBytes,
 		Logger:           s.logger, Registerer: registerer, FaultHook: s.config.FaultHook,
 	})
 	if err != nil {

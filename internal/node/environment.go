@@ -28,6 +28,10 @@ type Environment struct {
 	IndexFS vfs.FS
 	// Drives has one filesystem for each drive of the node.
 	Drives []drivefs.FS
+	// MemTableBytes and MaxLogBytes, if not zero, size both stores. Tests shrink them, so that
+	// flushes and snapshots happen with little data.
+	MemTableBytes uint64
+	MaxLogBytes   int
 	// Now is the wall clock.
 	Now    func() time.Time
 	Hook   fault.Hook

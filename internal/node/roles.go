@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -52,6 +53,7 @@ func (n *Node) startControl() error {
 		server, err := control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
+			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Now:        n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
@@ -75,8 +77,9 @@ func (n *Node) startIndex() {
 		server, err := indexserver.Open(indexserver.Config{
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory),
-			CacheBytes: n.divideMemory(blockCacheDivisor), MemTableBytes: uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes)),
-			Now: n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes,
+			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
+			Now:           n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 		if err != nil {
 			return openStore[*indexserver.Server]{}, err

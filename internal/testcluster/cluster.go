@@ -29,6 +29,9 @@ const (
 	// Bucket exists once New has returned.
 	Bucket = devcluster.Bucket
 
+	// memTableBytes is small because the filesystem copies the whole write-ahead log at each sync.
+	memTableBytes = 256 << 10
+
 	localLatency  = 100 * time.Microsecond
 	waitTimeout   = 10 * time.Minute
 	pollInterval  = 100 * time.Millisecond
@@ -42,6 +45,8 @@ type Options struct {
 	SiteRTT                                 time.Duration
 	// Settings are run-time settings by name, in the syntax of the cluster file.
 	Settings map[string]string
+	// MaxLogBytes is that of replication.Config. A small value makes lagging replicas need snapshots.
+	MaxLogBytes int
 	// Hook, if set, is called at the fault points of running nodes. It may call Crash. If it blocks,
 	// it must return when ctx ends, which happens when that node stops.
 	Hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -204,6 +209,7 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, disks Disks) 
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
 		RootKey: c.RootKey, IndexFS: disks.Index, Now: time.Now,
+		MemTableBytes: memTableBytes, MaxLogBytes: c.options.MaxLogBytes,
 		Logger: c.logger.With("at", member.Name),
 	}
 	for _, drive := range disks.Drives {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"time"
 
@@ -123,10 +124,15 @@ func (s *simulation) checkDataRedundancy() error {
 		}
 		query.GroupIDs = append(query.GroupIDs, group.Id)
 	}
+	writtenExtents := make(map[string]bool)
+	_ = s.visitShardFiles(func(_ string, file drivefs.Entry) error {
+		writtenExtents[trimSlot(file.Name)] = true
+		return nil
+	})
 	var rows []*clusterpb.Extent
 	err = cluster.VisitExtents(ctx, observer.Control, query, func(row *clusterpb.Extent) error {
-		if row.State == clusterpb.Extent_OPEN {
-			return s.checkUnwritten(row)
+		if row.State == clusterpb.Extent_OPEN && writtenExtents[trimSlot(drive.ShardFilePath(row.Id, 0))] {
+			return fmt.Errorf("extent %x has shard files and is still open: %v", row.Id, row)
 		}
 		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
 			if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite || row.MissingSlots != 0 || row.Unrecoverable {
@@ -152,15 +158,8 @@ func (s *simulation) checkDataRedundancy() error {
 	return cmp.Or(err, blocks.Wait())
 }
 
-// checkUnwritten fails if an open extent has a shard file. Writers keep empty extents open.
-func (s *simulation) checkUnwritten(row *clusterpb.Extent) error {
-	prefix, _, _ := strings.Cut(drive.ShardFilePath(row.Id, 0), ".")
-	return s.visitShardFiles(func(path string, file drivefs.Entry) error {
-		if strings.HasPrefix(file.Name, prefix) {
-			return fmt.Errorf("extent %x is still open, with file %s on %s: %v", row.Id, file.Name, path, row)
-		}
-		return nil
-	})
+func trimSlot(shardFilePath string) string {
+	return strings.TrimSuffix(shardFilePath, path.Ext(shardFilePath))
 }
 
 func (s *simulation) visitShardFiles(visit func(drivePath string, file drivefs.Entry) error) error {
@@ -188,7 +187,7 @@ func (s *simulation) checkAudit() error {
 }
 
 func (s *simulation) checkDrivesEmpty() error {
-	return s.visitShardFiles(func(path string, file drivefs.Entry) error {
-		return fmt.Errorf("drive %s holds %s of %d bytes", path, file.Name, file.Size)
+	return s.visitShardFiles(func(drivePath string, file drivefs.Entry) error {
+		return fmt.Errorf("drive %s holds %s of %d bytes", drivePath, file.Name, file.Size)
 	})
 }

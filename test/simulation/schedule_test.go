@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -26,7 +27,8 @@ import (
 const quietDuration = 2 * time.Second
 
 var faultPoints = slices.Concat(
-	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, control.FaultPoints, gc.FaultPoints,
+	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, control.FaultPoints,
+	repair.FaultPoints, gc.FaultPoints,
 )
 
 // schedule is a seeded list of faults. Transient faults are unlimited. Faults that destroy synced

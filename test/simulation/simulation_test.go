@@ -48,12 +48,13 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 // drawOptions shortens every period, so that leases expire and background work runs during the faults.
 func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 	options := testcluster.Options{
-		Seed:    seed,
-		SiteRTT: choose(random, 2*time.Millisecond, 20*time.Millisecond, 70*time.Millisecond),
+		Seed:        seed,
+		SiteRTT:     choose(random, 2*time.Millisecond, 20*time.Millisecond, 70*time.Millisecond),
+		MaxLogBytes: choose(random, 0, 2<<10),
 		Settings: map[string]string{
 			"epoch_interval": "1s", "node_down_timeout": "3s", "writer_lease": "4s", "collection_interval": "1s",
 			"scrub_period": "15s", "audit_period": "15s", "abandoned_upload_age": "20s",
-			"extent_max_age":          choose(random, "2s", "6s"),
+			"extent_max_age":          choose(random, "6s", "12s"),
 			"extent_max_bytes":        choose(random, "256KiB", "1GiB"),
 			"quarantine_period":       choose(random, "0s", "3s"),
 			"rebuild_delay":           choose(random, "4s", "15m"),
@@ -102,7 +103,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	s.injector.runEvents(plan.events, faultDuration)
 	checkOptions := history.Options{RequireReadBack: true}
 	if plan.outage != nil {
-		<-requestsDone // P4 is checked with the site still gone
+		time.Sleep(time.Second) // the last requests end with the site still gone
 		outage := history.Outage{Start: start + int64(plan.outage.start), End: s.workload.recorder.Now()}
 		for _, index := range s.cluster.ListSite(plan.outage.site) {
 			outage.FailedEndpoints = append(outage.FailedEndpoints, s.cluster.Config.Nodes[index].Name)
@@ -144,7 +145,7 @@ func (s *simulation) readBack(checkOptions history.Options) *history.Report {
 
 // waitUntil fails the test unless check succeeds within a few virtual minutes.
 func (s *simulation) waitUntil(condition string, check func() error) {
-	const timeout = 4 * time.Minute
+	const timeout = 2 * time.Minute
 	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {

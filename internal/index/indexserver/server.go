@@ -54,9 +54,10 @@ type Config struct {
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
 
-	// CacheBytes and MemTableBytes are those of replication.Config.
+	// CacheBytes, MemTableBytes and MaxLogBytes are those of replication.Config.
 	CacheBytes    int64
 	MemTableBytes uint64
+	MaxLogBytes   int
 	// Now is the wall clock of the split history. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -96,7 +97,7 @@ func Open(config Config) (*Server, error) {
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory,
 		FirstMethod: firstReplicationMethod, Application: application{s},
-		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes,
+		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
