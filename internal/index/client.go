@@ -86,8 +86,12 @@ func (c *Client) execute(ctx context.Context, operations ...*operation) error {
 	}
 	group := &completion{done: make(chan struct{})}
 	group.remainingCount.Store(int32(len(operations)))
+	var lastRetryTime time.Time
+	if deadline, ok := ctx.Deadline(); ok {
+		lastRetryTime = deadline.Add(-min(attemptTimeout, time.Until(deadline)/4))
+	}
 	for _, op := range operations {
-		op.completion, op.result = group, nil
+		op.completion, op.result, op.lastRetryTime = group, nil, lastRetryTime
 		c.dispatch(op)
 	}
 	cause := rpc.ErrClosed

@@ -3,6 +3,7 @@ package index
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -13,6 +14,9 @@ type operation struct {
 	mutation   *indexpb.Mutation // Nil for a read.
 	read       *indexpb.Read
 	completion *completion
+	// lastRetryTime leaves a retry the time to be answered before the caller's deadline. It is zero
+	// without a deadline.
+	lastRetryTime time.Time
 
 	// The next fields belong to the queue, call or timer that holds the operation.
 	redirectCount int // Since the last backoff.
@@ -34,11 +38,13 @@ type completion struct {
 	done           chan struct{}
 }
 
-// beginAttempt returns false if the caller no longer waits.
+// beginAttempt returns false if the caller no longer waits. It also refuses to repeat a refused
+// mutation just before the deadline, which would turn a certain refusal into an unknown outcome.
 func (op *operation) beginAttempt() bool {
 	op.mutex.Lock()
 	defer op.mutex.Unlock()
-	op.isInFlight = !op.isAbandoned
+	isTooLate := op.mutation != nil && op.backoffCount > 0 && !op.isAmbiguous && !op.lastRetryTime.IsZero() && time.Now().After(op.lastRetryTime)
+	op.isInFlight = !op.isAbandoned && !isTooLate
 	return op.isInFlight
 }
 
