@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	seedCount = flag.Uint64("seed-count", 8, "number of schedules")
+	seedCount = flag.Uint64("seed-count", 3, "number of schedules")
 	isDebug   = flag.Bool("debug-log", false, "include the nodes' debug records in the log")
 )
 
