@@ -172,16 +172,25 @@ func (c *testCluster) getRegistry(nodeID uint32) *prometheus.Registry {
 }
 
 // sumMetric adds up a counter or gauge over the given nodes, or over all.
-func (c *testCluster) sumMetric(name string, nodeIDs ...uint32) (sum int) {
+func (c *testCluster) sumMetric(name string, nodeIDs ...uint32) int {
 	if len(nodeIDs) == 0 {
 		nodeIDs = c.ListNodeIDs()
 	}
+	var registries []prometheus.Gatherer
 	for _, nodeID := range nodeIDs {
-		families, err := c.getRegistry(nodeID).Gather()
-		requireNoError(c.t, err)
+		registries = append(registries, c.getRegistry(nodeID))
+	}
+	return sumMetric(c.t, name, registries)
+}
+
+// sumMetric takes the sample count of a histogram.
+func sumMetric(t testing.TB, name string, registries []prometheus.Gatherer) (sum int) {
+	for _, registry := range registries {
+		families, err := registry.Gather()
+		requireNoError(t, err)
 		for _, family := range families {
-			if family.GetName() == "tristore_replication_"+name {
-				sum += int(family.Metric[0].GetCounter().GetValue() + family.Metric[0].GetGauge().GetValue())
+			if metric := family.Metric[0]; family.GetName() == "tristore_replication_"+name {
+				sum += int(metric.GetCounter().GetValue()+metric.GetGauge().GetValue()) + int(metric.GetHistogram().GetSampleCount())
 			}
 		}
 	}
