@@ -36,7 +36,7 @@ func (c *Client) executeOnExtent(ctx context.Context, command *controlpb.Command
 // AllocateExtents implements cluster.ExtentTable.
 func (c *Client) AllocateExtents(ctx context.Context, request cluster.AllocationRequest) ([]*clusterpb.Extent, error) {
 	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Allocate{Allocate: &controlpb.Allocation{
-		WriterId: request.WriterID, Count: uint32(request.Count),
+		WriterId: request.WriterID, Count: uint32(request.Count), UseReserve: request.UseReserve,
 		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
 	}}})
 	return result.GetExtents(), err

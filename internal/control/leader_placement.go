@@ -26,7 +26,9 @@ func (l *leader) runGrowth(ctx context.Context) {
 	random := newRandom()
 	for {
 		observation := l.observe()
-		l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)})
+		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)}) {
+			signal(l.placementWake)
+		}
 		l.metrics.update(observation)
 		if !waitForTimeout(ctx, growthInterval, l.growthWake) {
 			return

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
-	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 const (
@@ -67,7 +67,11 @@ func (w *progressWindow) computeRates() (repair, copy, scrub float64) {
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*controlpb.Status, error) {
 	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID()}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
-		status.OldestScrubMs, err = lister.FindOldestScrub()
+		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
+			return err
+		}
+		abandoned, err := lister.ListExtents(cluster.ExtentQuery{GroupIDs: lister.Map.ListGroupIDs(), Filter: cluster.AbandonedExtents, Limit: maxExtentsPerPage})
+		status.AbandonedExtentCount = uint32(len(abandoned))
 		return err
 	})
 	if err != nil {
@@ -80,11 +84,8 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	for nodeID, node := range observation.Nodes {
 		status.Nodes = append(status.Nodes, &controlpb.NodeStatus{Id: nodeID, SilenceMs: node.Silence.Milliseconds(), LastHeartbeat: node.Heartbeat})
 	}
-	replica, _ := l.host.Status(controlGroupID)
-	for _, member := range replica.Descriptor.GetReplicas() {
-		if member.Role == replicationpb.Role_ROLE_VOTER || member.Role == replicationpb.Role_ROLE_INCOMING_VOTER {
-			status.VoterNodeIds = append(status.VoterNodeIds, member.NodeId)
-		}
+	if replica, found := l.host.Status(controlGroupID); found {
+		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()
 	}
 	return status, nil
 }

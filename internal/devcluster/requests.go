@@ -3,13 +3,10 @@ package devcluster
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -25,14 +22,9 @@ const (
 
 // newHTTPClient returns a client that uses no proxy and trusts the cluster's S3 certificate.
 func newHTTPClient(s3 config.S3) (*http.Client, error) {
-	transport := &http.Transport{DisableKeepAlives: true}
-	if s3.CertificateFile != "" {
-		certificates, err := os.ReadFile(s3.CertificateFile)
-		if err != nil {
-			return nil, fmt.Errorf("read s3.certificate_file: %w", err)
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates)
+	transport, err := s3.NewHTTPTransport()
+	if err != nil {
+		return nil, err
 	}
 	return &http.Client{Transport: transport, Timeout: requestTimeout}, nil
 }

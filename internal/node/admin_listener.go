@@ -4,6 +4,7 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -14,6 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tristore/tristore/internal/admin"
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/extent"
 )
 
 // Paths of the admin listener. Metrics and the two probes need no credentials.
@@ -26,6 +31,27 @@ const (
 )
 
 const maxFaultsBytes = 1 << 20
+
+// startAdmin runs on every node, because nodes without an admin listener also report their traffic.
+func (n *Node) startAdmin() {
+	n.adminService = admin.NewService(admin.Config{
+		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
+		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
+		Gatherer: n.registry, AttestStores: n.attestStores, Now: n.environment.Now, Logger: n.logger,
+	})
+}
+
+func (n *Node) attestStores() (int, error) {
+	var indexCount, controlCount int
+	var indexErr, controlErr error
+	if server := n.IndexServer(); server != nil {
+		indexCount, indexErr = server.Host().AttestStore()
+	}
+	if server, _ := n.controlStore.load(); server != nil {
+		controlCount, controlErr = server.AttestStore()
+	}
+	return indexCount + controlCount, errors.Join(indexErr, controlErr)
+}
 
 func (n *Node) startAdminListener() error {
 	listener, err := n.listen("admin_address", n.self.AdminAddress)
@@ -52,6 +78,7 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 
 func (n *Node) newAdminHandler() http.Handler {
 	private := http.NewServeMux()
+	private.Handle(adminapi.PathPrefix, n.adminService.Handler())
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -77,6 +104,10 @@ func (n *Node) newAdminHandler() http.Handler {
 // requireAdministrator admits requests whose basic authentication is an administrator's access key.
 func (n *Node) requireAdministrator(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.Control.Map().Version == 0 {
+			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
+			return
+		}
 		accessKeyID, secret, _ := r.BasicAuth()
 		key := n.Control.Map().AccessKeys[accessKeyID]
 		if key == nil || !key.Admin || key.Revoked || subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1 {

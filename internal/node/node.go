@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
@@ -64,6 +65,8 @@ type Node struct {
 	indexStore   *storeSupervisor[*indexserver.Server]
 	controlStore *storeSupervisor[*control.Server]
 	writers      []*extent.Writer
+
+	adminService *admin.Service
 
 	isStopping atomic.Bool
 	closers    []func() // run in reverse order
@@ -112,6 +115,7 @@ func (n *Node) start() (err error) {
 			return err
 		}
 	}
+	n.startAdmin()
 	n.Control.SetReporter(n.buildReport)
 	if n.self.AdminAddress == "" {
 		return nil

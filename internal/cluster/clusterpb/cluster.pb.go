@@ -125,9 +125,9 @@ func (Drive_State) EnumDescriptor() ([]byte, []int) {
 type Group_State int32
 
 const (
-	Group_ACTIVE  Group_State = 0
-	Group_FENCING Group_State = 1 // The generation was raised for a slot change; no extent is allocated.
-	Group_CLOSED  Group_State = 2 // Readable and repairable; no extent is allocated.
+	Group_ACTIVE  Group_State = 0 // Every earlier generation is fenced.
+	Group_FENCING Group_State = 1 // The generation was raised for a slot change or a move; no extent is allocated.
+	Group_CLOSED  Group_State = 2 // ACTIVE, but no extent is allocated. Tools set it to direct writes to other groups.
 )
 
 // Enum value maps for Group_State.
@@ -391,8 +391,10 @@ type Header struct {
 	// Set once the first index range exists. The index is never created a second time.
 	IndexBootstrapped bool      `protobuf:"varint,7,opt,name=index_bootstrapped,json=indexBootstrapped,proto3" json:"index_bootstrapped,omitempty"`
 	Settings          *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Extents that were neither sealed nor scrubbed after this time are due, whatever the period.
+	ScrubRequestedMs int64 `protobuf:"varint,9,opt,name=scrub_requested_ms,json=scrubRequestedMs,proto3" json:"scrub_requested_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -479,6 +481,13 @@ func (x *Header) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Header) GetScrubRequestedMs() int64 {
+	if x != nil {
+		return x.ScrubRequestedMs
+	}
+	return 0
 }
 
 type Site struct {
@@ -2138,7 +2147,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\a \x03(\v2\x16.tristore.cluster.CellR\x05cells\x122\n" +
 	"\abuckets\x18\b \x03(\v2\x18.tristore.cluster.BucketR\abuckets\x12<\n" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
-	"accessKeys\"\xd2\x02\n" +
+	"accessKeys\"\x80\x03\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -2147,7 +2156,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
 	"\x11collectable_epoch\x18\x06 \x01(\x04R\x10collectableEpoch\x12-\n" +
 	"\x12index_bootstrapped\x18\a \x01(\bR\x11indexBootstrapped\x126\n" +
-	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\"\x1a\n" +
+	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\x12,\n" +
+	"\x12scrub_requested_ms\x18\t \x01(\x03R\x10scrubRequestedMs\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
 	"\bSettings\x12*\n" +

@@ -92,6 +92,7 @@ func (m *Header) CloneVT() *Header {
 	r.CollectableEpoch = m.CollectableEpoch
 	r.IndexBootstrapped = m.IndexBootstrapped
 	r.Settings = m.Settings.CloneVT()
+	r.ScrubRequestedMs = m.ScrubRequestedMs
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -713,6 +714,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
+	if this.ScrubRequestedMs != that.ScrubRequestedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1572,6 +1576,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScrubRequestedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubRequestedMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
@@ -3125,6 +3134,9 @@ func (m *Header) SizeVT() (n int) {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ScrubRequestedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubRequestedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4301,6 +4313,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubRequestedMs", wireType)
+			}
+			m.ScrubRequestedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubRequestedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

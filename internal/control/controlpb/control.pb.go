@@ -275,6 +275,7 @@ type Allocation struct {
 	PreferredGroupIds []uint32               `protobuf:"varint,3,rep,packed,name=preferred_group_ids,json=preferredGroupIds,proto3" json:"preferred_group_ids,omitempty"`
 	AvoidedGroupIds   []uint32               `protobuf:"varint,4,rep,packed,name=avoided_group_ids,json=avoidedGroupIds,proto3" json:"avoided_group_ids,omitempty"`
 	GroupIds          []uint32               `protobuf:"varint,5,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"` // Chosen by the leader: one per extent.
+	UseReserve        bool                   `protobuf:"varint,6,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *Allocation) GetGroupIds() []uint32 {
 		return x.GroupIds
 	}
 	return nil
+}
+
+func (x *Allocation) GetUseReserve() bool {
+	if x != nil {
+		return x.UseReserve
+	}
+	return false
 }
 
 type Hints struct {
@@ -1152,12 +1160,13 @@ type Status struct {
 	Groups       []*clusterpb.GroupSummary `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Nodes        []*NodeStatus             `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Shard blocks per second over about the last minute of this leader's term.
-	RepairRate    float64 `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
-	CopyRate      float64 `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
-	ScrubRate     float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
-	OldestScrubMs int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairRate           float64 `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	CopyRate             float64 `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	ScrubRate            float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
+	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"`                       // The earliest time since which a sealed extent is unscrubbed, or zero.
+	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"` // Counted up to a limit.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1253,6 +1262,13 @@ func (x *Status) GetOldestScrubMs() int64 {
 	return 0
 }
 
+func (x *Status) GetAbandonedExtentCount() uint32 {
+	if x != nil {
+		return x.AbandonedExtentCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1332,14 +1348,16 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10delete_extent_id\x18\t \x01(\x06H\x00R\x0edeleteExtentId\x12/\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hintsB\v\n" +
-	"\toperation\"\xb8\x01\n" +
+	"\toperation\"\xd9\x01\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12.\n" +
 	"\x13preferred_group_ids\x18\x03 \x03(\rR\x11preferredGroupIds\x12*\n" +
 	"\x11avoided_group_ids\x18\x04 \x03(\rR\x0favoidedGroupIds\x12\x1b\n" +
-	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\"r\n" +
+	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\x12\x1f\n" +
+	"\vuse_reserve\x18\x06 \x01(\bR\n" +
+	"useReserve\"r\n" +
 	"\x05Hints\x127\n" +
 	"\agarbage\x18\x01 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\agarbage\x120\n" +
 	"\x06damage\x18\x02 \x03(\v2\x18.tristore.control.DamageR\x06damage\";\n" +
@@ -1410,7 +1428,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"mapVersion\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\"1\n" +
 	"\rStatusRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xe6\x02\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x9c\x03\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -1423,7 +1441,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tcopy_rate\x18\a \x01(\x01R\bcopyRate\x12\x1d\n" +
 	"\n" +
 	"scrub_rate\x18\b \x01(\x01R\tscrubRate\x12&\n" +
-	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\"\x86\x01\n" +
+	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\x124\n" +
+	"\x16abandoned_extent_count\x18\n" +
+	" \x01(\rR\x14abandonedExtentCount\"\x86\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +

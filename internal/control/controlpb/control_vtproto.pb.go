@@ -110,6 +110,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r := new(Allocation)
 	r.WriterId = m.WriterId
 	r.Count = m.Count
+	r.UseReserve = m.UseReserve
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -438,6 +439,7 @@ func (m *Status) CloneVT() *Status {
 	r.CopyRate = m.CopyRate
 	r.ScrubRate = m.ScrubRate
 	r.OldestScrubMs = m.OldestScrubMs
+	r.AbandonedExtentCount = m.AbandonedExtentCount
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -707,6 +709,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UseReserve != that.UseReserve {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1192,6 +1197,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.OldestScrubMs != that.OldestScrubMs {
 		return false
 	}
+	if this.AbandonedExtentCount != that.AbandonedExtentCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1429,6 +1437,16 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UseReserve {
+		i--
+		if m.UseReserve {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.GroupIds) > 0 {
 		var pksize2 int
@@ -2259,6 +2277,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbandonedExtentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedExtentCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.OldestScrubMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestScrubMs))
 		i--
@@ -2519,6 +2542,9 @@ func (m *Allocation) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UseReserve {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2847,6 +2873,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.OldestScrubMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestScrubMs))
+	}
+	if m.AbandonedExtentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedExtentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3507,6 +3536,26 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupIds", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseReserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseReserve = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5415,6 +5464,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestScrubMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedExtentCount", wireType)
+			}
+			m.AbandonedExtentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedExtentCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,7 +37,8 @@ type driveLoad struct {
 type writableGroup struct {
 	id            uint32
 	drives        []*driveLoad
-	impairedSlots int // offline or slow, outside dark sites
+	impairedSlots int  // offline or slow, outside dark sites
+	isFull        bool // only the reserve of one of its drives is free
 	fill          float64
 	slotBytes     float64
 }
@@ -85,14 +86,16 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 				candidate.impairedSlots++
 			}
 		}
-		if IsGroupWritable(o.Map, group) {
+		if candidate.isFull = hasFullDrive(o.Map, group); canWriteDurably(o.Map, group) {
 			allocator.groups = append(allocator.groups, candidate)
 		}
 	}
 	allocator.driveCount = len(loads)
 	for _, group := range allocator.groups {
 		allocator.byID[group.id] = group
-		allocator.fewestImpairedSlots = min(allocator.fewestImpairedSlots, group.impairedSlots)
+		if !group.isFull {
+			allocator.fewestImpairedSlots = min(allocator.fewestImpairedSlots, group.impairedSlots)
+		}
 		allocator.meanFill += group.fill / float64(len(allocator.groups))
 		allocator.meanSlotBytes += group.slotBytes / float64(len(allocator.groups))
 	}
@@ -109,15 +112,20 @@ func countOpenExtents(summary *clusterpb.GroupSummary) int {
 	return count
 }
 
-// IsGroupWritable reports whether group accepts extents, has no full drive, and has the online
-// drives for a durable write in a three-site or a two-site geometry.
+// IsGroupWritable reports whether clients' extents can be allocated in group.
 func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
+	return canWriteDurably(m, group) && !hasFullDrive(m, group)
+}
+
+func hasFullDrive(m *cluster.Map, group *clusterpb.Group) bool {
+	return slices.ContainsFunc(group.DriveIds, func(driveID uint64) bool { return m.Drives[driveID].Full && m.IsDriveOnline(driveID) })
+}
+
+// canWriteDurably reports whether group accepts extents and has the online drives for a write in a
+// three-site or a two-site geometry.
+func canWriteDurably(m *cluster.Map, group *clusterpb.Group) bool {
 	online := cluster.SelectSlots(group, m.IsDriveOnline)
-	full := cluster.SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].Full })
-	if !cluster.AcceptsExtents(group) || full&online != 0 {
-		return false
-	}
-	return slices.ContainsFunc(erasure.GroupGeometries(len(group.DriveIds)), func(geometry erasure.Geometry) bool {
+	return cluster.AcceptsExtents(group) && slices.ContainsFunc(erasure.GroupGeometries(len(group.DriveIds)), func(geometry erasure.Geometry) bool {
 		for site := range erasure.SiteCount {
 			if (geometry.Slots() &^ online).InSite(site).Count() > maxSkippedPerSite {
 				return false
@@ -131,10 +139,13 @@ func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
 // are distinct as long as enough are writable.
 func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 	var chosen []uint32
-	for len(a.groups) > 0 && len(chosen) < int(request.Count) {
+	for len(chosen) < int(request.Count) {
 		group := a.findPreferredGroup(request, chosen)
 		if group == nil {
 			group = a.findCheapestGroup(request, chosen)
+		}
+		if group == nil {
+			break
 		}
 		for _, load := range group.drives {
 			load.openExtentCount++
@@ -148,7 +159,7 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 func (a *Allocator) findPreferredGroup(request *controlpb.Allocation, chosen []uint32) *writableGroup {
 	for _, groupID := range request.PreferredGroupIds {
 		group := a.byID[groupID]
-		if group == nil || slices.Contains(chosen, groupID) || slices.Contains(request.AvoidedGroupIds, groupID) {
+		if group == nil || group.isFull || slices.Contains(chosen, groupID) || slices.Contains(request.AvoidedGroupIds, groupID) {
 			continue
 		}
 		extentSlotBytes := a.extentMaxBytes / float64(len(group.drives)/2)
@@ -160,10 +171,10 @@ func (a *Allocator) findPreferredGroup(request *controlpb.Allocation, chosen []u
 	return nil
 }
 
-// findCheapestGroup compares a random sample of the groups that are neither avoided nor chosen,
-// and the others only if there is no such group.
+// findCheapestGroup compares a random sample of the groups that are not full, avoided or chosen,
+// and the others only if there is no such group. It returns nil if no group is allowed.
 func (a *Allocator) findCheapestGroup(request *controlpb.Allocation, chosen []uint32) *writableGroup {
-	const repeatedCost, avoidedCost = 1e3, 1e6
+	const repeatedCost, fullCost, avoidedCost = 1e3, 1e6, 1e9
 	var best *writableGroup
 	var bestCost float64
 	for index, sampledCount := 0, 0; index < len(a.groups) && sampledCount < sampleSize; index++ {
@@ -172,8 +183,12 @@ func (a *Allocator) findCheapestGroup(request *controlpb.Allocation, chosen []ui
 		group := a.groups[index]
 		cost := a.computeCost(group)
 		switch {
+		case group.isFull && !request.UseReserve:
+			continue
 		case slices.Contains(request.AvoidedGroupIds, group.id):
 			cost += avoidedCost
+		case group.isFull:
+			cost += fullCost
 		case slices.Contains(chosen, group.id):
 			cost += repeatedCost
 		default:

@@ -46,7 +46,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
 	for _, move := range o.planMoves(layout, limit) {
 		next := o.Map.Groups[move.Group].CloneVT()
-		next.Generation++
+		next.State, next.Generation = clusterpb.Group_FENCING, next.Generation+1
 		next.Move = &clusterpb.SlotMove{Id: next.Generation, Slot: uint32(move.Slot), DestinationDriveId: move.Destination}
 		changed = append(changed, next)
 	}

@@ -91,13 +91,7 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 		available = cluster.SelectSlots(group, o.Map.IsDriveUsable)
 	}
 	return existing.Contains(slot) && slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-		geometry := erasure.Geometry(class.Geometry)
-		if class.State == clusterpb.Extent_OPEN {
-			geometry = erasure.DefaultGeometry(len(group.DriveIds))
-		} else if !cluster.IsSealedData(class) {
-			return false
-		}
-		stored := geometry.Slots() &^ erasure.SlotSet(class.MissingSlots)
+		geometry, stored := cluster.DescribeStoredSlots(group, class)
 		return stored.Contains(slot) && geometry.Margin(stored&available) < 0 && geometry.Margin(stored&existing) >= 0
 	})
 }

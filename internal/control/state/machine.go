@@ -6,8 +6,8 @@
 //     and no extent.
 //  2. A request takes effect at most once while its result is among the last resultRetention.
 //  3. Extent IDs and bucket IDs are never reused, and the incarnation never changes.
-//  4. A group's drives change only in state FENCING, at the generation that was fenced. The same
-//     command marks the slot missing in every extent that was not copied to the new drive.
+//  4. A group's generation rises exactly when it enters state FENCING, and its drives change only in
+//     that state. The same command marks the slot missing in every extent that was not copied to the new drive.
 //  5. An extent's state only advances, and its length and geometry are recorded once.
 //  6. The work indexes and the summaries change in the same batch as the extent rows.
 package state

@@ -92,12 +92,13 @@ func checkGroups(current *cluster.Map, changed []*clusterpb.Group) *controlpb.Re
 			continue
 		}
 		isFenced := previous.State == clusterpb.Group_FENCING && next.Generation == previous.Generation
+		isRaised := next.Generation > previous.Generation
 		entersFencing := previous.State != clusterpb.Group_FENCING && next.State == clusterpb.Group_FENCING
 		switch {
 		case len(next.DriveIds) != len(previous.DriveIds) || next.Generation < previous.Generation:
 			return reject(controlpb.Result_INVALID, "group %d changes its width or lowers its generation", next.Id)
-		case entersFencing && next.Generation == previous.Generation:
-			return reject(controlpb.Result_INVALID, "group %d enters state FENCING without a new generation", next.Id)
+		case isRaised != entersFencing:
+			return reject(controlpb.Result_INVALID, "group %d must raise its generation exactly when it enters state FENCING", next.Id)
 		case !isFenced && !slices.Equal(next.DriveIds, previous.DriveIds):
 			return reject(controlpb.Result_INVALID, "group %d changes a slot without a fence at generation %d", next.Id, next.Generation)
 		}

@@ -126,7 +126,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		}
 		isSelected = func(row *clusterpb.Extent) bool { return row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
-		maxRanks = map[workIndex]int64{scrubIndex: l.NowMs - settings.ScrubPeriodMs}
+		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs)}
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
 	}

@@ -1398,6 +1398,7 @@ type RangeStatus struct {
 	SplitObstacle           string                 `protobuf:"bytes,7,opt,name=split_obstacle,json=splitObstacle,proto3" json:"split_obstacle,omitempty"` // Why a range that needs a split has not split.
 	Splits                  []*SplitRecord         `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                    // The latest splits of this range and its ancestors, oldest first.
 	ReporterNodeId          uint32                 `protobuf:"varint,9,opt,name=reporter_node_id,json=reporterNodeId,proto3" json:"reporter_node_id,omitempty"`
+	VoterNodeIds            []uint32               `protobuf:"varint,20,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"` // The replicas of the route that vote.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1493,6 +1494,13 @@ func (x *RangeStatus) GetReporterNodeId() uint32 {
 		return x.ReporterNodeId
 	}
 	return 0
+}
+
+func (x *RangeStatus) GetVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.VoterNodeIds
+	}
+	return nil
 }
 
 type SplitRecord struct {
@@ -1820,7 +1828,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x9a\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\xc0\x03\n" +
 	"\vRangeStatus\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.tristore.index.RouteR\x05route\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1d\n" +
@@ -1831,7 +1839,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x06 \x01(\x01R\x0ereadsPerSecond\x12%\n" +
 	"\x0esplit_obstacle\x18\a \x01(\tR\rsplitObstacle\x123\n" +
 	"\x06splits\x18\b \x03(\v2\x1b.tristore.index.SplitRecordR\x06splits\x12(\n" +
-	"\x10reporter_node_id\x18\t \x01(\rR\x0ereporterNodeId\"\xcb\x02\n" +
+	"\x10reporter_node_id\x18\t \x01(\rR\x0ereporterNodeId\x12$\n" +
+	"\x0evoter_node_ids\x18\x14 \x03(\rR\fvoterNodeIds\"\xcb\x02\n" +
 	"\vSplitRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12:\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\x06reason\x12\x1f\n" +

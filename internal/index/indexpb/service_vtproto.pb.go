@@ -62,6 +62,8 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfMatch = m.IfMatch.CloneVT()
 	r.PartNumber = m.PartNumber
 	r.VersionId = m.VersionId
+	r.OldLocator = m.OldLocator.CloneVT()
+	r.NewLocator = m.NewLocator.CloneVT()
 	r.Marker = m.Marker.CloneVT()
 	r.SplitReason = m.SplitReason
 	r.CellId = m.CellId
@@ -76,20 +78,6 @@ func (m *Arguments) CloneVT() *Arguments {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parts = tmpContainer
-	}
-	if rhs := m.OldLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.OldLocator = vtpb.CloneVT()
-		} else {
-			r.OldLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
-	}
-	if rhs := m.NewLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.NewLocator = vtpb.CloneVT()
-		} else {
-			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
 	}
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -253,11 +241,7 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Released = tmpContainer
 	}
@@ -290,11 +274,7 @@ func (m *Details) CloneVT() *Details {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -358,11 +338,7 @@ func (m *KeyReferences) CloneVT() *KeyReferences {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -517,6 +493,11 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 		}
 		r.Splits = tmpContainer
 	}
+	if rhs := m.VoterNodeIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VoterNodeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -668,18 +649,10 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	if this.VersionId != that.VersionId {
 		return false
 	}
-	if equal, ok := interface{}(this.OldLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.OldLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.OldLocator, that.OldLocator) {
+	if !this.OldLocator.EqualVT(that.OldLocator) {
 		return false
 	}
-	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.NewLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
+	if !this.NewLocator.EqualVT(that.NewLocator) {
 		return false
 	}
 	if !this.Marker.EqualVT(that.Marker) {
@@ -887,13 +860,7 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.ExtentBytes) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -941,11 +908,7 @@ func (this *Details) EqualVT(that *Details) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1063,11 +1026,7 @@ func (this *KeyReferences) EqualVT(that *KeyReferences) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1296,6 +1255,15 @@ func (this *RangeStatus) EqualVT(that *RangeStatus) bool {
 	}
 	if this.ReporterNodeId != that.ReporterNodeId {
 		return false
+	}
+	if len(this.VoterNodeIds) != len(that.VoterNodeIds) {
+		return false
+	}
+	for i, vx := range this.VoterNodeIds {
+		vy := that.VoterNodeIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1544,46 +1512,22 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 	}
 	if m.NewLocator != nil {
-		if vtmsg, ok := interface{}(m.NewLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.NewLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
 	if m.OldLocator != nil {
-		if vtmsg, ok := interface{}(m.OldLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.OldLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.OldLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1948,24 +1892,12 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Released) > 0 {
 		for iNdEx := len(m.Released) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Released[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Released[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Released[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -2073,24 +2005,12 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -2224,24 +2144,12 @@ func (m *KeyReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -2522,6 +2430,28 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VoterNodeIds) > 0 {
+		var pksize2 int
+		for _, num := range m.VoterNodeIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.VoterNodeIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.ReporterNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReporterNodeId))
@@ -2822,23 +2752,11 @@ func (m *Arguments) SizeVT() (n int) {
 		n += 9
 	}
 	if m.OldLocator != nil {
-		if size, ok := interface{}(m.OldLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.OldLocator)
-		}
+		l = m.OldLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewLocator != nil {
-		if size, ok := interface{}(m.NewLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.NewLocator)
-		}
+		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Marker != nil {
@@ -2982,13 +2900,7 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Released) > 0 {
 		for _, e := range m.Released {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3022,13 +2934,7 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3095,13 +3001,7 @@ func (m *KeyReferences) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3243,6 +3143,13 @@ func (m *RangeStatus) SizeVT() (n int) {
 	}
 	if m.ReporterNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReporterNodeId))
+	}
+	if len(m.VoterNodeIds) > 0 {
+		l = 0
+		for _, e := range m.VoterNodeIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3760,16 +3667,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.OldLocator == nil {
 				m.OldLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.OldLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocator); err != nil {
-					return err
-				}
+			if err := m.OldLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -3804,16 +3703,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.NewLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
-					return err
-				}
+			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -4683,16 +4574,8 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Released = append(m.Released, &clusterpb.ExtentBytes{})
-			if unmarshal, ok := interface{}(m.Released[len(m.Released)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Released[len(m.Released)-1]); err != nil {
-					return err
-				}
+			if err := m.Released[len(m.Released)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -4921,16 +4804,8 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 6:
@@ -5358,16 +5233,8 @@ func (m *KeyReferences) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -6195,6 +6062,82 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 20:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.VoterNodeIds = append(m.VoterNodeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.VoterNodeIds) == 0 {
+					m.VoterNodeIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.VoterNodeIds = append(m.VoterNodeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -14,6 +14,7 @@ func (s *Server) handleListRanges(context.Context, *rpc.Empty) (*indexpb.RangeSt
 	list := new(indexpb.RangeStatusList)
 	for _, replica := range s.host.ListReplicas() {
 		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
+		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()
 		if replica.IsLeader {
 			if err := s.addLeaderStatus(replica.Descriptor, status); err != nil {
 				s.config.Logger.Debug("status of an index range is incomplete", "range", replica.Descriptor.GroupId, "error", err)

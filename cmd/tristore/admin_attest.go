@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/admin"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const attestTimeout = 15 * time.Second
+
+func newAttestCommand(flags *adminFlags) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use: "attest NODE...", Short: "Restore a quorum of five by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
+		Long: `Restore a quorum of five by attesting that the nodes' disks were not rolled back.
+
+A restarted voter needs five other voters to prove that its disk is current. With a site and one
+more voter gone there are only four, and the index or the control group stays unavailable. Name the
+five surviving voters. Do not attest a node whose index directory was restored from a snapshot or a
+backup: that can lose acknowledged writes.
+
+It uses the admin certificate in the security directory, and works without a control quorum.`,
+		RunE: func(command *cobra.Command, names []string) error {
+			if !isConfirmed {
+				return errors.New("a false attestation can lose acknowledged writes; read 'tristore admin attest --help', then repeat it with --confirm")
+			}
+			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names)
+			if flags.printJSON {
+				return errors.Join(err, writeJSON(command.OutOrStdout(), map[string]any{"confirmed_replicas": confirmedCounts}))
+			}
+			for _, name := range names {
+				if count, found := confirmedCounts[name]; found {
+					fmt.Fprintf(command.OutOrStdout(), "%s: confirmed %d replicas\n", name, count)
+				}
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the disks were not rolled back")
+	return command
+}
+
+// attestNodes returns the number of confirmed replicas of each node that answered.
+func attestNodes(ctx context.Context, configPath string, names []string) (map[string]int, error) {
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	nodes, addresses := make([]*config.Node, len(names)), map[uint32]string{}
+	for index, name := range names {
+		if nodes[index], err = cluster.FindNode(name); err != nil {
+			return nil, err
+		}
+		addresses[nodes[index].ID()] = nodes[index].Address
+	}
+	credentials, err := pki.LoadCredentials(cluster.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	if err != nil {
+		return nil, err
+	}
+	transport := rpc.New(rpc.Config{NodeID: pki.AdminNodeID, Credentials: credentials, Resolve: func(nodeID uint32) (string, bool) {
+		address, found := addresses[nodeID]
+		return address, found
+	}})
+	defer transport.Close()
+	confirmedCounts := map[string]int{}
+	var errs []error
+	for _, node := range nodes {
+		ctx, cancel := context.WithTimeout(ctx, attestTimeout)
+		count, err := admin.Attest(ctx, transport, node.ID())
+		cancel()
+		if err != nil {
+			errs = append(errs, fmt.Errorf("attest %s: %w", node.Name, err))
+		} else {
+			confirmedCounts[node.Name] = count
+		}
+	}
+	return confirmedCounts, errors.Join(errs...)
+}

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+)
+
+// newTargetCommand returns a command whose arguments are targets, completed from the cluster file.
+func newTargetCommand(flags *adminFlags, name, summary, details string) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " TARGET...", Short: summary, Args: cobra.MinimumNArgs(1),
+		Long: summary + ".\n\n" + details + "\n\nA TARGET is a site, a node, NODE:PATH of a drive, or a drive ID.",
+		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+			cluster, err := config.Load(flags.configPath)
+			if err != nil {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			names := cluster.SiteNames()
+			for _, node := range cluster.Nodes {
+				names = append(names, node.Name)
+				for _, path := range node.Drives {
+					names = append(names, node.Name+":"+path)
+				}
+			}
+			return names, cobra.ShellCompDirectiveNoFileComp
+		},
+	}
+}
+
+func newVerdictAction(endpoint adminapi.Endpoint[adminapi.TargetRequest, adminapi.Verdict]) adminAction[adminapi.Verdict] {
+	return adminAction[adminapi.Verdict]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Verdict, error) {
+			return endpoint.Call(ctx, client, adminapi.TargetRequest{Targets: targets})
+		},
+		print: func(output io.Writer, verdict adminapi.Verdict) {
+			if verdict.Safe {
+				fmt.Fprintln(output, "safe")
+			}
+			printLines(output, verdict.Reasons)
+		},
+		judge: func(verdict adminapi.Verdict) error { return judgeFailure(!verdict.Safe, exitWarning, "not safe") },
+	}
+}
+
+func printLines(output io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintln(output, escapeText(line))
+	}
+}
+
+// newChangePrinter returns a print step that lists the changed nodes and drives after a verb.
+func newChangePrinter(verb string) func(io.Writer, adminapi.Change) {
+	return func(output io.Writer, change adminapi.Change) {
+		for _, name := range change.Changed {
+			fmt.Fprintln(output, verb, escapeText(name))
+		}
+	}
+}
+
+func newSafeToStopCommand(flags *adminFlags) *cobra.Command {
+	return newVerdictAction(adminapi.CheckStop).attach(flags, newTargetCommand(flags, "safe-to-stop",
+		"Check whether hardware can be stopped now",
+		"It is safe if reads and writes continue, and every object and voter set survives one more failure."))
+}
+
+func newSafeToRemoveCommand(flags *adminFlags) *cobra.Command {
+	return newVerdictAction(adminapi.CheckRemove).attach(flags, newTargetCommand(flags, "safe-to-remove",
+		"Check whether hardware still holds anything", "It lists the slots and the replicas that a drain has yet to move."))
+}
+
+func newMaintenanceCommand(flags *adminFlags) *cobra.Command {
+	var duration time.Duration
+	command := adminAction[adminapi.Change]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Change, error) {
+			return adminapi.SetMaintenance.Call(ctx, client, adminapi.MaintenanceRequest{Targets: targets, Seconds: duration.Seconds()})
+		},
+		print: newChangePrinter("set the maintenance period of"),
+	}.attach(flags, newTargetCommand(flags, "maintenance", "Defer the rebuilding of nodes that will be down for a while",
+		"Until the period ends, the nodes keep their slots and their votes. It applies to sites and nodes."))
+	command.Flags().DurationVar(&duration, "for", time.Hour, "length of the period, at most 168h; 0 ends it")
+	return command
+}
+
+func newDrainCommand(flags *adminFlags) *cobra.Command {
+	var isDryRun bool
+	command := adminAction[adminapi.DrainResponse]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.DrainResponse, error) {
+			return adminapi.Drain.Call(ctx, client, adminapi.DrainRequest{Targets: targets, DryRun: isDryRun})
+		},
+		print: func(output io.Writer, response adminapi.DrainResponse) {
+			verb := "would move"
+			if response.Started {
+				verb = "moving"
+			}
+			fmt.Fprintf(output, "%s %d slots (%s) and %d voters\n", verb, response.SlotCount, formatBytes(response.Bytes), response.VoterCount)
+			printLines(output, response.Obstacles)
+		},
+		judge: func(response adminapi.DrainResponse) error {
+			return judgeFailure(len(response.Obstacles) > 0, exitWarning, "the drain cannot complete")
+		},
+	}.attach(flags, newTargetCommand(flags, "drain", "Move all data and votes off hardware, without lowering redundancy",
+		"Follow it with 'progress' and 'safe-to-remove'; cancel it with 'activate'."))
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the remaining work and what blocks it")
+	return command
+}
+
+func newActivateCommand(flags *adminFlags) *cobra.Command {
+	return adminAction[adminapi.Change]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Change, error) {
+			return adminapi.Activate.Call(ctx, client, adminapi.TargetRequest{Targets: targets})
+		},
+		print: newChangePrinter("activated"),
+	}.attach(flags, newTargetCommand(flags, "activate", "Cancel a drain, or put removed hardware back in use", "Rebalancing gives it slots again."))
+}
+
+func registerDataLossFlag(command *cobra.Command, acceptDataLoss *bool) {
+	command.Flags().BoolVar(acceptDataLoss, "accept-data-loss", false, "proceed even if objects cannot be read without this hardware")
+}
+
+func newRemoveCommand(flags *adminFlags) *cobra.Command {
+	var acceptDataLoss bool
+	command := adminAction[adminapi.Change]{
+		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Change, error) {
+			return adminapi.Remove.Call(ctx, client, adminapi.RemoveRequest{Targets: targets, AcceptDataLoss: acceptDataLoss})
+		},
+		print: newChangePrinter("removed"),
+	}.attach(flags, newTargetCommand(flags, "remove", "Remove hardware that is drained, failed or down", "Whatever it still holds is rebuilt at once."))
+	registerDataLossFlag(command, &acceptDataLoss)
+	return command
+}
+
+func newSiteLostCommand(flags *adminFlags) *cobra.Command {
+	var acceptDataLoss, isConfirmed bool
+	command := adminAction[adminapi.Change]{
+		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.Change, error) {
+			if !isConfirmed {
+				return adminapi.Change{}, errors.New("this discards the shards on the site's unreachable nodes; repeat it with --confirm")
+			}
+			return adminapi.DeclareLost.Call(ctx, client, adminapi.SiteLostRequest{Site: arguments[0], AcceptDataLoss: acceptDataLoss})
+		},
+		print: newChangePrinter("removed"),
+	}.attach(flags, &cobra.Command{
+		Use: "site-lost SITE", Short: "Remove every node of a site that is down, and rebuild it on the site's other nodes", Args: cobra.ExactArgs(1),
+		Long: "Remove every node of a site that is down, and rebuild it on the site's other nodes.\n\nStart the replacement nodes first, with new names and the same site name.",
+	})
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the nodes will not return")
+	registerDataLossFlag(command, &acceptDataLoss)
+	return command
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/placement"
+)
+
+const (
+	// defaultFailedFraction of the drives in two sites is 150 of 6,000.
+	defaultFailedFraction = 0.025
+	maxPlannedDrives      = 30_000
+	maxPlannedTrials      = 10_000_000
+)
+
+type planFlags struct {
+	configPath                                string
+	nodesPerSite, drivesPerNode, racksPerSite int
+	driveSize, repairRate                     config.Size
+	scenario                                  placement.Scenario
+	seed                                      uint64
+	printJSON                                 bool
+}
+
+type planReport struct {
+	Code                   string  `json:"code"`
+	GroupCount             int     `json:"group_count"`
+	CellCount              int     `json:"index_cell_count"`
+	RawBytes               uint64  `json:"raw_bytes"`
+	UsableBytes            uint64  `json:"usable_bytes"`
+	OutageMargin           int     `json:"drive_losses_after_a_site"`
+	FailedDriveCount       int     `json:"failed_drive_count"`
+	TrialCount             int     `json:"trial_count"`
+	SimulatedProbability   float64 `json:"simulated_probability"`
+	FormulaProbability     float64 `json:"formula_probability"`
+	UnreadableFraction     float64 `json:"formula_unreadable_fraction"`
+	DriveRebuildSeconds    float64 `json:"drive_rebuild_seconds"`
+	ScenarioRebuildSeconds float64 `json:"scenario_rebuild_seconds"`
+}
+
+func newPlanCommand() *cobra.Command {
+	var values planFlags
+	command := &cobra.Command{
+		Use: "plan", Short: "Estimate the code, capacity, outage risk and rebuild time of a topology", Args: cobra.NoArgs,
+		Long: `Estimate the code, capacity, outage risk and rebuild time of a topology.
+
+It places groups with the code that a cluster uses. The risk is the probability that any object is
+unreadable when one site is down and random drives of the other two fail before any repair.
+Rebuild times are lower bounds for full drives.`,
+		Example: "  tristore plan --nodes-per-site 334 --drives-per-node 9 --drive-size 1TB\n  tristore plan --config cluster.toml --drive-size 16TB",
+		RunE: func(command *cobra.Command, _ []string) error {
+			report, err := values.computeReport(command.Flags().Changed("failed-drives"))
+			if err != nil {
+				return err
+			}
+			if values.printJSON {
+				return writeJSON(command.OutOrStdout(), report)
+			}
+			printPlan(command.OutOrStdout(), report)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&values.configPath, "config", "", "cluster `file` that describes the topology")
+	flags.IntVar(&values.nodesPerSite, "nodes-per-site", 4, "machines per site, each with all roles")
+	flags.IntVar(&values.drivesPerNode, "drives-per-node", 3, "data drives per machine")
+	flags.IntVar(&values.racksPerSite, "racks-per-site", 1, "racks per site")
+	flags.TextVar(&values.driveSize, "drive-size", config.Size(1<<40), "`size` of each drive")
+	flags.TextVar(&values.repairRate, "repair-rate", config.Size(48<<20), "`bytes` per second that one drive can spare for repair")
+	flags.IntVar(&values.scenario.GroupWidth, "group-width", 0, "12, 24 or 36; 0 selects the default")
+	flags.IntVar(&values.scenario.FailedDriveCount, "failed-drives", 0, "drives that fail during the outage (default 2.5% of the other two sites, rounded up)")
+	flags.IntVar(&values.scenario.TrialCount, "trials", 100_000, "Monte Carlo trials")
+	flags.Uint64Var(&values.seed, "seed", 1, "seed of the placement and of the trials")
+	flags.BoolVar(&values.printJSON, "json", false, "print JSON")
+	for _, name := range []string{"nodes-per-site", "drives-per-node", "racks-per-site"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	return command
+}
+
+func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) {
+	topology, err := f.buildTopology()
+	if err != nil {
+		return planReport{}, err
+	}
+	scenario := f.scenario
+	scenario.DriveBytes, scenario.RepairBytesPerSecond = uint64(f.driveSize), float64(f.repairRate)
+	if !hasFailedDriveCount {
+		driveCount := 0
+		for _, node := range topology.Nodes {
+			driveCount += node.DriveCount
+		}
+		scenario.FailedDriveCount = int(math.Ceil(defaultFailedFraction * float64(driveCount*2/placement.SiteCount)))
+	}
+	if f.driveSize == 0 || f.repairRate == 0 || scenario.FailedDriveCount < 0 || scenario.TrialCount < 1 || scenario.TrialCount > maxPlannedTrials {
+		return planReport{}, fmt.Errorf("expected a positive --drive-size and --repair-rate, non-negative --failed-drives, and --trials from 1 to %d", maxPlannedTrials)
+	}
+	estimate, err := topology.ComputeEstimate(scenario, rand.New(rand.NewPCG(f.seed, 0)))
+	dataShards := estimate.GroupWidth / 2
+	return planReport{
+		Code: fmt.Sprintf("%d+%d", dataShards, dataShards), GroupCount: estimate.GroupCount, CellCount: estimate.CellCount,
+		RawBytes: estimate.RawBytes, UsableBytes: estimate.UsableBytes, OutageMargin: placement.OutageMargin(estimate.GroupWidth, dataShards),
+		FailedDriveCount: scenario.FailedDriveCount, TrialCount: scenario.TrialCount, SimulatedProbability: estimate.SimulatedRisk.AnyUnreadable,
+		FormulaProbability: estimate.FormulaRisk.AnyUnreadable, UnreadableFraction: estimate.FormulaRisk.UnreadableFraction,
+		DriveRebuildSeconds: estimate.DriveRebuildTime.Seconds(), ScenarioRebuildSeconds: estimate.ScenarioRebuildTime.Seconds(),
+	}, err
+}
+
+// buildTopology also takes the group width from the cluster file, unless the flag sets it.
+func (f *planFlags) buildTopology() (placement.Topology, error) {
+	if f.configPath != "" {
+		cluster, err := config.Load(f.configPath)
+		if err != nil {
+			return placement.Topology{}, err
+		}
+		settings, err := cluster.BuildSettings()
+		f.scenario.GroupWidth = cmp.Or(f.scenario.GroupWidth, int(settings.GetGroupWidth()))
+		return cluster.BuildTopology(), err
+	}
+	if min(f.nodesPerSite, f.drivesPerNode, f.racksPerSite) < 1 || f.nodesPerSite > maxPlannedDrives/placement.SiteCount/f.drivesPerNode {
+		return placement.Topology{}, fmt.Errorf("expected positive --nodes-per-site, --drives-per-node and --racks-per-site, and at most %d drives", maxPlannedDrives)
+	}
+	topology := placement.Topology{SiteNames: [placement.SiteCount]string{"1", "2", "3"}}
+	for index := range f.nodesPerSite * placement.SiteCount {
+		topology.Nodes = append(topology.Nodes, placement.Node{
+			ID: uint32(index + 1), Name: fmt.Sprint(index), Site: index % placement.SiteCount, Rack: fmt.Sprint(index / placement.SiteCount % f.racksPerSite),
+			Gateway: true, Index: true, Control: true, DriveCount: f.drivesPerNode,
+		})
+	}
+	return topology, nil
+}
+
+func printPlan(output io.Writer, report planReport) {
+	fields := newTable(output)
+	fields.addField("Code", "%s in %d placement groups", report.Code, report.GroupCount)
+	fields.addField("Index cells", "%d", report.CellCount)
+	fields.addField("Capacity", "%s usable of %s raw, before reserves", formatBytes(report.UsableBytes), formatBytes(report.RawBytes))
+	fields.addField("Tolerates", "any site and any %d more drives, once fully written", report.OutageMargin)
+	fields.addField("Scenario", "one site is down and %d random drives of the others fail at once", report.FailedDriveCount)
+	fields.addField("  Any object unreadable", "%.3g%% in %d trials; %.3g%% by formula", 100*report.SimulatedProbability, report.TrialCount, 100*report.FormulaProbability)
+	fields.addField("  Expected share of objects", "%.2g", report.UnreadableFraction)
+	fields.addField("  Rebuild", "%s", formatSeconds(report.ScenarioRebuildSeconds))
+	fields.addField("Rebuild of one drive", "%s", formatSeconds(report.DriveRebuildSeconds))
+	fields.flush()
+}

@@ -1,0 +1,171 @@
+package adminapi
+
+import "time"
+
+// Severity is the health of the cluster, or the weight of a Finding.
+type Severity string
+
+// The severities.
+const (
+	SeverityOK Severity = "ok"
+	// SeverityWarning means that redundancy or headroom is reduced.
+	SeverityWarning Severity = "warning"
+	// SeverityCritical means that requests fail, or would after one more failure.
+	SeverityCritical Severity = "critical"
+)
+
+// Status is the state of the whole cluster. If Control.Reachable is false, it is derived from the
+// answering node's cached map, and the figures about extents and capacity are zero.
+type Status struct {
+	Time   time.Time `json:"time"`
+	Health Severity  `json:"health"`
+	// Converged means healthy, with no abandoned or two-site extent, no fence and no move.
+	Converged  bool          `json:"converged"`
+	Findings   []Finding     `json:"findings"`
+	Sites      []SiteStatus  `json:"sites"`
+	Control    ControlStatus `json:"control"`
+	Index      IndexStatus   `json:"index"`
+	Redundancy Redundancy    `json:"redundancy"`
+	Capacity   Capacity      `json:"capacity"`
+	Repair     Progress      `json:"repair"`
+	Moves      Progress      `json:"moves"`
+	Scrub      ScrubStatus   `json:"scrub"`
+}
+
+// Finding is one problem. Its ID is stable across versions.
+type Finding struct {
+	ID       string   `json:"id"`
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	// Affected lists the first of the AffectedCount components.
+	Affected      []string `json:"affected"`
+	AffectedCount int      `json:"affected_count"`
+	Remedy        string   `json:"remedy"`
+}
+
+// SiteStatus counts the nodes and drives of a site that are not removed.
+type SiteStatus struct {
+	Name           string `json:"name"`
+	Dark           bool   `json:"dark"`
+	NodeCount      int    `json:"node_count"`
+	NodesUp        int    `json:"nodes_up"`
+	DriveCount     int    `json:"drive_count"`
+	DrivesOnline   int    `json:"drives_online"`
+	CapacityBytes  uint64 `json:"capacity_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	ShardBytes     uint64 `json:"shard_bytes"`
+}
+
+// ControlStatus describes the control group.
+type ControlStatus struct {
+	Reachable        bool     `json:"reachable"`
+	Leader           string   `json:"leader"`
+	Voters           []string `json:"voters"`
+	VotersUp         int      `json:"voters_up"`
+	MapVersion       uint64   `json:"map_version"`
+	Epoch            uint64   `json:"epoch"`
+	CollectableEpoch uint64   `json:"collectable_epoch"`
+}
+
+// IndexStatus describes the index.
+type IndexStatus struct {
+	Cells      []Cell `json:"cells"`
+	RangeCount int    `json:"range_count"`
+	// VotersUp is the lowest number of live voters of any range, of nine.
+	VotersUp        int     `json:"voters_up"`
+	SizeBytes       uint64  `json:"size_bytes"` // of one replica
+	WritesPerSecond float64 `json:"writes_per_second"`
+}
+
+// Cell is an index cell.
+type Cell struct {
+	ID    uint32   `json:"id"`
+	Nodes []string `json:"nodes"`
+}
+
+// Redundancy describes how many more shards the stored data can lose. An open extent counts as
+// fully written on the drives that are online.
+type Redundancy struct {
+	Codes          []string `json:"codes"`
+	GroupCount     int      `json:"group_count"`
+	WritableGroups int      `json:"writable_groups"`
+	FencingGroups  int      `json:"fencing_groups"`
+	// MinimumMargin is the number of further drive losses that the weakest object survives. It is
+	// negative if an object is unreadable.
+	MinimumMargin int `json:"minimum_margin"`
+	// MinimumSiteMargin is MinimumMargin after the further loss of the worst site.
+	MinimumSiteMargin int `json:"minimum_site_margin"`
+	// Histogram counts the sealed extents by margin, in ascending order.
+	Histogram []MarginCount `json:"histogram"`
+	// TwoSiteExtents were written during a site outage and await re-encoding.
+	TwoSiteExtents uint64 `json:"two_site_extents"`
+	// AbandonedExtents are open extents that await a recovery seal, counted up to 10,000.
+	AbandonedExtents uint32 `json:"abandoned_extents"`
+}
+
+// MarginCount is one bar of the redundancy histogram.
+type MarginCount struct {
+	Margin      int    `json:"margin"`
+	ExtentCount uint64 `json:"extent_count"`
+	DataBytes   uint64 `json:"data_bytes"`
+}
+
+// Capacity divides the drives' bytes. ShardBytes is the sum of the five fields that follow it.
+type Capacity struct {
+	TotalBytes     uint64 `json:"total_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	ShardBytes     uint64 `json:"shard_bytes"`
+	// LiveBytes are the data shards of sealed extents, with headers and padding, less GarbageBytes.
+	LiveBytes        uint64 `json:"live_bytes"`
+	GarbageBytes     uint64 `json:"garbage_bytes"`
+	ParityBytes      uint64 `json:"parity_bytes"`
+	QuarantinedBytes uint64 `json:"quarantined_bytes"`
+	// OpenBytes is the rest: open extents, preallocated space, and files that await deletion.
+	OpenBytes uint64 `json:"open_bytes"`
+
+	OpenExtents        uint64 `json:"open_extents"`
+	SealedExtents      uint64 `json:"sealed_extents"`
+	QuarantinedExtents uint64 `json:"quarantined_extents"`
+}
+
+// Progress describes repair, or the slot moves of drains and rebalancing. Bytes are shard bytes.
+type Progress struct {
+	BacklogBytes   uint64  `json:"backlog_bytes"`
+	BacklogExtents uint64  `json:"backlog_extents"`
+	GroupCount     int     `json:"group_count"`
+	CompletedBytes uint64  `json:"completed_bytes"` // since the cluster was created
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	// ETASeconds is absent while there is no backlog or no progress.
+	ETASeconds float64 `json:"eta_seconds,omitempty"`
+}
+
+// ScrubStatus describes the scrubber.
+type ScrubStatus struct {
+	TotalBytes     uint64  `json:"total_bytes"`
+	CompletedBytes uint64  `json:"completed_bytes"` // since the cluster was created
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	// PassSeconds is the duration of a full pass at the current rate; absent while that is zero.
+	PassSeconds   float64 `json:"pass_seconds,omitempty"`
+	PeriodSeconds float64 `json:"period_seconds"`
+	// OldestSeconds is the longest time for which an extent has been neither written nor scrubbed.
+	OldestSeconds float64 `json:"oldest_seconds"`
+	// RequestPending means that the pass that StartScrub asked for is incomplete.
+	RequestPending bool `json:"request_pending"`
+}
+
+// Traffic is the S3 traffic of the gateways that answered, measured for half a second.
+type Traffic struct {
+	GatewayCount           int                `json:"gateway_count"`
+	Operations             []OperationTraffic `json:"operations"`
+	ReceivedBytesPerSecond float64            `json:"received_bytes_per_second"`
+	SentBytesPerSecond     float64            `json:"sent_bytes_per_second"`
+}
+
+// OperationTraffic is the traffic of one S3 operation. Latencies are interpolated from histograms.
+type OperationTraffic struct {
+	Name              string  `json:"name"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+	ErrorsPerSecond   float64 `json:"errors_per_second"`
+	P50Seconds        float64 `json:"p50_seconds"`
+	P99Seconds        float64 `json:"p99_seconds"`
+}

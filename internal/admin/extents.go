@@ -1,0 +1,185 @@
+package admin
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// iterateClasses yields every extent class with its group.
+func (s *snapshot) iterateClasses() iter.Seq2[*clusterpb.Group, *clusterpb.ExtentClass] {
+	return func(yield func(*clusterpb.Group, *clusterpb.ExtentClass) bool) {
+		for _, group := range s.Groups {
+			for _, class := range s.summaries[group.Id].GetClasses() {
+				if !yield(group, class) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func countSlotBytes(class *clusterpb.ExtentClass) uint64 { return class.BlockCount * drive.BlockSize }
+
+func countDataBytes(class *clusterpb.ExtentClass) uint64 {
+	return countSlotBytes(class) * uint64(erasure.Geometry(class.Geometry).DataShards())
+}
+
+func countShardBytes(class *clusterpb.ExtentClass) uint64 {
+	if class.BlockCount == 0 {
+		return 0
+	}
+	return countSlotBytes(class) * uint64(erasure.Geometry(class.Geometry).Slots().Count())
+}
+
+func (s *snapshot) describeRedundancy() adminapi.Redundancy {
+	redundancy := adminapi.Redundancy{GroupCount: len(s.Groups), Codes: []string{}, AbandonedExtents: s.status.GetAbandonedExtentCount()}
+	if len(s.Groups) > 0 {
+		redundancy.MinimumMargin, redundancy.MinimumSiteMargin = erasure.MaxWidth, erasure.MaxWidth
+	}
+	histogram := map[int]adminapi.MarginCount{}
+	for _, group := range s.Groups {
+		summary, online := s.summaries[group.Id], cluster.SelectSlots(group, s.IsDriveOnline)
+		if code := erasure.DefaultGeometry(len(group.DriveIds)).String(); !slices.Contains(redundancy.Codes, code) {
+			redundancy.Codes = append(redundancy.Codes, code)
+		}
+		if schedule.IsGroupWritable(s.Map, group) {
+			redundancy.WritableGroups++
+		}
+		if group.State == clusterpb.Group_FENCING {
+			redundancy.FencingGroups++
+		}
+		redundancy.MinimumMargin = min(redundancy.MinimumMargin, cluster.ComputeGroupMargin(group, summary, online))
+		for site := range cluster.SiteCount {
+			redundancy.MinimumSiteMargin = min(redundancy.MinimumSiteMargin, cluster.ComputeGroupMargin(group, summary, online.OutsideSite(site)))
+		}
+		for _, class := range summary.GetClasses() {
+			if !cluster.IsSealedData(class) {
+				continue
+			}
+			margin := cluster.ComputeClassMargin(class, online)
+			bar := histogram[margin]
+			histogram[margin] = adminapi.MarginCount{Margin: margin, ExtentCount: bar.ExtentCount + class.ExtentCount, DataBytes: bar.DataBytes + countDataBytes(class)}
+			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite {
+				redundancy.TwoSiteExtents += class.ExtentCount
+			}
+		}
+	}
+	slices.Sort(redundancy.Codes)
+	redundancy.Histogram = ensureList(slices.SortedFunc(maps.Values(histogram), func(a, b adminapi.MarginCount) int { return a.Margin - b.Margin }))
+	return redundancy
+}
+
+func (s *snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capacity {
+	var capacity adminapi.Capacity
+	for _, site := range sites {
+		capacity.TotalBytes += site.CapacityBytes
+		capacity.AvailableBytes += site.AvailableBytes
+		capacity.ShardBytes += site.ShardBytes
+	}
+	for _, class := range s.iterateClasses() {
+		switch class.State {
+		case clusterpb.Extent_OPEN:
+			capacity.OpenExtents += class.ExtentCount
+		case clusterpb.Extent_QUARANTINED:
+			capacity.QuarantinedExtents += class.ExtentCount
+			capacity.QuarantinedBytes += countShardBytes(class)
+		case clusterpb.Extent_SEALED:
+			garbageBytes := min(class.GarbageBytes, countDataBytes(class))
+			capacity.SealedExtents += class.ExtentCount
+			capacity.GarbageBytes += garbageBytes
+			capacity.LiveBytes += countDataBytes(class) - garbageBytes
+			capacity.ParityBytes += countShardBytes(class) - countDataBytes(class)
+		}
+	}
+	// The drives report less than the table holds while shards are missing or offline.
+	tableBytes := capacity.LiveBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes
+	capacity.ShardBytes = max(capacity.ShardBytes, tableBytes)
+	capacity.OpenBytes = capacity.ShardBytes - tableBytes
+	return capacity
+}
+
+// describeRepair counts the missing shards, and those of failed and removed drives.
+func (s *snapshot) describeRepair() adminapi.Progress {
+	progress := adminapi.Progress{BytesPerSecond: s.status.GetRepairRate() * drive.BlockSize}
+	for _, group := range s.Groups {
+		usable, extentCount := cluster.SelectSlots(group, s.IsDriveUsable), progress.BacklogExtents
+		for _, class := range s.summaries[group.Id].GetClasses() {
+			if !cluster.IsSealedData(class) {
+				continue
+			}
+			if lost := erasure.Geometry(class.Geometry).Slots() & (^usable | erasure.SlotSet(class.MissingSlots)); lost != 0 {
+				progress.BacklogBytes += countSlotBytes(class) * uint64(lost.Count())
+				progress.BacklogExtents += class.ExtentCount
+			}
+		}
+		if progress.BacklogExtents > extentCount {
+			progress.GroupCount++
+		}
+		progress.CompletedBytes += s.summaries[group.Id].GetRepairedBlocks() * drive.BlockSize
+	}
+	return estimateCompletion(progress)
+}
+
+// describeMoves counts the moves in progress, and the slots of draining drives that await one.
+func (s *snapshot) describeMoves() adminapi.Progress {
+	progress := adminapi.Progress{BytesPerSecond: s.status.GetCopyRate() * drive.BlockSize}
+	for _, group := range s.Groups {
+		progress.CompletedBytes += s.summaries[group.Id].GetCopiedBlocks() * drive.BlockSize
+		leaving := cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) })
+		if group.Move != nil {
+			leaving = leaving.With(int(group.Move.Slot))
+		}
+		if leaving != 0 {
+			progress.GroupCount++
+		}
+		for _, class := range s.summaries[group.Id].GetClasses() {
+			slotCount := leaving.Count()
+			if group.Move != nil && class.CopiedMoveId == group.Move.Id {
+				slotCount--
+			}
+			if cluster.IsSealedData(class) && slotCount > 0 {
+				progress.BacklogBytes += countSlotBytes(class) * uint64(slotCount)
+				progress.BacklogExtents += class.ExtentCount
+			}
+		}
+	}
+	return estimateCompletion(progress)
+}
+
+func estimateCompletion(progress adminapi.Progress) adminapi.Progress {
+	if progress.BytesPerSecond > 0 {
+		progress.ETASeconds = float64(progress.BacklogBytes) / progress.BytesPerSecond
+	}
+	return progress
+}
+
+func (s *snapshot) describeScrub() adminapi.ScrubStatus {
+	scrub := adminapi.ScrubStatus{
+		BytesPerSecond: s.status.GetScrubRate() * drive.BlockSize,
+		PeriodSeconds:  cluster.Duration(s.Settings().ScrubPeriodMs).Seconds(),
+	}
+	for _, class := range s.iterateClasses() {
+		if cluster.IsSealedData(class) {
+			scrub.TotalBytes += countShardBytes(class)
+		}
+	}
+	for _, summary := range s.summaries {
+		scrub.CompletedBytes += summary.ScrubbedBlocks * drive.BlockSize
+	}
+	if oldestMs := s.status.GetOldestScrubMs(); oldestMs != 0 {
+		scrub.OldestSeconds = max(0, s.now.Sub(convertTime(oldestMs)).Seconds())
+		scrub.RequestPending = oldestMs <= s.Header.ScrubRequestedMs
+	}
+	if scrub.BytesPerSecond > 0 {
+		scrub.PassSeconds = float64(scrub.TotalBytes) / scrub.BytesPerSecond
+	}
+	return scrub
+}

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+)
+
+// Every node caches every key, so their number and size are limited.
+const (
+	maxActiveKeys      = 10_000
+	maxScopesPerKey    = 100
+	maxScopeFieldBytes = 1024
+)
+
+var ownerPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyList, error) {
+	m, err := s.Control.RefreshMap(ctx)
+	if err != nil {
+		return adminapi.KeyList{}, err
+	}
+	var list adminapi.KeyList
+	for _, key := range m.AccessKeys {
+		list.Keys = append(list.Keys, describeKey(key))
+	}
+	slices.SortFunc(list.Keys, func(a, b adminapi.AccessKey) int {
+		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
+	})
+	return list, nil
+}
+
+func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
+	if request.ID != "" || request.Secret != "" || request.Revoked {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin and scopes", errInvalid)
+	}
+	if !ownerPattern.MatchString(request.Owner) {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
+	}
+	return s.addKey(ctx, func(*cluster.Map) (*clusterpb.AccessKey, error) {
+		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin}
+		return key, setScopes(key, request.Scopes)
+	})
+}
+
+// rotateKey creates a key with the rights of another, which stays valid until it is revoked.
+func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) { return copyActiveKey(m, request.ID) })
+}
+
+func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		if m.AccessKeys[request.ID].GetRevoked() {
+			return nil, nil
+		}
+		key, err := copyActiveKey(m, request.ID)
+		if err != nil {
+			return nil, err
+		}
+		key.Revoked = true
+		change := &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}
+		if !key.Admin {
+			return change, nil
+		}
+		// The remaining key is part of the change, so that two concurrent revocations conflict.
+		for _, other := range m.AccessKeys {
+			if other.Admin && !other.Revoked && other.Id != key.Id {
+				change.AccessKeys = append(change.AccessKeys, other)
+				return change, nil
+			}
+		}
+		return nil, fmt.Errorf("%w: %s is the last administrator's key; rotate it first", errRefused, key.Id)
+	})
+	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
+}
+
+func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {
+	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		key, err := copyActiveKey(m, request.ID)
+		if err != nil {
+			return nil, err
+		}
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(key, request.Scopes)
+	})
+	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
+}
+
+// addKey stores new credentials with the rights that buildKey returns.
+func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clusterpb.AccessKey, error)) (adminapi.AccessKey, error) {
+	credentials := config.GenerateRootKey()
+	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		key, err := buildKey(m)
+		if err != nil {
+			return nil, err
+		}
+		if countActiveKeys(m) >= maxActiveKeys {
+			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, maxActiveKeys)
+		}
+		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, nil
+	})
+	described := describeKey(s.Control.Map().AccessKeys[credentials.AccessKey])
+	described.Secret = credentials.SecretKey
+	return described, err
+}
+
+func countActiveKeys(m *cluster.Map) int {
+	activeCount := 0
+	for _, key := range m.AccessKeys {
+		if !key.Revoked {
+			activeCount++
+		}
+	}
+	return activeCount
+}
+
+func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
+	key := m.AccessKeys[id]
+	if key == nil || key.Revoked {
+		return nil, fmt.Errorf("active access key %q: %w", id, errNotFound)
+	}
+	return key.CloneVT(), nil
+}
+
+func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope) error {
+	if key.Admin && len(scopes) > 0 {
+		return fmt.Errorf("%w: an administrator's key takes no scopes, because it could remove them", errInvalid)
+	}
+	if len(scopes) > maxScopesPerKey {
+		return fmt.Errorf("%w: %d scopes, expected at most %d", errInvalid, len(scopes), maxScopesPerKey)
+	}
+	key.Scopes = nil
+	for index, scope := range scopes {
+		if !scope.Read && !scope.Write || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
+			return fmt.Errorf("%w: scope %d allows neither reads nor writes, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
+		}
+		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
+	}
+	return nil
+}
+
+// describeKey omits the secret. key may be nil.
+func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
+	described := adminapi.AccessKey{
+		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
+		Created: convertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{},
+	}
+	for _, scope := range key.GetScopes() {
+		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
+	}
+	return described
+}

@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+const (
+	scanPageSize      = 1000
+	maxDamagedObjects = 10_000
+	maxCountedUploads = 1000
+	maxPartsPerUpload = 10_000
+)
+
+func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.AuditReport, error) {
+	audit, err := gc.Audit(ctx, s.Index, s.Control, nil, nil)
+	report := adminapi.AuditReport{KeyCount: audit.KeyCount, ReferencedBytes: audit.ReferencedBytes, DanglingCount: audit.DanglingCount, Dangling: []adminapi.ObjectFault{}}
+	for _, entry := range audit.Dangling {
+		report.Dangling = append(report.Dangling, s.describeFault(entry.BucketID, entry.Key, entry.ExtentID, entry.Reason))
+	}
+	return report, err
+}
+
+// startScrub makes every sealed extent due for scrubbing.
+func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
+	return adminapi.Empty{}, s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := m.Header.CloneVT()
+		header.ScrubRequestedMs = s.Now().UnixMilli()
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}
+
+func (s *Service) describeFault(bucketID uint64, key string, extentID uint64, reason string) adminapi.ObjectFault {
+	return adminapi.ObjectFault{Bucket: s.Control.Map().Buckets[bucketID].GetName(), Key: key, Extent: adminapi.FormatID(extentID), Reason: reason}
+}
+
+// listDamagedObjects scans the index for the objects in extents that cannot be decoded. The record
+// directories of those extents cannot be read, so the index is the only source of the keys.
+func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adminapi.DamageReport, error) {
+	report := adminapi.DamageReport{Objects: []adminapi.ObjectFault{}}
+	hasTooFewShards, err := callWithTimeout(ctx, s.findDamagedExtents)
+	if report.ExtentCount = len(hasTooFewShards); err != nil || report.ExtentCount == 0 {
+		return report, err
+	}
+	for cursor := []byte(nil); ; {
+		keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
+			keys, cursor, err = s.Index.ScanReferences(ctx, cursor, scanPageSize)
+			return keys, err
+		})
+		if err != nil {
+			return report, fmt.Errorf("scan the index: %w", err)
+		}
+		for _, key := range keys {
+			if fault, isDamaged := s.checkKey(ctx, key, hasTooFewShards); isDamaged {
+				report.Objects = append(report.Objects, fault)
+			}
+		}
+		if report.Truncated = cursor != nil; cursor == nil || len(report.Objects) >= maxDamagedObjects {
+			return report, nil
+		}
+	}
+}
+
+func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasTooFewShards map[uint64]bool) (adminapi.ObjectFault, bool) {
+	for _, locator := range key.Locators {
+		isUnreadable, isSuspect := hasTooFewShards[locator.ExtentId]
+		if isUnreadable {
+			return s.describeFault(key.BucketId, key.Key, locator.ExtentId, "too few shards are online"), true
+		}
+		if !isSuspect {
+			continue
+		}
+		if err := s.readRecords(ctx, []*clusterpb.Locator{locator}); err != nil {
+			return s.describeFault(key.BucketId, key.Key, locator.ExtentId, err.Error()), true
+		}
+	}
+	return adminapi.ObjectFault{}, false
+}
+
+// findDamagedExtents returns the extents that may have unreadable records. The value is true if too
+// few of an extent's drives are online for any stripe, and false if only a read can tell.
+func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, error) {
+	current, err := s.takeCompleteSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var query cluster.ExtentQuery
+	for group, class := range current.iterateClasses() {
+		geometry, stored := cluster.DescribeStoredSlots(group, class)
+		if stored != 0 && (class.Unrecoverable || geometry.Margin(stored&cluster.SelectSlots(group, current.IsDriveOnline)) < 0) {
+			query.GroupIDs = append(query.GroupIDs, group.Id)
+		}
+	}
+	damaged := map[uint64]bool{}
+	return damaged, cluster.VisitExtents(ctx, s.Control, query, func(row *clusterpb.Extent) error {
+		group := current.Groups[cluster.ExtentGroupID(row.Id)]
+		online := cluster.SelectSlots(group, current.IsDriveOnline)
+		switch geometry := erasure.Geometry(row.Geometry); {
+		case row.State == clusterpb.Extent_OPEN:
+			damaged[row.Id] = false
+		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0:
+		case row.Unrecoverable || geometry.Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0:
+			damaged[row.Id] = geometry.Margin(online) < 0
+		}
+		return nil
+	})
+}
+
+func (s *Service) countUploads(ctx context.Context, _ adminapi.Empty) (usage adminapi.UploadUsage, err error) {
+	for _, bucket := range s.Control.Map().Buckets {
+		if bucket.State == clusterpb.Bucket_DELETED {
+			continue
+		}
+		if usage.UploadCount >= maxCountedUploads {
+			usage.Truncated = true
+			break
+		}
+		uploads, isTruncated, err := s.Index.ListUploads(ctx, index.ListQuery{BucketID: bucket.Id, Limit: maxCountedUploads - usage.UploadCount}, nil)
+		if err != nil {
+			return usage, fmt.Errorf("list the uploads of bucket %q: %w", bucket.Name, err)
+		}
+		usage.Truncated = usage.Truncated || isTruncated
+		for _, upload := range uploads {
+			_, parts, err := s.Index.GetUpload(ctx, index.Key{BucketID: bucket.Id, Name: upload.Key}, upload.Upload.GetUploadId(), 0, maxPartsPerUpload)
+			if err != nil && !errors.Is(err, index.ErrNoSuchUpload) {
+				return usage, fmt.Errorf("list the parts of %q in bucket %q: %w", upload.Key, bucket.Name, err)
+			}
+			usage.UploadCount++
+			for _, part := range parts {
+				usage.Bytes += part.Size
+			}
+		}
+	}
+	return usage, nil
+}

@@ -1,0 +1,171 @@
+// Package admin serves the operator API that package adminapi defines. It keeps no state: every
+// answer comes from control, the index, the drives and the gateways, so any node can give it.
+//
+// Invariants:
+//  1. The caller authenticates requests before Handler sees them.
+//  2. A secret key leaves the cluster once, in the response that creates it.
+//  3. A change of the topology is checked against the same map version that it is derived from.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	maxRequestBytes = 1 << 20
+	// requestTimeout bounds every request except those that scan stored data.
+	requestTimeout = 15 * time.Second
+	noTimeout      = time.Duration(0)
+)
+
+var (
+	errInvalid  = errors.New("invalid request")
+	errNotFound = errors.New("not found")
+	errRefused  = errors.New("refused")
+)
+
+// Config configures a Service.
+type Config struct {
+	Transport *rpc.Transport
+	Control   *control.Client
+	Index     *index.Client
+	Drives    *drive.Client
+	Reader    *extent.Reader
+	// Gatherer provides the node's S3 metrics.
+	Gatherer prometheus.Gatherer
+	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
+	AttestStores func() (int, error)
+	Now          func() time.Time
+	Logger       *slog.Logger
+}
+
+// Service implements the admin API on one node.
+type Service struct{ Config }
+
+// NewService registers the node-to-node handlers. The service has no goroutine of its own.
+func NewService(config Config) *Service {
+	service := &Service{config}
+	getTrafficMethod.Handle(config.Transport, service.measureLocalTraffic)
+	attestMethod.Handle(config.Transport, service.attestStores)
+	return service
+}
+
+// Handler serves the paths under adminapi.PathPrefix.
+func (s *Service) Handler() http.Handler {
+	routes := router{http.NewServeMux(), s.Logger}
+	addRoute(routes, adminapi.GetStatus, requestTimeout, s.getStatus)
+	addRoute(routes, adminapi.GetTraffic, requestTimeout, s.getTraffic)
+	addRoute(routes, adminapi.ListNodes, requestTimeout, s.listNodes)
+	addRoute(routes, adminapi.ListRanges, requestTimeout, s.listRanges)
+	addRoute(routes, adminapi.SplitRanges, time.Minute, s.splitRanges)
+	addRoute(routes, adminapi.GetSettings, requestTimeout, s.getSettings)
+	addRoute(routes, adminapi.ChangeSettings, requestTimeout, s.changeSettings)
+	addRoute(routes, adminapi.CheckStop, requestTimeout, s.checkStop)
+	addRoute(routes, adminapi.CheckRemove, requestTimeout, s.checkRemove)
+	addRoute(routes, adminapi.SetMaintenance, requestTimeout, s.setMaintenance)
+	addRoute(routes, adminapi.Drain, requestTimeout, s.drain)
+	addRoute(routes, adminapi.Activate, requestTimeout, s.activate)
+	addRoute(routes, adminapi.Remove, requestTimeout, s.remove)
+	addRoute(routes, adminapi.DeclareLost, requestTimeout, s.declareSiteLost)
+	addRoute(routes, adminapi.LocateObject, noTimeout, s.locateObject)
+	addRoute(routes, adminapi.ListDamaged, noTimeout, s.listDamagedObjects)
+	addRoute(routes, adminapi.Audit, noTimeout, s.auditIndex)
+	addRoute(routes, adminapi.StartScrub, requestTimeout, s.startScrub)
+	addRoute(routes, adminapi.CountUploads, time.Minute, s.countUploads)
+	addRoute(routes, adminapi.ListKeys, requestTimeout, s.listKeys)
+	addRoute(routes, adminapi.CreateKey, requestTimeout, s.createKey)
+	addRoute(routes, adminapi.RotateKey, requestTimeout, s.rotateKey)
+	addRoute(routes, adminapi.RevokeKey, requestTimeout, s.revokeKey)
+	addRoute(routes, adminapi.ScopeKey, requestTimeout, s.scopeKey)
+	// A browser repeats basic credentials on requests that another site triggers.
+	return http.NewCrossOriginProtection().Handler(routes.mux)
+}
+
+type router struct {
+	mux    *http.ServeMux
+	logger *slog.Logger
+}
+
+// addRoute serves an endpoint, and writes each POST request to the log.
+func addRoute[Request, Response any](
+	routes router, endpoint adminapi.Endpoint[Request, Response], timeout time.Duration,
+	handler func(context.Context, Request) (Response, error),
+) {
+	routes.mux.HandleFunc(endpoint.Method+" "+adminapi.PathPrefix+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		if timeout != noTimeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		var request Request
+		if endpoint.Method == http.MethodPost {
+			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&request); err != nil {
+				writeResponse(w, nil, fmt.Errorf("%w: decode the body of at most %d bytes: %w", errInvalid, maxRequestBytes, err))
+				return
+			}
+		}
+		response, err := handler(ctx, request)
+		if endpoint.Method == http.MethodPost {
+			accessKeyID, _, _ := r.BasicAuth()
+			routes.logger.Info("admin request", "path", endpoint.Path, "access_key", accessKeyID, "client", r.RemoteAddr, "request", request, "error", err)
+		}
+		writeResponse(w, response, err)
+	})
+}
+
+func writeResponse(w http.ResponseWriter, response any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if err != nil {
+		w.WriteHeader(chooseHTTPStatus(err))
+		response = adminapi.ErrorResponse{Error: err.Error()}
+	}
+	_ = json.NewEncoder(w).Encode(response) // fails only if the client has gone
+}
+
+func chooseHTTPStatus(err error) int {
+	switch {
+	case errors.Is(err, errInvalid):
+		return http.StatusBadRequest
+	case errors.Is(err, errNotFound):
+		return http.StatusNotFound
+	case errors.Is(err, errRefused):
+		return http.StatusConflict
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+// callWithTimeout bounds one step of a request that has no timeout of its own.
+func callWithTimeout[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+// ensureList makes an empty list encode as [] and not as null.
+func ensureList[Element any](list []Element) []Element {
+	if list == nil {
+		return []Element{}
+	}
+	return list
+}

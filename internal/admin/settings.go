@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+)
+
+func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.Settings, error) {
+	m, err := s.Control.RefreshMap(ctx)
+	if err != nil {
+		return adminapi.Settings{}, err
+	}
+	return describeSettings(m), nil
+}
+
+func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings) (adminapi.Settings, error) {
+	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := m.Header.CloneVT()
+		for name, value := range request.Values {
+			if err := config.SetSetting(header.Settings, name, value); err != nil {
+				return nil, fmt.Errorf("%w: %w", errInvalid, err)
+			}
+		}
+		if err := config.ValidateSettings(header.Settings); err != nil {
+			return nil, fmt.Errorf("%w: %w", errInvalid, err)
+		}
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+	return describeSettings(s.Control.Map()), err
+}
+
+func describeSettings(m *cluster.Map) adminapi.Settings {
+	settings := adminapi.Settings{Values: map[string]string{}}
+	for _, setting := range config.ListSettings(m.Settings()) {
+		settings.Values[setting.Name] = setting.Value
+	}
+	return settings
+}

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Scenario holds the assumptions of an Estimate.
+type Scenario struct {
+	GroupWidth int // 0 selects the default
+	DriveBytes uint64
+	// FailedDriveCount drives fail in two sites while the third is unavailable.
+	FailedDriveCount int
+	TrialCount       int
+	// RepairBytesPerSecond is what one drive can spare for repair, reading or writing.
+	RepairBytesPerSecond float64
+}
+
+// Estimate describes a topology whose drives are full.
+type Estimate struct {
+	GroupWidth, GroupCount, CellCount int
+	RawBytes                          uint64
+	// UsableBytes is the data that the groups hold, in equal shares, when the first drive is full.
+	UsableBytes                uint64
+	FormulaRisk, SimulatedRisk Risk
+	// DriveRebuildTime restores one drive, and ScenarioRebuildTime the failed drives during the outage.
+	DriveRebuildTime, ScenarioRebuildTime time.Duration
+}
+
+// ComputeEstimate places groups on the topology as a new cluster would, and evaluates them.
+func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimate, error) {
+	if err := t.Validate(scenario.GroupWidth); err != nil {
+		return Estimate{}, err
+	}
+	width := scenario.GroupWidth
+	if width == 0 {
+		width = t.DefaultGroupWidth()
+	}
+	var drives []Drive
+	var indexNodes []Node
+	for _, node := range t.Nodes {
+		for range node.DriveCount {
+			drives = append(drives, Drive{
+				ID: uint64(len(drives) + 1), Machine: node.IdentifyMachine(), Site: node.Site, Rack: node.Rack,
+				CapacityBytes: scenario.DriveBytes, Eligible: true,
+			})
+		}
+		if node.Index {
+			indexNodes = append(indexNodes, node)
+		}
+	}
+	layout := NewLayout(drives, nil, random)
+	groups, err := layout.CreateGroups(1, layout.CountMissingGroups(width), width)
+	if err != nil {
+		return Estimate{}, err
+	}
+	maxSlotCount := 1
+	for _, drive := range layout.drives {
+		maxSlotCount = max(maxSlotCount, len(drive.groups))
+	}
+	dataShards, slotBytes := width/2, float64(scenario.DriveBytes)/float64(maxSlotCount)
+	liveDriveCount := len(drives) * (SiteCount - 1) / SiteCount
+	failedDriveCount := min(scenario.FailedDriveCount, liveDriveCount)
+	// Each slot goes to its own drive, and costs reads of dataShards slots spread over the survivors.
+	computeRebuildTime := func(lostCount, survivorCount int) time.Duration {
+		slotsPerSurvivor := float64(lostCount*maxSlotCount*(dataShards+1)) / float64(max(1, survivorCount))
+		return time.Duration(slotBytes * max(1, slotsPerSurvivor) / scenario.RepairBytesPerSecond * float64(time.Second))
+	}
+	return Estimate{
+		GroupWidth: width, GroupCount: len(groups), CellCount: len(FormCells(indexNodes, 0)),
+		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * float64(len(groups)*dataShards)),
+		FormulaRisk:         ComputeRisk(width, dataShards, len(groups), liveDriveCount, failedDriveCount),
+		SimulatedRisk:       layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
+		DriveRebuildTime:    computeRebuildTime(1, len(drives)-1),
+		ScenarioRebuildTime: computeRebuildTime(failedDriveCount, liveDriveCount-failedDriveCount),
+	}, nil
+}
