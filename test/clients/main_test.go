@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/fixture"
 )
 
@@ -21,7 +22,7 @@ func TestClients(t *testing.T) {
 	tests["aws-sdk-go-v2"], tests["minio-go"] = testAWSGoSDK, testMinioGo
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
-			cluster, err := fixture.Start(scheme == "https", nil)
+			cluster, err := fixture.Start(devcluster.Layout{}, scheme == "https")
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/test/fixture"
 )
@@ -36,7 +37,7 @@ var (
 
 func TestMain(m *testing.M) {
 	var err error
-	sharedCluster, err = fixture.Start(false, getCollectionSettings())
+	sharedCluster, err = fixture.Start(devcluster.Layout{Settings: getCollectionSettings()}, false)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -50,7 +51,7 @@ func TestMain(m *testing.M) {
 // client sends requests for one bucket, each to the next gateway, so that every test also checks
 // that gateways agree.
 type client struct {
-	t                    *testing.T
+	t                    testing.TB
 	cluster              *fixture.Cluster
 	bucket               string
 	accessKey, secretKey string
@@ -59,9 +60,9 @@ type client struct {
 }
 
 // newBucket returns a client of a new bucket.
-func newBucket(t *testing.T) client { return newBucketInCluster(t, sharedCluster) }
+func newBucket(t testing.TB) client { return newBucketInCluster(t, sharedCluster) }
 
-func newBucketInCluster(t *testing.T, cluster *fixture.Cluster) client {
+func newBucketInCluster(t testing.TB, cluster *fixture.Cluster) client {
 	c := client{t, cluster, fmt.Sprintf("bucket-%d", bucketCount.Add(1)), cluster.AccessKey, cluster.SecretKey, new(atomic.Int32), 1}
 	c.gatewayIndex.Store(bucketCount.Load())
 	c.send("PUT", "", "", nil).expectStatus(200)
@@ -177,7 +178,7 @@ func (c client) list(query string) (page listing) {
 }
 
 type response struct {
-	t           *testing.T
+	t           testing.TB
 	description string
 	status      int
 	header      http.Header
@@ -233,7 +234,7 @@ func (r response) decodeETag() string {
 	return document.ETag
 }
 
-func expectEqual[T comparable](t *testing.T, actual []T, expected ...T) {
+func expectEqual[T comparable](t testing.TB, actual []T, expected ...T) {
 	t.Helper()
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("actual %#v, expected %#v", actual, expected)

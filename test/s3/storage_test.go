@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/test/fixture"
 )
@@ -28,7 +29,7 @@ func getCollectionSettings() map[string]string {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(convergenceTimeout); !condition(); time.Sleep(500 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -133,7 +134,7 @@ func (c client) destroyExtent(marker string) {
 
 func TestCase19StorageFailureNeverLooksComplete(t *testing.T) {
 	t.Parallel()
-	separateCluster, err := fixture.Start(false, nil)
+	separateCluster, err := fixture.Start(devcluster.Layout{}, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -87,7 +87,7 @@ func TestCase16RepresentationHeadersPersist(t *testing.T) {
 // rawConnection controls the bytes of requests on one connection.
 type rawConnection struct {
 	*net.TCPConn
-	t      *testing.T
+	t      testing.TB
 	reader *bufio.Reader
 }
 
