@@ -7,19 +7,25 @@ import (
 	"encoding/hex"
 	"time"
 
+	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// An upload ID is the initiation time, so that uploads list in that order, and random bytes.
-const uploadIDSize = 20
+// An upload ID is the initiation time, so that uploads list in that order, the checksum algorithm,
+// so that storing a part needs no read of the upload, and random bytes.
+const (
+	uploadIDSize            = 20
+	uploadIDAlgorithmOffset = 8
+)
 
 // CreateUpload starts a multipart upload and returns its ID.
 func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload) (string, error) {
 	now := s.config.Now()
 	uploadID := make([]byte, uploadIDSize)
 	binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
-	_, _ = rand.Read(uploadID[8:]) // Documented never to fail.
+	uploadID[uploadIDAlgorithmOffset] = byte(upload.Checksum.Algorithm)
+	_, _ = rand.Read(uploadID[uploadIDAlgorithmOffset+1:]) // Documented never to fail.
 	row := &indexpb.Upload{
 		UploadId:          uploadID,
 		InitiatedMs:       now.UnixMilli(),
@@ -97,6 +103,20 @@ func (s *Store) readUpload(ctx context.Context, address Address, uploadID string
 		return err
 	})
 	return upload, parts, err
+}
+
+// ParseUploadAlgorithm returns the checksum algorithm that the parts of an upload must have.
+// It returns ErrNoSuchUpload for a malformed ID, and does not show that the upload exists.
+func ParseUploadAlgorithm(uploadID string) (checksum.Algorithm, error) {
+	id := parseUploadID(uploadID)
+	if id == nil {
+		return checksum.None, ErrNoSuchUpload
+	}
+	algorithm := checksum.Algorithm(id[uploadIDAlgorithmOffset])
+	if algorithm != checksum.None && algorithm.Size() == 0 {
+		return checksum.None, ErrNoSuchUpload
+	}
+	return algorithm, nil
 }
 
 // parseUploadID returns nil for text that CreateUpload cannot have returned.

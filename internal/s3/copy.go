@@ -59,7 +59,7 @@ func (r *request) copyObject() error {
 }
 
 func (r *request) copyPart() error {
-	number, upload, err := r.getPartTarget()
+	number, algorithm, err := r.parsePartTarget()
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (r *request) copyPart() error {
 		return err
 	}
 	var part object.Part
-	err = r.copyRange(source, selected, upload.Checksum.Algorithm, func(content object.Content) (err error) {
+	err = r.copyRange(source, selected, algorithm, func(content object.Content) (err error) {
 		part, err = r.store.PutPart(r.ctx, r.address(), r.query.Get("uploadId"), number, content)
 		return err
 	})

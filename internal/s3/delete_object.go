@@ -10,9 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/object"
 )
 
-// deleteConcurrency lets the deletes of one DeleteObjects request share index commits.
-const deleteConcurrency = 250
-
 func (r *request) deleteObject() error {
 	err := r.writeConditionally(func(conditions object.Conditions) error {
 		return r.store.Delete(r.ctx, r.address(), conditions)
@@ -58,8 +55,8 @@ func (r *request) deleteObjects() error {
 		if err != nil {
 			return err
 		}
+		// All deletes run at once, so that they share one index commit for each range.
 		var group errgroup.Group
-		group.SetLimit(deleteConcurrency)
 		for index := range entries {
 			group.Go(func() error {
 				entry := &entries[index]

@@ -62,20 +62,20 @@ func (r *request) parsePartNumber() (int, error) {
 	return number, nil
 }
 
-// getPartTarget returns the part number and the upload of a request that writes a part.
-func (r *request) getPartTarget() (number int, upload object.Upload, err error) {
+// parsePartTarget returns the part number and the upload's checksum algorithm of a request that writes a part.
+func (r *request) parsePartTarget() (number int, algorithm checksum.Algorithm, err error) {
 	if number, err = r.parsePartNumber(); err == nil {
-		upload, _, _, err = r.store.GetUpload(r.ctx, r.address(), r.query.Get("uploadId"), 0, 0)
+		algorithm, err = object.ParseUploadAlgorithm(r.query.Get("uploadId"))
 	}
-	return number, upload, err
+	return number, algorithm, err
 }
 
 func (r *request) uploadPart() error {
-	number, upload, err := r.getPartTarget()
+	number, algorithm, err := r.parsePartTarget()
 	if err != nil {
 		return err
 	}
-	expected, err := parseChecksumRequest(r.http.Header, upload.Checksum.Algorithm)
+	expected, err := parseChecksumRequest(r.http.Header, algorithm)
 	if err != nil {
 		return err
 	}
