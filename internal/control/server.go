@@ -114,6 +114,9 @@ func (s *Server) Err() error {
 	return nil
 }
 
+// Host returns the replication host, which a reopening of the store replaces.
+func (s *Server) Host() *replication.Host { return s.host.Load() }
+
 // HandOffLeadership transfers the leadership to another voter. Call it before Close for a graceful shutdown.
 func (s *Server) HandOffLeadership(ctx context.Context) error {
 	return s.host.Load().HandOffLeadership(ctx)

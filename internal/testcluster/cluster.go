@@ -11,8 +11,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/cluster"
@@ -201,14 +204,20 @@ func (c *Cluster) NewS3Client(gatewayIndexes ...int) *s3client.Client {
 	return client
 }
 
-func (c *Cluster) buildEnvironment(ctx context.Context, index int, disks Disks) node.Environment {
-	member := &c.Config.Nodes[index]
+func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *atomic.Pointer[errorfs.InjectorFunc]) node.Environment {
+	member, disks := &c.Config.Nodes[index], c.Disks(index)
+	indexFS := errorfs.Wrap(disks.Index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if inject := indexErrors.Load(); inject != nil && *inject != nil {
+			return (*inject)(operation)
+		}
+		return nil
+	}))
 	environment := node.Environment{
 		Listen: func(address string) (net.Listener, error) { return c.Network.Listen(member.ID(), address) },
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
-		RootKey: c.RootKey, IndexFS: disks.Index, Now: time.Now,
+		RootKey: c.RootKey, IndexFS: indexFS, Now: time.Now,
 		MemTableBytes: memTableBytes, MaxLogBytes: c.options.MaxLogBytes,
 		Logger: c.logger.With("at", member.Name),
 	}

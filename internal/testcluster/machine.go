@@ -3,9 +3,11 @@ package testcluster
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/node"
@@ -23,6 +25,8 @@ type Disks struct {
 type machine struct {
 	disks   Disks
 	running *node.Node // nil while the node starts, stops or is stopped
+	// indexErrors is the error injector of the running node's index filesystem.
+	indexErrors *atomic.Pointer[errorfs.InjectorFunc]
 	// cancelHooks ends the context of the running node's hook calls.
 	cancelHooks context.CancelFunc
 	// stopped is closed when the last process has ended. It is nil before the first stop.
@@ -89,6 +93,14 @@ func (c *Cluster) ReplaceDisks(index int, replacement Disks) {
 	}
 }
 
+// InjectIndexErrors makes every operation on a node's index filesystem for which inject returns an
+// error fail with it. nil, or a restart of the node, ends the injection.
+func (c *Cluster) InjectIndexErrors(index int, inject errorfs.InjectorFunc) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.machines[index].indexErrors.Store(&inject)
+}
+
 // Start starts those of the nodes that are stopped. It does not wait for readiness. Calls for the
 // same node must not overlap.
 func (c *Cluster) Start(indexes ...int) {
@@ -101,13 +113,15 @@ func (c *Cluster) Start(indexes ...int) {
 		c.Network.ResetConnections(member.ID())
 		c.Network.Resume(member.ID())
 		ctx, cancel := context.WithCancel(context.Background())
-		started, err := node.Start(c.Config, member, c.buildEnvironment(ctx, index, c.Disks(index)))
+		indexErrors := new(atomic.Pointer[errorfs.InjectorFunc])
+		started, err := node.Start(c.Config, member, c.buildEnvironment(ctx, index, indexErrors))
 		if err != nil {
 			cancel()
 			c.t.Fatalf("start node %s: %v", member.Name, err)
 		}
 		c.mutex.Lock()
-		c.machines[index].running, c.machines[index].cancelHooks = started, cancel
+		m := c.machines[index]
+		m.running, m.cancelHooks, m.indexErrors = started, cancel, indexErrors
 		c.mutex.Unlock()
 	}
 }

@@ -3,9 +3,9 @@ package simulation
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
@@ -20,41 +21,79 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/testcluster"
 )
 
 func newCheckContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 20*time.Second)
 }
 
-// attestStores is the operator's statement that no surviving index disk was rolled back.
-func (s *simulation) attestStores() {
-	s.waitUntil("the stores are attested", func() error {
-		var failures []error
-		for _, index := range s.cluster.ListNodes() {
-			if server := s.cluster.Node(index).IndexServer(); server != nil {
-				_, err := server.Host().AttestStore()
-				failures = append(failures, err)
-			}
-			if server := s.cluster.Node(index).ControlServer(); server != nil {
-				_, err := server.AttestStore()
-				failures = append(failures, err)
-			}
+// listHosts returns the hosts of one role by node ID, and fails if one of them has failed.
+func (s *simulation) listHosts(role config.Role) (map[uint32]*replication.Host, error) {
+	hosts := make(map[uint32]*replication.Host)
+	var err error
+	for index, member := range s.cluster.Config.Nodes {
+		if !member.HasRole(role) {
+			continue
 		}
-		return errors.Join(failures...)
-	})
+		var host *replication.Host
+		if server := s.cluster.Node(index).IndexServer(); role == config.RoleIndex && server != nil {
+			host = server.Host()
+		} else if server := s.cluster.Node(index).ControlServer(); role == config.RoleControl && server != nil {
+			host = server.Host()
+		}
+		if host == nil || host.Err() != nil {
+			err = fmt.Errorf("the %s store of %s has failed", role, member.Name)
+		} else {
+			hosts[member.ID()] = host
+		}
+	}
+	return hosts, err
 }
 
-// visitRanges calls visit for the leader of each range, and fails unless the ranges tile the key space.
-func (s *simulation) visitRanges(visit func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error) error {
-	hosts := make(map[uint32]*replication.Host)
-	leadersByStartKey := make(map[string]replication.ReplicaStatus)
-	for _, index := range s.cluster.ListNodes() {
-		server := s.cluster.Node(index).IndexServer()
-		if server == nil {
-			return fmt.Errorf("the index store of %s has failed", s.cluster.Config.Nodes[index].Name)
+// actAsOperator does the only two things that the cluster leaves to an operator. It replaces a
+// corrupt index disk once a store on it has failed. And if the schedule destroyed four voters' disks,
+// it attests that the others were not rolled back.
+func (s *simulation) actAsOperator() {
+	for _, role := range []config.Role{config.RoleIndex, config.RoleControl} {
+		hosts, _ := s.listHosts(role)
+		s.plan.corruptIndexNodes = slices.DeleteFunc(s.plan.corruptIndexNodes, func(index int) bool {
+			member := s.cluster.Config.Nodes[index]
+			if !member.HasRole(role) || hosts[member.ID()] != nil {
+				return false
+			}
+			logEvent(s.t, "the operator replaces the index disk of %s", member.Name)
+			s.cluster.ReplaceDisks(index, testcluster.Disks{Index: s.cluster.NewEmptyDisks(index).Index})
+			s.cluster.Start(index)
+			return true
+		})
+		if s.plan.needsAttestation {
+			for _, host := range hosts {
+				_, _ = host.AttestStore() // repeated until the checks pass
+			}
 		}
-		hosts[s.cluster.Config.Nodes[index].ID()] = server.Host()
-		for _, status := range server.Host().ListReplicas() {
+	}
+}
+
+// visitGroups calls visit for the leader of the control group and of each range, and fails unless
+// the ranges tile the key space.
+func (s *simulation) visitGroups(visit func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error) error {
+	for _, role := range []config.Role{config.RoleControl, config.RoleIndex} {
+		hosts, err := s.listHosts(role)
+		if err == nil {
+			err = visitLeaders(hosts, visit)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", role, err)
+		}
+	}
+	return nil
+}
+
+func visitLeaders(hosts map[uint32]*replication.Host, visit func(map[uint32]*replication.Host, replication.ReplicaStatus) error) error {
+	leadersByStartKey := make(map[string]replication.ReplicaStatus)
+	for _, host := range hosts {
+		for _, status := range host.ListReplicas() {
 			if startKey := string(status.Descriptor.StartKey); status.IsLeader && status.Term > leadersByStartKey[startKey].Term {
 				leadersByStartKey[startKey] = status
 			}
@@ -74,8 +113,8 @@ func (s *simulation) visitRanges(visit func(hosts map[uint32]*replication.Host, 
 	}
 }
 
-func (s *simulation) checkIndexRedundancy() error {
-	return s.visitRanges(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+func (s *simulation) checkReplicaRedundancy() error {
+	return s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
 		var voterCounts [cluster.SiteCount]int
 		for _, replica := range leader.Descriptor.Replicas {
 			host := hosts[replica.NodeId]
@@ -92,9 +131,9 @@ func (s *simulation) checkIndexRedundancy() error {
 	})
 }
 
-// checkIndexConsistency fails the test at once for a divergence, which no injected fault can cause.
-func (s *simulation) checkIndexConsistency() error {
-	return s.visitRanges(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+// checkReplicaConsistency fails the test at once for a divergence, which no injected fault can cause.
+func (s *simulation) checkReplicaConsistency() error {
+	return s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
 		ctx, cancel := newCheckContext()
 		defer cancel()
 		report, err := hosts[leader.LeaderNodeID].CheckConsistency(ctx, leader.Descriptor.GroupId)

@@ -2,13 +2,17 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -23,8 +27,12 @@ func (s *schedule) addDataLoss() {
 		wipedIndexCount = len(members)
 	} else {
 		for _, index := range members {
-			if s.random.IntN(4) == 0 {
+			switch s.random.IntN(8) {
+			case 0, 1:
 				s.addDiskReplacement(index, s.drawOffset(), testcluster.Disks{Index: s.cluster.NewEmptyDisks(index).Index}, "the index disk")
+				wipedIndexCount++
+			case 2:
+				s.addIndexRot(index)
 				wipedIndexCount++
 			}
 			for driveIndex := range s.cluster.Config.Nodes[index].Drives {
@@ -73,6 +81,44 @@ func (s *schedule) addRollback(index int, offset time.Duration, description stri
 	s.add(drawDuration(s.random, 0, offset), func() { copied = s.cluster.CopyDisks(index) }, "copy the disks of %s", s.formatNodes(index))
 	s.add(offset, func() { s.replaceDisks(index, downtime, selectDisks(copied)) },
 		"roll back %s of %s, down for %v", description, s.formatNodes(index), downtime)
+}
+
+// addIndexRot flips one bit in every table of a node's index and control stores.
+func (s *schedule) addIndexRot(index int) {
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	s.corruptIndexNodes = append(s.corruptIndexNodes, index)
+	s.add(s.drawOffset(), func() {
+		filesystem := s.cluster.Disks(index).Index
+		for _, store := range []string{node.IndexStoreDirectory, node.ControlStoreDirectory} {
+			directory := path.Join(s.cluster.Config.Nodes[index].IndexDirectory, store)
+			names, _ := filesystem.List(directory) // a node without the role has no directory
+			for _, name := range names {
+				if path.Ext(name) == ".sst" {
+					_ = flipBit(filesystem, path.Join(directory, name), random) // fails if a compaction deleted the table
+				}
+			}
+		}
+	}, "flip bits in the tables on the index disk of %s", s.formatNodes(index))
+}
+
+func flipBit(filesystem vfs.FS, name string, random *rand.Rand) error {
+	info, err := filesystem.Stat(name)
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	file, err := filesystem.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	value, offset := []byte{0}, random.Int64N(info.Size())
+	if _, err := file.ReadAt(value, offset); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt([]byte{value[0] ^ 1}, offset); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // addDriveDamage empties a drive under its running node, or damages about half of its shard files.

@@ -3,7 +3,7 @@
 //
 // Each schedule sends S3 requests while faults are injected, ends the faults, and then requires:
 //  1. The recorded history satisfies P1 to P4, and every key reads back.
-//  2. Every range has nine confirmed, identical replicas, three in each site.
+//  2. Every range, and the control group, has nine confirmed, identical replicas, three in each site.
 //  3. Every extent has a three-site geometry, and every block of every slot verifies on its drive.
 //  4. No index entry dangles.
 //  5. After all keys are deleted, no drive holds a shard file.

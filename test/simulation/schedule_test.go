@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control"
@@ -44,6 +47,8 @@ type schedule struct {
 	// needsAttestation is set if the index disks of a site and of one more node are lost, after
 	// which restarted survivors need the operator's attestation (I10).
 	needsAttestation bool
+	// corruptIndexNodes have bit rot on their index disks.
+	corruptIndexNodes []int
 }
 
 type siteOutage struct {
@@ -63,7 +68,7 @@ func drawSchedule(j *injector, random *rand.Rand) *schedule {
 	// Each schedule uses a few kinds of fault, so that some schedules repeat one kind many times.
 	kinds := []func(){
 		s.addNodeStop, s.addNodeStop, s.addSiteStop, s.addClusterStop, s.addPartition, s.addPartition, s.addConnectionReset,
-		s.addSlowDrives, s.addFullDrives, s.addClockJump, s.addDriveErrors, s.addSplit,
+		s.addSlowDrives, s.addFullDrives, s.addClockJump, s.addDriveErrors, s.addIndexErrors, s.addSplit,
 	}
 	random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:1+random.IntN(5)]
@@ -208,6 +213,25 @@ func (s *schedule) addDriveErrors() {
 			s.injector.stopNodes(s.cluster.Crash, 0, index)
 		})
 	}, "fail every %s of drive %d of %s for %v, then crash it", failing, driveIndex+1, s.formatNodes(index), length)
+}
+
+// addIndexErrors makes a share of the reads or writes fail on an index disk.
+func (s *schedule) addIndexErrors() {
+	index, length := s.drawNode(), s.drawLength()
+	failing, period := choose(s.random, errorfs.OpIsRead, errorfs.OpIsWrite), choose[int64](s.random, 1, 20)
+	var operationCount atomic.Int64
+	s.add(s.drawOffset(), func() {
+		s.cluster.InjectIndexErrors(index, func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == failing && operationCount.Add(1)%period == 0 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s.injector.background.Go(func() {
+			s.injector.wait(context.Background(), length)
+			s.cluster.InjectIndexErrors(index, nil)
+		})
+	}, "fail one in %d operations (writes: %v) on the index disk of %s for %v", period, failing == errorfs.OpIsWrite, s.formatNodes(index), length)
 }
 
 func (s *schedule) addSplit() {

@@ -28,6 +28,7 @@ type simulation struct {
 	cluster  *testcluster.Cluster
 	injector *injector
 	workload *workload
+	plan     *schedule
 }
 
 func TestSchedules(t *testing.T) {
@@ -93,6 +94,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	logEvent(t, "options %+v", options)
 	s := newSimulation(t, options)
 	plan := drawSchedule(s.injector, random)
+	s.plan = plan
 
 	requestsDone := make(chan struct{})
 	go func() {
@@ -112,17 +114,14 @@ func runSchedule(t *testing.T, seed uint64) {
 	}
 	s.injector.endFaults()
 	<-requestsDone
-	if plan.needsAttestation {
-		s.attestStores()
-	}
 	s.verify(checkOptions)
 }
 
 // verify checks the package's five requirements.
 func (s *simulation) verify(checkOptions history.Options) {
 	s.readBack(checkOptions)
-	s.waitUntil("the index has full redundancy", s.checkIndexRedundancy)
-	s.waitUntil("the replicas of the index agree", s.checkIndexConsistency)
+	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
+	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
 	s.waitUntil("the audit completes", s.checkAudit)
 	report := s.readBack(checkOptions)
@@ -151,6 +150,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 		if time.Now().After(deadline) {
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
+		s.actAsOperator()
 		time.Sleep(time.Second)
 	}
 	logEvent(s.t, "%s", condition)

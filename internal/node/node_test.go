@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+func sendAdminRequest(t *testing.T, c *testcluster.Cluster, key config.RootKey, method, path, body string) (int, string) {
+	request, err := http.NewRequest(method, "http://"+c.Config.Nodes[0].AdminAddress+path, strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if key != (config.RootKey{}) {
+		request.SetBasicAuth(key.AccessKey, key.SecretKey)
+	}
+	response, err := (&http.Transport{DialContext: c.Dial, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response.StatusCode, string(text)
+}
+
+func TestAdminListenerGuardsProfilesAndFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{})
+		anonymous, wrongSecret := config.RootKey{}, config.RootKey{AccessKey: c.RootKey.AccessKey, SecretKey: "wrong"}
+		type exchange struct {
+			key                config.RootKey
+			method, path, body string
+			expectedStatus     int
+			expectedText       string
+		}
+		check := func(exchanges ...exchange) {
+			for _, e := range exchanges {
+				if status, text := sendAdminRequest(t, c, e.key, e.method, e.path, e.body); status != e.expectedStatus || !strings.Contains(text, e.expectedText) {
+					t.Errorf("%s %s %s: status %d with %.200q, expected %d with %q", e.method, e.path, e.body, status, text, e.expectedStatus, e.expectedText)
+				}
+			}
+		}
+		check(
+			exchange{anonymous, "GET", node.LivenessPath, "", 200, "ok"},
+			exchange{anonymous, "GET", node.ReadinessPath, "", 200, "ok"},
+			exchange{anonymous, "GET", node.MetricsPath, "", 200, `store="index"`},
+			exchange{anonymous, "GET", "/debug/pprof/", "", 401, ""},
+			exchange{wrongSecret, "GET", "/debug/pprof/", "", 401, ""},
+			exchange{c.RootKey, "GET", "/debug/pprof/", "", 200, "goroutine"},
+			exchange{anonymous, "PUT", node.FaultsPath, "{}", 401, ""},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"blocked_peer": []}`, 400, "blocked_peer"},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"blocked_peers": ["absent"]}`, 400, `no node named "absent"`},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"drives": {"/absent": {}}}`, 400, `no drive "/absent"`},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"clock_offset_ms": 3600000}`, 200, ""},
+		)
+		if response := c.NewS3Client(0).Head("key"); response.Status != http.StatusForbidden {
+			t.Errorf("HEAD through a gateway whose clock is an hour ahead: %+v, expected status 403", response)
+		}
+
+		c.Shutdown(0)
+		c.Config.Development = nil
+		c.Start(0)
+		c.WaitUntilReady()
+		if status, _ := sendAdminRequest(t, c, c.RootKey, "PUT", node.FaultsPath, "{}"); status != http.StatusNotFound && status != http.StatusMethodNotAllowed {
+			t.Errorf("fault injection outside a development cluster returned status %d", status)
+		}
+	})
+}
+
+func TestFailedIndexDiskLeavesNodeServingAndIsReopened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{NodesPerSite: 3}) // no spare takes the node's replica
+		client := c.NewS3Client(0)
+		c.InjectIndexErrors(0, func(errorfs.Op) error { return syscall.EIO })
+		for seed := range uint64(3) {
+			if response := client.Put("key", seed+1, 1000); response.Outcome != history.OK {
+				t.Fatal(response.Err)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		if c.Node(0).IndexServer() != nil {
+			t.Fatal("the index store is open on a failed disk")
+		}
+		c.InjectIndexErrors(0, nil)
+		c.WaitUntil(func() error {
+			if server := c.Node(0).IndexServer(); server == nil || len(server.Host().ListReplicas()) == 0 || !server.Host().ListReplicas()[0].IsConfirmed {
+				return errors.New("the index store has no confirmed replica")
+			}
+			return nil
+		})
+		if status, text := sendAdminRequest(t, c, config.RootKey{}, "GET", node.MetricsPath, ""); status != http.StatusOK || !strings.Contains(text, `store="index"`) {
+			t.Fatalf("metrics after the reopening: status %d with %.200q", status, text)
+		}
+	})
+}
+
+func TestRollingRestartFailsNoRequestOnOtherGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{SiteRTT: 20 * time.Millisecond})
+		for _, index := range c.ListNodes() {
+			client, restarted := c.NewS3Client((index+1)%len(c.Config.Nodes)), make(chan struct{})
+			go func() {
+				defer close(restarted)
+				c.Shutdown(index)
+				c.Start(index)
+			}()
+			for seed := range uint64(10) {
+				start := time.Now()
+				// An election after a silent leader would take more than a second.
+				if response := client.Put("key", seed+1, 1000); response.Outcome != history.OK || time.Since(start) > time.Second {
+					t.Errorf("PUT during the restart of node %d took %v: %+v", index, time.Since(start), response)
+				}
+			}
+			<-restarted
+			c.WaitUntilReady()
+		}
+	})
+}
