@@ -52,15 +52,16 @@ type ListEntry = indexpb.ListEntry
 func (c *Client) List(ctx context.Context, query ListQuery) (entries []ListEntry, truncated bool, err error) {
 	prefix, cursor := query.findStart()
 	entries = make([]ListEntry, 0, min(query.Limit, maxReadLimit)+1)
-	for bytes.HasPrefix(cursor, prefix) && len(entries) <= query.Limit {
-		result, err := c.read(ctx, query.buildRead(indexpb.Read_LIST_OBJECTS, prefix, cursor, len(entries)))
-		if err != nil {
-			return nil, false, err
+	err = c.scanPrefix(ctx, prefix, cursor, func(key []byte) *indexpb.Read {
+		return query.buildRead(indexpb.Read_LIST_OBJECTS, prefix, key, len(entries))
+	}, func(_ *indexpb.Read, result *indexpb.Result) (next []byte, err error) {
+		if entries, err = indexpb.DecodeListing(entries, result.Row); len(entries) > query.Limit {
+			return nil, err
 		}
-		if entries, err = indexpb.DecodeListing(entries, result.Row); err != nil {
-			return nil, false, err
-		}
-		cursor = result.Details.GetNextKey()
+		return result.Details.GetNextKey(), err
+	})
+	if err != nil {
+		return nil, false, err
 	}
 	return entries[:min(len(entries), query.Limit)], len(entries) > query.Limit, nil
 }
@@ -74,21 +75,28 @@ func (c *Client) ListUploads(ctx context.Context, query ListQuery, afterUploadID
 	} else {
 		afterUploadID = nil
 	}
-	for bytes.HasPrefix(cursor, prefix) && len(uploads) <= query.Limit {
-		read := query.buildRead(indexpb.Read_LIST_UPLOADS, prefix, cursor, len(uploads))
-		read.UploadId = afterUploadID
-		result, err := c.read(ctx, read)
-		if err != nil {
-			return nil, false, err
+	err = c.scanPrefix(ctx, prefix, cursor, func(key []byte) *indexpb.Read {
+		read := query.buildRead(indexpb.Read_LIST_UPLOADS, prefix, key, len(uploads))
+		if bytes.Equal(key, cursor) {
+			read.UploadId = afterUploadID
 		}
+		return read
+	}, func(read *indexpb.Read, result *indexpb.Result) ([]byte, error) {
 		page := result.Details.GetUploads()
-		uploads, cursor, afterUploadID = append(uploads, page...), result.Details.GetNextKey(), nil
-		if len(page) == int(read.Limit) {
-			last := page[len(page)-1]
-			if cursor, afterUploadID = indexkey.Encode(query.BucketID, last.Key), last.Upload.GetUploadId(); last.Upload == nil {
-				cursor = indexkey.PrefixEnd(cursor)
-			}
+		if uploads = append(uploads, page...); len(uploads) > query.Limit {
+			return nil, nil
 		}
+		if len(page) < int(read.Limit) {
+			return result.Details.GetNextKey(), nil
+		}
+		last := page[len(page)-1]
+		if cursor, afterUploadID = indexkey.Encode(query.BucketID, last.Key), last.Upload.GetUploadId(); last.Upload == nil {
+			cursor = indexkey.PrefixEnd(cursor)
+		}
+		return cursor, nil
+	})
+	if err != nil {
+		return nil, false, err
 	}
 	return uploads[:min(len(uploads), query.Limit)], len(uploads) > query.Limit, nil
 }

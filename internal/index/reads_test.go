@@ -177,3 +177,33 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		f.expectVersion("a", 2)
 	})
 }
+
+func TestScansOfSparseRangesTakeFewRoundTrips(t *testing.T) {
+	const rangeCount, roundTrip = 60, 20 * time.Millisecond
+	runFixture(t, indextest.Options{SiteRoundTrip: roundTrip}, func(f *fixture) {
+		var boundaries []string
+		for i := range rangeCount {
+			boundaries = append(boundaries, fmt.Sprintf("%02d", i))
+		}
+		f.split(boundaries...)
+		f.put("30x", 1)
+		f.put("z", 1)
+		time.Sleep(time.Second)
+		for name, scan := range map[string]func(*index.Client){
+			"listing": func(client *index.Client) {
+				names, err := listAll(f.ctx, client, index.ListQuery{BucketID: bucketID, Limit: 10})
+				f.expectSuccess(err)
+				expectEqual(f, "listing", names, []string{"30x", "z"})
+			},
+			"epoch floor": func(client *index.Client) { f.expectSuccess(client.RaiseEpochFloorEverywhere(f.ctx, 2)) },
+		} {
+			client, _ := f.NewClient(nil)
+			start := time.Now()
+			scan(client)
+			t.Log(name, "took", time.Since(start))
+			if elapsed := time.Since(start); elapsed > rangeCount*roundTrip*2/3 {
+				t.Errorf("%s took %v of virtual time, expected well under one round trip per range", name, elapsed)
+			}
+		}
+	})
+}

@@ -93,13 +93,13 @@ func (c *routeCache) forgetLeader(key []byte, nodeID uint32) {
 	}
 }
 
-// divideSpan divides span at the known range boundaries.
-func (c *routeCache) divideSpan(span indexkey.Span) []indexkey.Span {
+// divideSpan divides span at the first known range boundaries, into at most maxCount pieces.
+func (c *routeCache) divideSpan(span indexkey.Span, maxCount int) []indexkey.Span {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	var pieces []indexkey.Span
 	for _, route := range c.routes[c.search(span.Start)+1:] {
-		if !span.Contains(route.StartKey) {
+		if len(pieces) == maxCount-1 || !span.Contains(route.StartKey) {
 			break
 		}
 		pieces = append(pieces, indexkey.Span{Start: span.Start, End: route.StartKey})

@@ -3,11 +3,13 @@ package index
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
 // maxConcurrentRanges bounds the ranges that a span-wide call works on at a time.
@@ -17,17 +19,57 @@ const maxConcurrentRanges = 32
 // acts on the range that owns key, and returns that range's end as it was at the time.
 func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func(ctx context.Context, key []byte) (rangeEnd []byte, err error)) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRanges)
-	for _, piece := range c.routes.divideSpan(span) {
-		group.Go(func() (err error) {
-			for key := piece.Start; ; {
-				if key, err = visit(ctx, key); err != nil || len(key) == 0 || !piece.Contains(key) {
-					return err
+	slots := make(chan struct{}, maxConcurrentRanges)
+	var visitSpan func(span indexkey.Span)
+	visitSpan = func(span indexkey.Span) {
+		for _, piece := range c.routes.divideSpan(span, math.MaxInt) {
+			group.Go(func() error {
+				slots <- struct{}{}
+				rangeEnd, err := visit(ctx, piece.Start)
+				<-slots
+				if err == nil && len(rangeEnd) > 0 && piece.Contains(rangeEnd) {
+					// The answer brought the routes of the following ranges.
+					visitSpan(indexkey.Span{Start: rangeEnd, End: piece.End})
 				}
-			}
-		})
+				return err
+			})
+		}
 	}
+	visitSpan(span)
 	return group.Wait()
+}
+
+// scanPrefix reads the keys with prefix from cursor on, range by range, until consume returns a
+// cursor outside the prefix. The more ranges a scan has crossed, the more it reads at once, so that
+// sparse ranges do not cost a round trip each. A read ahead is used only if it starts at the cursor.
+func (c *Client) scanPrefix(
+	ctx context.Context, prefix, cursor []byte,
+	buildRead func(key []byte) *indexpb.Read, consume func(*indexpb.Read, *indexpb.Result) (next []byte, err error),
+) error {
+	for readCount := 0; bytes.HasPrefix(cursor, prefix); {
+		var operations []*operation
+		span := indexkey.Span{Start: cursor, End: indexkey.PrefixEnd(prefix)}
+		for _, piece := range c.routes.divideSpan(span, min(max(1, readCount*(readCount-1)*2), maxConcurrentRanges)) {
+			operations = append(operations, &operation{key: piece.Start, read: buildRead(piece.Start)})
+		}
+		if err := c.execute(ctx, operations...); err != nil {
+			return err
+		}
+		for _, op := range operations {
+			if !bytes.Equal(op.key, cursor) {
+				continue
+			}
+			err := convertStatus(op.result.Status)
+			if err == nil {
+				cursor, err = consume(op.read, op.result)
+			}
+			if err != nil {
+				return err
+			}
+			readCount++
+		}
+	}
+	return nil
 }
 
 // visitKeyOwners is visitRanges for the ranges that own sortedKeys. visit acts on the range that
@@ -38,7 +80,7 @@ func (c *Client) visitKeyOwners(ctx context.Context, sortedKeys [][]byte, visit 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRanges)
-	for _, piece := range c.routes.divideSpan(indexkey.Span{Start: sortedKeys[0]}) {
+	for _, piece := range c.routes.divideSpan(indexkey.Span{Start: sortedKeys[0]}, math.MaxInt) {
 		keyCount := countKeysBelow(sortedKeys, piece.End)
 		if keyCount == 0 {
 			continue

@@ -1151,7 +1151,8 @@ func (x *KeyReferences) GetUploads() []*Upload {
 	return nil
 }
 
-// Response has one result per mutation or read, and the store's routes for WRONG_OWNER results.
+// Response has one result per mutation or read, and the store's routes for WRONG_OWNER results
+// and for the ranges in which a scan continues.
 type Response struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`

@@ -3,6 +3,7 @@ package indexserver
 import (
 	"context"
 
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 )
@@ -44,6 +45,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	}
 	s.config.FaultHook.Reach(PointCommitBeforeReply)
 	addRoutes(s.host, request.Mutations, response)
+	if len(request.Mutations) == 1 {
+		addFollowingRoutes(s.host, indexkey.Span{Start: request.Mutations[0].Key}, response.Results[0], response)
+	}
 	return response, nil
 }
 

@@ -43,6 +43,10 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 		}
 	}
 	addRoutes(s.host, request.Reads, response)
+	if len(request.Reads) == 1 {
+		read := request.Reads[0]
+		addFollowingRoutes(s.host, indexkey.Span{Start: read.Key, End: indexkey.PrefixEnd(read.Prefix)}, response.Results[0], response)
+	}
 	return response, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -64,6 +65,19 @@ func addRoutes[Item keyed](host *replication.Host, items []Item, response *index
 		}
 	}
 	response.Routes = findRoutes(host, keys)
+}
+
+// addFollowingRoutes adds the routes of the ranges in which a scan of span continues after result,
+// if it has left the range of span.Start, so that the client can address them concurrently.
+func addFollowingRoutes(host *replication.Host, span indexkey.Span, result *indexpb.Result, response *indexpb.Response) {
+	const maxRouteCount = 32
+	for key := result.Details.GetNextKey(); len(key) > 0 && span.Contains(key) && len(response.Routes) < maxRouteCount; {
+		status, found := host.Lookup(key)
+		if !found || status.Descriptor.ContainsKey(span.Start) {
+			return
+		}
+		response.Routes, key = append(response.Routes, buildRoute(status)), status.Descriptor.EndKey
+	}
 }
 
 func findRoutes(host *replication.Host, keys [][]byte) []*indexpb.Route {

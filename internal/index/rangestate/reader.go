@@ -94,7 +94,7 @@ func (r *Reader) checkBucket(key []byte) (indexpb.Status, error) {
 
 func (r *Reader) readUpload(read *indexpb.Read, details *indexpb.Details) (indexpb.Status, error) {
 	uploadKey := makeUploadKey(read.Key, read.UploadId)
-	details.Upload = new(indexpb.Upload)
+	details.NextKey, details.Upload = nil, new(indexpb.Upload)
 	if found, err := loadRow(r.view.Get, uploadKey, details.Upload); !found || err != nil {
 		return indexpb.Status_NO_SUCH_UPLOAD, err
 	}
