@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -184,7 +185,11 @@ func (c *testCluster) waitUntilReady(members ...*member) {
 func (c *testCluster) updateFaults(members []*member, update func(*member, *node.Faults)) {
 	c.t.Helper()
 	for _, m := range members {
-		update(m, &m.faults)
+		previous := m.faults
+		// A restarted node has no faults, and cannot authenticate the request while it is cut off from control.
+		if update(m, &m.faults); reflect.DeepEqual(previous, m.faults) {
+			continue
+		}
 		c.waitUntil(recoveryTimeout, func() error { return c.SetFaults(context.Background(), m.Name, m.faults) })
 	}
 }
