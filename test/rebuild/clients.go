@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	clientTimeout = 30 * time.Second
-	partSize      = 8 << 20
+	clientTimeout   = 30 * time.Second
+	partSize        = 8 << 20
+	preloadWorkload = "put"
 )
 
 // buildTarget returns the gateways of the two live sites.
@@ -36,8 +37,12 @@ func (s *scenario) runClients(ctx context.Context, name string, step bench.Step,
 		return nil, err
 	}
 	specification.SizeScale, specification.UniformReads = s.sizeScale, true
+	target := s.buildTarget()
+	if name == preloadWorkload {
+		target.Endpoints = target.Endpoints[:min(len(target.Endpoints), s.preloadGatewayCount)]
+	}
 	return bench.Run(ctx, bench.Config{
-		Target: s.buildTarget(), Workload: specification, Steps: []bench.Step{step}, MaximumBytes: maxBytes, ClientCount: 1,
+		Target: target, Workload: specification, Steps: []bench.Step{step}, MaximumBytes: maxBytes, ClientCount: 1,
 		MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: clientTimeout, PartSize: partSize, History: &s.history,
 	})
 }

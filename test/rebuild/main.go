@@ -30,22 +30,23 @@ const (
 	// timingMidRebuild stops the site once the first shards have been rebuilt.
 	timingMidRebuild = "mid-rebuild"
 	// timingDeferred is timingAtOnce with repair suspended for one window, which measures the clients
-	// in the same outage without repair, and then reads every object before any repair.
+	// in the same outage without repair. Unless the drives are slowed, it also reads every object before any repair.
 	timingDeferred = "deferred"
 )
 
 type options struct {
 	devcluster.Options
-	timing           string
-	width            int
-	failedDriveCount int
-	preloadBytes     int64
-	extentBytes      int64
-	putRate          float64
-	sizeScale        float64
-	window           time.Duration
-	hardDisks        bool
-	seed             uint64
+	timing              string
+	width               int
+	failedDriveCount    int
+	preloadBytes        int64
+	extentBytes         int64
+	putRate             float64
+	sizeScale           float64
+	window              time.Duration
+	diskSlowdown        int64
+	preloadGatewayCount int
+	seed                uint64
 }
 
 func main() {
@@ -59,12 +60,13 @@ func main() {
 	flag.StringVar(&o.timing, "timing", timingAtOnce, "at-once, mid-rebuild or deferred")
 	flag.IntVar(&o.width, "width", 36, "slots per placement group: 36 is 18+18, 12 is 6+6")
 	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
-	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "least object bytes to store before the faults")
-	flag.Int64Var(&o.extentBytes, "extent-bytes", 64<<10, "extent size during the preload; small extents reach every group with few bytes")
+	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "object bytes to store before the faults; 0 stores until every group has data")
+	flag.Int64Var(&o.extentBytes, "extent-bytes", 32<<10, "extent size during the preload; small extents reach every group with few bytes")
 	flag.Float64Var(&o.putRate, "rate", 1000, "PUT/s of the main workload during the faults; 0 is no client load")
 	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of each period of client load")
-	flag.BoolVar(&o.hardDisks, "hard-disks", false, "slow every drive to hard-disk speed after the preload")
+	flag.Int64Var(&o.diskSlowdown, "disk-slowdown", 0, "after the preload, make every drive this many times slower than a hard disk; 0 is no limit")
+	flag.IntVar(&o.preloadGatewayCount, "preload-gateways", 24, "gateways that receive the preload; fewer write larger stripes")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the choice of drives")
 	flag.Parse()
 	log.SetFlags(log.Ltime)

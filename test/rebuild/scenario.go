@@ -47,8 +47,10 @@ func (s *scenario) run(ctx context.Context) error {
 	if err := s.preload(ctx); err != nil {
 		return err
 	}
-	if err := s.slowDrives(ctx); err != nil {
-		return err
+	if s.diskSlowdown > 0 {
+		if err := s.setDiskSpeed(ctx, s.processes.Describe().Nodes, s.computeDiskSpeed()); err != nil {
+			return err
+		}
 	}
 	defer func() { _ = s.signalStoppedSite(syscall.SIGKILL) }() // A stopped process ignores SIGTERM.
 	var readBackErr error
@@ -70,31 +72,36 @@ func (s *scenario) run(ctx context.Context) error {
 		if measured != nil {
 			logLatencies("outage without repair", measured, time.Second, s.window)
 		}
-		readBackErr = s.checkReadBack(ctx)
+		if s.diskSlowdown == 0 {
+			readBackErr = s.checkReadBack(ctx)
+		}
 		startRepair = func() error { return s.suspendRepair(ctx, 0) }
 	}
 	if err := s.measureRepair(ctx, startRepair); err != nil {
 		return errors.Join(readBackErr, err)
 	}
-	return errors.Join(readBackErr, s.checkReadBack(ctx))
+	return errors.Join(readBackErr, s.setDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}), s.checkReadBack(ctx))
 }
 
-// preload writes until every group has a sealed extent, and then restores the default extent size.
+// preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
+// extent size.
 func (s *scenario) preload(ctx context.Context) error {
 	const roundBytes = 32 << 20
-	var isFilled atomic.Bool
+	var isFinished atomic.Bool
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		defer isFilled.Store(true)
-		return s.closeGroupsUntilAllHaveData(taskContext)
-	})
+	tasks.Go(func() error { return s.closeFilledGroups(taskContext, &isFinished) })
 	tasks.Go(func() (err error) {
-		for totalBytes := int64(0); err == nil && (!isFilled.Load() || totalBytes < s.preloadBytes); totalBytes += roundBytes {
-			if totalBytes > s.preloadBytes+maxFillBytes {
+		step := bench.Step{Concurrency: 64, Duration: 5 * time.Minute}
+		if s.preloadBytes > 0 {
+			defer isFinished.Store(true)
+			_, err = s.runClients(taskContext, preloadWorkload, step, s.preloadBytes)
+			return err
+		}
+		for totalBytes := 0; err == nil && !isFinished.Load(); totalBytes += roundBytes {
+			if totalBytes > maxFillBytes {
 				return fmt.Errorf("%d bytes did not reach every group; lower -extent-bytes", totalBytes)
 			}
-			_, err = s.runClients(taskContext, "put", bench.Step{Concurrency: 64, Duration: time.Minute}, max(roundBytes, s.preloadBytes-totalBytes))
-			totalBytes = max(totalBytes, s.preloadBytes-roundBytes)
+			_, err = s.runClients(taskContext, preloadWorkload, step, roundBytes)
 		}
 		return err
 	})
@@ -105,7 +112,7 @@ func (s *scenario) preload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log.Printf("%d drives; all %d groups hold data: %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), len(s.observer.Map().Groups), p.extentCount, p.storedBytes/1e6)
+	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), len(p.hasData), len(s.observer.Map().Groups), p.extentCount, p.storedBytes/1e6)
 	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
@@ -113,22 +120,23 @@ func (s *scenario) preload(ctx context.Context) error {
 	})
 }
 
-// closeGroupsUntilAllHaveData directs new extents to the empty groups, and then reopens all groups.
-// Writers otherwise keep a group for several extents, and would need many times the data.
-func (s *scenario) closeGroupsUntilAllHaveData(ctx context.Context) error {
-	for isFilled := false; !isFilled; time.Sleep(progressInterval / 2) {
+// closeFilledGroups directs new extents to the empty groups, because writers otherwise keep a group for
+// several extents. It reopens all groups when none is empty or isFinished is set, and sets isFinished.
+func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Bool) error {
+	defer isFinished.Store(true)
+	for shouldReopen := false; !shouldReopen; time.Sleep(progressInterval / 2) {
 		p, err := s.observer.measureProgress(ctx, nil)
 		if err != nil {
 			return err
 		}
 		if err := s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-			isFilled = len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
+			shouldReopen = isFinished.Load() || len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
 			update := &clusterpb.MapUpdate{}
 			for groupID := range p.hasData {
 				group := m.Groups[groupID].CloneVT()
-				if isFilled && group.State == clusterpb.Group_CLOSED {
+				if shouldReopen && group.State == clusterpb.Group_CLOSED {
 					group.State = clusterpb.Group_ACTIVE
-				} else if !isFilled && group.State == clusterpb.Group_ACTIVE {
+				} else if !shouldReopen && group.State == clusterpb.Group_ACTIVE {
 					group.State = clusterpb.Group_CLOSED
 				} else {
 					continue
@@ -148,12 +156,22 @@ func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
 	return slices.DeleteFunc(s.processes.Describe().Nodes, func(member devcluster.NodeDescription) bool { return (member.Site == siteName) != inStoppedSite })
 }
 
-func (s *scenario) slowDrives(ctx context.Context) error {
-	if !s.hardDisks {
-		return nil
-	}
+func (s *scenario) computeDiskSpeed() drivefs.Speed {
 	speed := drivefs.HardDiskSpeed()
-	for _, member := range s.processes.Describe().Nodes {
+	return drivefs.Speed{SeekTime: speed.SeekTime * time.Duration(s.diskSlowdown), BytesPerSecond: speed.BytesPerSecond / s.diskSlowdown}
+}
+
+// computeRoofline returns the rebuilt bytes per second if all live drives of two sites are always busy
+// with the k reads and one synced write of each MiB.
+func (s *scenario) computeRoofline() float64 {
+	const windowBytes = 1 << 20
+	speed := s.computeDiskSpeed()
+	operationSeconds := speed.SeekTime.Seconds() + windowBytes/float64(speed.BytesPerSecond)
+	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(s.width/2+1) * operationSeconds)
+}
+
+func (s *scenario) setDiskSpeed(ctx context.Context, nodes []devcluster.NodeDescription, speed drivefs.Speed) error {
+	for _, member := range nodes {
 		faults := node.Faults{Drives: map[string]node.DriveFault{}}
 		for _, path := range member.Drives {
 			faults.Drives[path] = node.DriveFault{SeekTimeMs: speed.SeekTime.Milliseconds(), BytesPerSecond: speed.BytesPerSecond}
@@ -236,8 +254,11 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 		return err
 	}
 	written, duration := totals["tristore_repair_written_bytes_total"], endTime.Sub(firstTime)
-	log.Printf("rebuilt %.0f MB in %.1f s (%.0f MB/s); %.2f inter-site bytes per byte; %.0f failed attempts", written/1e6, duration.Seconds(),
+	log.Printf("rebuilt %.0f MB in %.1f s (%.1f MB/s); %.2f inter-site bytes per byte; %.0f failed attempts", written/1e6, duration.Seconds(),
 		written/1e6/duration.Seconds(), totals["tristore_repair_inter_site_bytes_total"]/written, totals["tristore_repair_failures_total"])
+	if s.diskSlowdown > 0 {
+		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
+	}
 	if measured != nil {
 		logLatencies("whole window", measured, time.Second, s.window)
 		if first := firstTime.Sub(measured.Start); first < s.window {
