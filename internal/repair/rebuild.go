@@ -1,11 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
@@ -111,8 +114,15 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 	}
 	// The sources that failed may be good for the next unit, and the buffered sums may be wrong.
 	r.decoded.discard()
-	r.sources, r.failedSources = 0, 0
-	return r.salvageUnit(ctx, position)
+	r.sources, r.missing, r.failedSources = 0, r.missing|r.failedSources, 0
+	row := &clusterpb.Extent{Id: r.ExtentId, Geometry: r.Geometry, BlockCount: r.blockCount}
+	unit, nextPosition, err := r.service.config.Reader.RecoverUnit(ctx, r.class, row, r.slot, position)
+	if nextPosition <= position || ctx.Err() != nil {
+		return nil, 0, cmp.Or(ctx.Err(), err)
+	}
+	r.countInterSiteBytes(r.online, int(nextPosition-position)*drive.BlockSize)
+	r.response.HasLostStripe = r.response.HasLostStripe || errors.Is(err, extent.ErrCorrupt)
+	return unit, nextPosition, nil
 }
 
 func (r *rebuild) queueWrite(ctx context.Context, position uint32, unit []byte) error {

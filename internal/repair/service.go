@@ -27,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/repair/repairpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -59,17 +60,13 @@ var (
 	partialSumMethod = rpc.NewMethod[repairpb.PartialSumRequest, repairpb.PartialSumResponse](601, "repair.PartialSum")
 )
 
-// Sealer seals an extent whose writer cannot. *extent.Sealer implements it.
-type Sealer interface {
-	Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
-}
-
 // Config holds the dependencies of a Service.
 type Config struct {
 	Transport  *rpc.Transport
 	Source     cluster.Source
 	Table      cluster.ExtentTable
-	Sealer     Sealer
+	Sealer     *extent.Sealer
+	Reader     *extent.Reader
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook

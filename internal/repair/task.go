@@ -110,9 +110,9 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	modify := func(row *clusterpb.Extent) bool { return t.recordCompletion(s.config.Source.Map(), row) }
 	var incompleteErr error
 	if response.UndecodableBlockCount > 0 {
-		incompleteErr = fmt.Errorf("%w: %d blocks, with no answer from slots %v", erasure.ErrTooFewShards, response.UndecodableBlockCount, erasure.SlotSet(response.UnansweredSlots))
+		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
-			isNew := !row.Unrecoverable && response.UnansweredSlots == 0 && row.State == clusterpb.Extent_SEALED
+			isNew := !row.Unrecoverable && response.HasLostStripe && row.State == clusterpb.Extent_SEALED
 			row.Unrecoverable = true
 			return isNew
 		}

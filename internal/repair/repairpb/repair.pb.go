@@ -196,7 +196,7 @@ type RebuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Blocks that the answering drives cannot decode. If it is zero, the file is complete and synced.
 	UndecodableBlockCount uint32 `protobuf:"varint,1,opt,name=undecodable_block_count,json=undecodableBlockCount,proto3" json:"undecodable_block_count,omitempty"`
-	UnansweredSlots       uint64 `protobuf:"varint,2,opt,name=unanswered_slots,json=unansweredSlots,proto3" json:"unanswered_slots,omitempty"`
+	HasLostStripe         bool   `protobuf:"varint,2,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"` // Some of them cannot be decoded even if all drives answer.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -238,11 +238,11 @@ func (x *RebuildResponse) GetUndecodableBlockCount() uint32 {
 	return 0
 }
 
-func (x *RebuildResponse) GetUnansweredSlots() uint64 {
+func (x *RebuildResponse) GetHasLostStripe() bool {
 	if x != nil {
-		return x.UnansweredSlots
+		return x.HasLostStripe
 	}
-	return 0
+	return false
 }
 
 // PartialSumRequest asks a node for the contribution of slots in its own site.
@@ -386,10 +386,10 @@ const file_internal_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x10group_generation\x18\x03 \x01(\x04R\x0fgroupGeneration\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\rR\n" +
 	"blockCount\x12#\n" +
-	"\rmissing_slots\x18\x05 \x01(\x04R\fmissingSlots\"t\n" +
+	"\rmissing_slots\x18\x05 \x01(\x04R\fmissingSlots\"q\n" +
 	"\x0fRebuildResponse\x126\n" +
-	"\x17undecodable_block_count\x18\x01 \x01(\rR\x15undecodableBlockCount\x12)\n" +
-	"\x10unanswered_slots\x18\x02 \x01(\x04R\x0funansweredSlots\"\xcc\x01\n" +
+	"\x17undecodable_block_count\x18\x01 \x01(\rR\x15undecodableBlockCount\x12&\n" +
+	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\"\xcc\x01\n" +
 	"\x11PartialSumRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\rR\n" +

@@ -78,7 +78,7 @@ func (m *RebuildResponse) CloneVT() *RebuildResponse {
 	}
 	r := new(RebuildResponse)
 	r.UndecodableBlockCount = m.UndecodableBlockCount
-	r.UnansweredSlots = m.UnansweredSlots
+	r.HasLostStripe = m.HasLostStripe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -217,7 +217,7 @@ func (this *RebuildResponse) EqualVT(that *RebuildResponse) bool {
 	if this.UndecodableBlockCount != that.UndecodableBlockCount {
 		return false
 	}
-	if this.UnansweredSlots != that.UnansweredSlots {
+	if this.HasLostStripe != that.HasLostStripe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -462,8 +462,13 @@ func (m *RebuildResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnansweredSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredSlots))
+	if m.HasLostStripe {
+		i--
+		if m.HasLostStripe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x10
 	}
@@ -646,8 +651,8 @@ func (m *RebuildResponse) SizeVT() (n int) {
 	if m.UndecodableBlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndecodableBlockCount))
 	}
-	if m.UnansweredSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnansweredSlots))
+	if m.HasLostStripe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1163,9 +1168,9 @@ func (m *RebuildResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostStripe", wireType)
 			}
-			m.UnansweredSlots = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1175,11 +1180,12 @@ func (m *RebuildResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnansweredSlots |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HasLostStripe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
