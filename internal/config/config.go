@@ -60,6 +60,8 @@ type S3 struct {
 	CertificateFile string `toml:"certificate_file,omitempty"`
 	KeyFile         string `toml:"key_file,omitempty"`
 	Domain          string `toml:"domain,omitempty"`
+	// MaxConnections limits the client connections of each gateway; zero selects 16,384.
+	MaxConnections uint32 `toml:"max_connections,omitempty"`
 }
 
 // Scheme returns the URL scheme of the S3 and admin listeners.

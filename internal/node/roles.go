@@ -132,7 +132,8 @@ func (n *Node) startGateway() error {
 	})
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig,
-		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+		MaxConnections: int(n.cluster.S3.MaxConnections),
+		Now:            n.environment.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {
 		options.Domains = []string{n.cluster.S3.Domain}
