@@ -143,8 +143,8 @@ func (s *schedule) newFullDrives() fault {
 	return s.impairDrives(members, node.DriveFault{IsFull: true}, true)
 }
 
-func (s *schedule) chooseExpendableDrive() drive {
-	return chooseOne(s.random, []drive{s.extraDrive, s.chooseDrive(s.selectSite(s.victimSite)), s.chooseDrive(s.selectSite(s.victimSite))})
+func (s *schedule) chooseExpendableDrive() dataDrive {
+	return chooseOne(s.random, []dataDrive{s.extraDrive, s.chooseDrive(s.selectSite(s.victimSite)), s.chooseDrive(s.selectSite(s.victimSite))})
 }
 
 func (s *schedule) newCorruptDrive() fault {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	episodeCount    = 10
+	episodeCount    = 14
 	schedulePutRate = 300
 )
 
@@ -44,19 +44,19 @@ type schedule struct {
 	*testCluster
 	random     *rand.Rand
 	victimSite int
-	extraDrive drive
+	extraDrive dataDrive
 	// rollsBackIndex selects the kind of index damage, and indexRolledBack records that the rollback happened.
 	rollsBackIndex, indexRolledBack bool
 }
 
-type drive struct {
+type dataDrive struct {
 	owner     *member
 	directory string
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
 	if *scheduleCount == 0 {
-		t.Skip("each schedule takes about three minutes; enable with -faults.schedules=N")
+		t.Skip("each schedule takes about five minutes; enable with -faults.schedules=N")
 	}
 	for seed := *firstSeed; seed < *firstSeed+uint64(*scheduleCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runSchedule(t, seed) })
@@ -76,15 +76,18 @@ func runSchedule(t *testing.T, seed uint64) {
 	s.logEvent("faults ended after %.0f s", time.Since(start).Seconds())
 	running.stop()
 	s.verifyHistory()
+	s.verifyConvergence()
+	s.verifyHistory()
+	s.verifyNoOrphans()
 }
 
 func (s *schedule) chooseDuration(minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(s.random.Int64N(int64(maximum-minimum)))
 }
 
-func (s *schedule) chooseDrive(members []*member) drive {
+func (s *schedule) chooseDrive(members []*member) dataDrive {
 	owner := chooseOne(s.random, members)
-	return drive{owner, chooseOne(s.random, owner.Drives)}
+	return dataDrive{owner, chooseOne(s.random, owner.Drives)}
 }
 
 // runEpisode injects one to three overlapping faults, ends them, and waits until every node is ready.

@@ -1,0 +1,146 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/bench/s3client"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/history"
+)
+
+const (
+	// convergenceTimeout bounds each stage of recovery after the last fault.
+	convergenceTimeout = 3 * time.Minute
+	// groupWidth is the number of shards of the 6+6 code, which the test cluster's size selects.
+	groupWidth = 12
+)
+
+// callAdmin calls the API behind `tristore admin`, retrying errors.
+func callAdmin[Request, Response any](c *testCluster, endpoint adminapi.Endpoint[Request, Response], request Request) (response Response) {
+	c.t.Helper()
+	client := &adminapi.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout},
+		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey}
+	for _, m := range c.members {
+		client.URLs = append(client.URLs, m.AdminEndpoint)
+	}
+	c.waitUntil(recoveryTimeout, func() (err error) {
+		response, err = endpoint.Call(context.Background(), client, request)
+		return err
+	})
+	return response
+}
+
+func (c *testCluster) checkStatus() error {
+	status := callAdmin(c, adminapi.GetStatus, adminapi.Empty{})
+	if !status.Converged || status.Scrub.RequestPending || status.Index.VotersUp != 9 || status.Control.VotersUp != 9 {
+		return fmt.Errorf("not converged: findings %+v, redundancy %+v, repair %+v, scrub %+v, %d index and %d control voters",
+			status.Findings, status.Redundancy, status.Repair, status.Scrub, status.Index.VotersUp, status.Control.VotersUp)
+	}
+	return nil
+}
+
+func (c *testCluster) listShardFiles() (paths []string) {
+	for _, m := range c.members {
+		for _, directory := range m.Drives {
+			paths = append(paths, listFiles(directory, "/shards/")...)
+		}
+	}
+	return paths
+}
+
+// checkShardFiles reads the drives directly. Every extent must have one file per slot, all of one size, with valid blocks only.
+func (c *testCluster) checkShardFiles() error {
+	type extentFiles struct {
+		slots uint64
+		size  int
+	}
+	extents := map[uint64]extentFiles{}
+	for _, path := range c.listShardFiles() {
+		var extentID uint64
+		var slot int
+		if _, err := fmt.Sscanf(filepath.Base(path), "%x.%d", &extentID, &slot); err != nil {
+			return fmt.Errorf("unexpected file %s: %w", path, err)
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if len(content)%blockSize != 0 || !drive.VerifyBlocks(content, extentID, slot, 0).AllValid() {
+			return fmt.Errorf("%s has an invalid block among its %d bytes", path, len(content))
+		}
+		files := extents[extentID]
+		if files.slots&(1<<slot) != 0 || (files.slots != 0 && files.size != len(content)) {
+			return fmt.Errorf("%s of %d bytes duplicates a slot, or differs in size from slots %b of %d bytes", path, len(content), files.slots, files.size)
+		}
+		extents[extentID] = extentFiles{files.slots | 1<<slot, len(content)}
+	}
+	for extentID, files := range extents {
+		if bits.OnesCount64(files.slots) != groupWidth {
+			return fmt.Errorf("extent %016x of %d bytes per slot has files for slots %012b only", extentID, files.size, files.slots)
+		}
+	}
+	return nil
+}
+
+// verifyConvergence requires full redundancy and no dangling index entry, with no operator action but a request to scrub now.
+func (c *testCluster) verifyConvergence() {
+	c.t.Helper()
+	c.waitUntil(convergenceTimeout, c.checkStatus)
+	callAdmin(c, adminapi.StartScrub, adminapi.Empty{})
+	c.waitUntil(convergenceTimeout, func() error {
+		if err := c.checkStatus(); err != nil {
+			return err
+		}
+		return c.checkShardFiles()
+	})
+	audit := callAdmin(c, adminapi.Audit, adminapi.Empty{})
+	if audit.DanglingCount > 0 || audit.KeyCount == 0 {
+		c.requireSuccess(fmt.Errorf("audit %+v, expected keys and no dangling entry", audit))
+	}
+	c.logEvent("converged: %d keys in %d ranges, %d valid shard files", audit.KeyCount,
+		len(callAdmin(c, adminapi.ListRanges, adminapi.Empty{}).Ranges), len(c.listShardFiles()))
+}
+
+// verifyNoOrphans deletes every key, and requires that all shard files disappear.
+func (c *testCluster) verifyNoOrphans() {
+	c.t.Helper()
+	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"range_write_limit": "0"}})
+	client, err := s3client.New(s3client.Config{Endpoints: c.target.Endpoints, Region: c.target.Region, Bucket: c.target.Bucket,
+		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey, Timeout: requestTimeout})
+	c.requireSuccess(err)
+	defer client.Close()
+	c.waitUntil(convergenceTimeout, func() error { return deleteAllObjects(client) })
+	c.waitUntil(convergenceTimeout, func() error {
+		if paths := c.listShardFiles(); len(paths) > 0 {
+			return fmt.Errorf("%d shard files remain after every object was deleted, such as %s", len(paths), paths[0])
+		}
+		return nil
+	})
+	c.logEvent("all objects deleted, and no shard file remains")
+}
+
+func deleteAllObjects(client *s3client.Client) error {
+	var deletions errgroup.Group
+	deletions.SetLimit(500)
+	var cursor s3client.Cursor
+	for page := (&history.Page{Truncated: true}); page.Truncated; {
+		var response s3client.Response
+		if response, page = client.List(&cursor, 1000); response.Err != nil {
+			return errors.Join(response.Err, deletions.Wait())
+		}
+		for _, entry := range page.Entries {
+			deletions.Go(func() error { return client.Delete(entry.Key).Err })
+		}
+	}
+	return deletions.Wait()
+}
