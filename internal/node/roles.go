@@ -113,7 +113,7 @@ func (n *Node) startStorage() {
 	})
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
-		Transport: n.Transport, Source: n.Control, Table: n.Control, Sealer: extent.NewSealer(dependencies),
+		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: extent.NewSealer(dependencies),
 		Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
 }
