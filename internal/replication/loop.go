@@ -10,6 +10,9 @@ import (
 const (
 	roundsPerCommitLatency = 3
 	maxBatchInterval       = 10 * time.Millisecond
+	// From this batch interval on, the store's output as a follower also waits for its next round as
+	// a leader, and shares that round's envelopes and sync. See journal/raft-batching.md.
+	minSharedRoundInterval = 6 * time.Millisecond
 )
 
 // loopState is the part of a Host that only the event loop uses.
@@ -70,11 +73,13 @@ func (h *Host) runEventLoop() {
 	defer batchTimer.Stop()
 	// While isBatchOpen, requests accumulate in the inbox; they share one entry per group, one
 	// envelope per peer and one sync.
-	isBatchOpen := true
+	isBatchOpen, isHoldingOutput := true, false
 	h.sweepReplicas()
 	h.sendLivenessHeartbeats()
 	for {
-		h.flushOutput()
+		if !isHoldingOutput {
+			h.flushOutput()
+		}
 		isTick := false
 		select {
 		case <-h.inbox.wakeup:
@@ -103,10 +108,14 @@ func (h *Host) runEventLoop() {
 		for !isBatchOpen || h.busyReplicaCount == 0 {
 			if isBatchOpen = h.admitRequests(); !isBatchOpen {
 				batchTimer.Stop()
+				isHoldingOutput = false
 				break
 			}
-			batchTimer.Reset(min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval))
+			interval := min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
+			batchTimer.Reset(interval)
 			h.processReplicas()
+			h.flushOutput()
+			isHoldingOutput = interval >= minSharedRoundInterval
 		}
 	}
 }
