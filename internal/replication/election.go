@@ -52,13 +52,16 @@ func (r *replica) scheduleFirstCampaign(delayTicks int) {
 // the group, so that the groups of a failed leader spread over the survivors.
 func (r *replica) computeCampaignDelay(delayTicks int) int {
 	members := r.descriptor.Replicas
+	if r.host.declinesLeadership() {
+		return delayTicks + len(members)*campaignStaggerTicks/2
+	}
 	first := int(r.groupID % uint64(len(members)))
 	for i := range members {
 		member := members[(first+i)%len(members)]
 		if member.ReplicaId == r.id {
 			break
 		}
-		if isIncomingVoter(member) && !r.host.isPeerSilent(member.NodeId) {
+		if isIncomingVoter(member) && r.host.isMemberLive(member) && !r.host.isPeerSilent(member.NodeId) && !r.host.peers[member.NodeId].declinesLeadership {
 			delayTicks += campaignStaggerTicks
 		}
 	}

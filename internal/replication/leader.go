@@ -18,8 +18,6 @@ type leaderState struct {
 	liveMatchIndex uint64
 	// urgentIndex is the last host command. Followers learn of its commit without delay.
 	urgentIndex uint64
-	// previousCommitIndex is the commit index at the previous tick.
-	previousCommitIndex uint64
 	// transferTicks, if positive, counts down a leadership transfer, which holds proposals back.
 	transferTicks     int
 	needsNewTerm      bool
@@ -31,11 +29,11 @@ type followerState struct {
 	// matchIndex is Raft's Match at the last tick.
 	matchIndex uint64
 	// commitIndex is the follower's last report, or 0 if it must be contacted.
-	commitIndex        uint64
-	isCaughtUp         bool
-	isRegressed        bool
-	mayGetEmptyAppend  bool
-	hasFailedToSucceed bool
+	commitIndex       uint64
+	isCaughtUp        bool
+	isRegressed       bool
+	mayGetEmptyAppend bool
+	hasFailedTransfer bool
 }
 
 func newLeaderState() *leaderState {
@@ -68,9 +66,9 @@ func (r *replica) tickLeader() bool {
 		return true
 	}
 	r.proposeConfirmation()
-	if l.needsNewTerm || r.isDiverged || r.host.isDraining {
+	if l.needsNewTerm || r.isDiverged || r.host.declinesLeadership() {
 		r.transferToSuccessor()
-		return true
+		isWaiting = true
 	}
 	if r.descriptor.IsChangingMembership() {
 		r.reconcileMembership()
@@ -87,8 +85,7 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 		}
 		follower, member := l.getFollower(replicaID), r.descriptor.FindReplica(replicaID)
 		follower.matchIndex = progress.Match
-		// A follower in another site trails by a round trip, which is less than a tick.
-		follower.isCaughtUp = progress.State == tracker.StateReplicate && progress.Match >= l.previousCommitIndex
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && r.isNearLogEnd(progress.Match)
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
 		if !r.host.isMemberLive(member) {
 			follower.isCaughtUp = false
@@ -99,7 +96,6 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 			r.scheduleSnapshot(member)
 		}
 	})
-	l.previousCommitIndex = commitIndex
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId == r.id || !r.host.isMemberLive(member) {
 			continue
@@ -112,6 +108,12 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 		}
 	}
 	return hasLaggingFollower
+}
+
+// isNearLogEnd reports whether one round trip can bring a follower from index to the end of the
+// log. Under continuous load, a follower in a distant site never comes closer.
+func (r *replica) isNearLogEnd(index uint64) bool {
+	return index >= r.log.findSuffixStart(maxInflightBytes)
 }
 
 // sendHeartbeat contacts one follower. Raft resumes replication when the response arrives.
@@ -164,7 +166,7 @@ func (r *replica) stepDown() {
 // canLead reports whether member, another replica, is fit to become the leader.
 func (r *replica) canLead(member *pb.Replica) bool {
 	return member.ReplicaId != r.id && isIncomingVoter(member) && r.host.isMemberLive(member) &&
-		!r.host.peers[member.NodeId].isDraining && !r.leader.getFollower(member.ReplicaId).isRegressed
+		!r.host.peers[member.NodeId].declinesLeadership && !r.leader.getFollower(member.ReplicaId).isRegressed
 }
 
 // chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
@@ -178,7 +180,7 @@ func (r *replica) chooseSuccessor() (successor *pb.Replica) {
 			continue
 		}
 		follower := r.leader.getFollower(member.ReplicaId)
-		if follower.isCaughtUp && !follower.hasFailedToSucceed {
+		if follower.isCaughtUp && !follower.hasFailedTransfer {
 			return member
 		}
 		if follower.isCaughtUp {
@@ -199,7 +201,7 @@ func (r *replica) startTransfer(successor *pb.Replica) {
 		return
 	}
 	r.leader.transferTicks, r.successorNodeID = livenessTimeoutTicks, successor.NodeId
-	r.leader.getFollower(successor.ReplicaId).hasFailedToSucceed = true // success discards the state
+	r.leader.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
 	r.node.TransferLeader(successor.ReplicaId)
 	r.markDirty()
 	r.wake()
@@ -223,7 +225,7 @@ func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
 	for _, member := range r.descriptor.Replicas {
 		if member.NodeId == nodeID && r.canLead(member) && !r.isSnapshotPending(member.ReplicaId) &&
-			max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index) >= r.log.findSuffixStart(maxInflightBytes) {
+			r.isNearLogEnd(max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
 			return member
 		}
 	}
@@ -235,7 +237,13 @@ func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
 // graceful shutdown.
 func (h *Host) HandOffLeadership(ctx context.Context) error {
 	for {
-		remainingCount, err := callOnLoop(h, func() (int, error) { return h.drainLeaderships(), nil })
+		remainingCount, err := callOnLoop(h, func() (int, error) {
+			if !h.isDraining {
+				h.isDraining = true
+				h.sendLivenessHeartbeats()
+			}
+			return h.drainLeaderships(), nil
+		})
 		if remainingCount == 0 {
 			return err
 		}
@@ -247,11 +255,8 @@ func (h *Host) HandOffLeadership(ctx context.Context) error {
 	}
 }
 
+// drainLeaderships starts transfers, and returns the number of led groups with a possible successor.
 func (h *Host) drainLeaderships() (remainingCount int) {
-	if !h.isDraining {
-		h.isDraining = true
-		h.sendLivenessHeartbeats()
-	}
 	for _, r := range h.directory.ordered {
 		if r.leader == nil {
 			continue

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,8 @@ type logWrite struct {
 	responses []*raftpb.Message
 }
 
+func (w logWrite) needsSync() bool { return w.hardState.term != 0 }
+
 func (r *replica) submitWrite(write logWrite) {
 	write.replica = r
 	r.pendingWriteCount++
@@ -41,14 +44,16 @@ func (r *replica) submitWrite(write logWrite) {
 // the event loop continues and the next writes accumulate.
 func (h *Host) runLogWriter() {
 	for writes := h.logQueue.takeAll(); len(writes) > 0; writes = h.logQueue.takeAll() {
+		startTime := time.Now()
 		if h.ctx.Err() == nil && h.commitLogWrites(writes) == nil {
-			h.inbox.postTask(func() { h.completeLogWrites(writes) })
+			duration := time.Since(startTime)
+			h.inbox.postTask(func() { h.completeLogWrites(writes, duration) })
 		}
 	}
 }
 
 func (h *Host) commitLogWrites(writes []logWrite) error {
-	batch, needsSync := newBatch(h.store.database, nil), false
+	batch := newBatch(h.store.database, nil)
 	for i := range writes {
 		write, groupID := &writes[i], writes[i].replica.groupID
 		for _, entry := range write.entries {
@@ -60,12 +65,11 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 		if write.truncated.index != 0 {
 			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated.encode())
 		}
-		if write.hardState.term != 0 {
+		if write.needsSync() {
 			batch.setMessage(makeStateKey(groupID, suffixHardState), write.hardState.encode())
-			needsSync = true
 		}
 	}
-	if !needsSync {
+	if !slices.ContainsFunc(writes, logWrite.needsSync) {
 		return h.store.commit(batch, pebble.NoSync)
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
@@ -76,9 +80,12 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 	return err
 }
 
-func (h *Host) completeLogWrites(writes []logWrite) {
+func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
 	h.pendingLogWriteCount -= len(writes)
 	h.logStallTicks = 0
+	if slices.ContainsFunc(writes, logWrite.needsSync) {
+		h.lastSyncDuration, h.lastSyncTick = duration, h.tickCount
+	}
 	for i := range writes {
 		r := writes[i].replica
 		r.pendingWriteCount--

@@ -36,6 +36,7 @@ type loopState struct {
 	// peersWithOutput have a nonempty outbox.
 	peersWithOutput []*peer
 	isDraining      bool
+	slownessState
 
 	logWrites            []logWrite
 	pendingLogWriteCount int
@@ -54,6 +55,7 @@ func newLoopState() loopState {
 		snapshotSessions: map[uint64]*snapshotSession{},
 		// A proposal ID must not match an entry that an earlier run proposed.
 		lastRequestID: newRandomID() >> 1,
+		slownessState: slownessState{startTime: time.Now()},
 	}
 }
 
@@ -150,6 +152,7 @@ func (h *Host) handleTick() {
 		}
 	}
 	h.expirePeers()
+	h.detectSlowness()
 	h.expireEarlyMessages()
 	if h.tickCount%sweepIntervalTicks == 0 {
 		h.sweepReplicas()
@@ -173,7 +176,9 @@ func (h *Host) handleTick() {
 func (h *Host) sweepReplicas() {
 	var leaderCount, leaderlessCount, unconfirmedCount int
 	for _, r := range h.directory.ordered {
-		r.subscribeToMembers()
+		if h.tickCount%subscriptionRenewalTicks == 0 {
+			r.subscribeToMembers()
+		}
 		if r.leader != nil {
 			leaderCount++
 			r.reconcileMembership()

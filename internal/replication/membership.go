@@ -58,13 +58,13 @@ func (r *replica) reconcileMembership() {
 // present voters, whose stores may still need to be replaced.
 func (r *replica) findDesiredVoters() []Member {
 	desired := r.host.config.Application.DesiredVoters(r.descriptor)
-	var present []Member
+	present := make([]Member, 0, len(r.descriptor.Replicas))
 	for _, member := range r.descriptor.Replicas {
 		if member.Role == pb.Role_ROLE_VOTER {
 			present = append(present, Member{NodeID: member.NodeId, Site: int(member.Site)})
 		}
 	}
-	if !hasDistinctNodes(desired) || !hasSameSiteCounts(desired, present) {
+	if slices.Equal(desired, present) || !hasDistinctNodes(desired) || !hasSameSiteCounts(desired, present) {
 		return present
 	}
 	for _, member := range desired {

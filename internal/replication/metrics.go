@@ -10,7 +10,7 @@ type metrics struct {
 
 	commands, entries, readRounds, sentMessages, sentEnvelopes prometheus.Counter
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
-	divergedReplicas                                           prometheus.Counter
+	divergedReplicas, slowPeriods                              prometheus.Counter
 
 	logSyncSeconds prometheus.Histogram
 
@@ -46,6 +46,7 @@ func newMetrics(config *Config) *metrics {
 	m.installedSnapshots = newCounter("installed_snapshots", "Snapshots installed.")
 	m.regressedLogs = newCounter("regressed_logs", "Times that a follower was found to have lost acknowledged entries.")
 	m.divergedReplicas = newCounter("diverged_replicas", "Local replicas that failed a consistency check.")
+	m.slowPeriods = newCounter("slow_periods", "Times that the store handed off its leaderships because it was slower than its peers.")
 	m.logSyncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: prefix + "log_sync_seconds", Help: "Duration of synced log writes.", ConstLabels: labels,
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),

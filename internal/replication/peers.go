@@ -10,7 +10,8 @@ import (
 
 const (
 	// subscriptionTicks is how long liveness heartbeats continue after either store last needed them.
-	subscriptionTicks = 3 * sweepIntervalTicks
+	subscriptionTicks        = 2 * subscriptionRenewalTicks
+	subscriptionRenewalTicks = 5 * sweepIntervalTicks
 	// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
 	maxEnvelopeBytes = 4 << 20
 )
@@ -19,6 +20,8 @@ const (
 type PeerStatus struct {
 	NodeID uint32
 	IsLive bool
+	// DeclinesLeadership is set while the peer is shutting down or slow; transfers to it are ignored.
+	DeclinesLeadership bool
 	// Payload is the peer's latest SetLivenessPayload value.
 	Payload []byte
 }
@@ -40,8 +43,10 @@ type peer struct {
 	storeID     uint64
 	incarnation uint64
 	isLive      bool
-	isDraining  bool
 	payload     []byte
+	peerLatency
+	declinesLeadership bool
+	lastSequence       uint64
 	// lastHeardTick is when the last envelope arrived.
 	lastHeardTick uint64
 	// This store needs the peer's heartbeats until localSubscriptionEnd, and the peer needs this
@@ -101,7 +106,8 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 		h.markPeerDead(p)
 	}
 	if !p.isLive {
-		p.isLive, p.isDraining, p.storeID, p.incarnation = true, false, sender.StoreId, sender.Incarnation
+		p.isLive, p.storeID, p.incarnation = true, sender.StoreId, sender.Incarnation
+		p.declinesLeadership, p.peerLatency = false, peerLatency{}
 		h.queueLivenessHeartbeat(p)
 		for _, r := range h.directory.ordered {
 			r.handlePeerReturn(nodeID)
@@ -149,7 +155,7 @@ func (h *Host) sendLivenessHeartbeats() {
 	for _, p := range h.peers {
 		if h.tickCount < max(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
 			h.queueLivenessHeartbeat(p)
-			statuses = append(statuses, PeerStatus{NodeID: p.nodeID, IsLive: p.isLive, Payload: p.payload})
+			statuses = append(statuses, PeerStatus{NodeID: p.nodeID, IsLive: p.isLive, DeclinesLeadership: p.declinesLeadership, Payload: p.payload})
 		}
 	}
 	slices.SortFunc(statuses, func(a, b PeerStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })
@@ -157,7 +163,8 @@ func (h *Host) sendLivenessHeartbeats() {
 }
 
 func (h *Host) queueLivenessHeartbeat(p *peer) {
-	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, IsDraining: h.isDraining}
+	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, DeclinesLeadership: h.declinesLeadership()}
+	h.writeLatencyFields(p, p.outbox.Liveness)
 	if payload := h.livenessPayload.Load(); payload != nil {
 		p.outbox.Liveness.Payload = *payload
 	}
@@ -170,7 +177,8 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 		return
 	}
 	if liveness := envelope.Liveness; liveness != nil {
-		p.isDraining, p.payload = liveness.IsDraining, liveness.Payload
+		p.declinesLeadership, p.payload = liveness.DeclinesLeadership, liveness.Payload
+		h.readLatencyFields(p, liveness)
 		if liveness.IsSubscribed {
 			p.remoteSubscriptionEnd = h.tickCount + subscriptionTicks
 		}
@@ -178,6 +186,16 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	for _, message := range envelope.Messages {
 		h.routeMessage(nodeID, message)
 	}
+	if envelope.Sequence != p.lastSequence+1 {
+		// A leader repeats what a member needs, but nobody repeats the news that a quiescent replica
+		// was removed or that its leader has stepped down.
+		for _, r := range h.directory.ordered {
+			if r.leaderNodeID == nodeID {
+				r.suspectLeader()
+			}
+		}
+	}
+	p.lastSequence = envelope.Sequence
 }
 
 func (h *Host) queueMessage(nodeID uint32, message *pb.Message) {
@@ -217,6 +235,7 @@ func (h *Host) sendEnvelopes() {
 }
 
 func (h *Host) sendEnvelope(p *peer) {
+	p.outbox.Sequence++
 	// An envelope that cannot be sent is lost like one that the network drops.
 	if h.logStallTicks < diskStallTicks && h.Err() == nil &&
 		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {

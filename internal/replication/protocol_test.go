@@ -23,6 +23,7 @@ type scriptedPeers struct {
 	cluster    *testCluster
 	descriptor *replication.Descriptor
 	transports map[uint32]*rpc.Transport
+	sequences  [subjectNodeID]uint64
 
 	mutex    sync.Mutex
 	received []*pb.Message
@@ -46,7 +47,9 @@ func newScriptedPeers(c *testCluster) *scriptedPeers {
 
 func (s *scriptedPeers) sendEnvelope(nodeID uint32, messages ...*pb.Message) {
 	sender := &pb.Sender{ProtocolVersion: 1, StoreId: s.descriptor.FindReplica(uint64(nodeID)).StoreId, Incarnation: 1}
-	_ = envelopeMethod.Send(s.transports[nodeID], subjectNodeID, rpc.LaneRaft, &pb.Envelope{Sender: sender, Messages: messages}, rpc.Payload{})
+	s.sequences[nodeID]++
+	envelope := &pb.Envelope{Sender: sender, Messages: messages, Sequence: s.sequences[nodeID]}
+	_ = envelopeMethod.Send(s.transports[nodeID], subjectNodeID, rpc.LaneRaft, envelope, rpc.Payload{})
 }
 
 // send delivers message from each of nodeIDs, keeps all peers live and waits for the replies.
@@ -172,5 +175,19 @@ func TestHeartbeatDoesNotCommitSuffixOfOlderTerm(t *testing.T) {
 		peers.send(&pb.Message{RaftType: int32(raftpb.MsgHeartbeat), Term: status.Term + 1, Commit: index, Index: index, LogTerm: status.Term + 1}, 2)
 		peers.await(isKind(pb.MessageKind_KIND_LOG_REGRESSED))
 		requireEqual(t, "applied index", c.getStatus(subjectNodeID, rootGroupID).AppliedIndex, status.AppliedIndex)
+	})
+}
+
+// The lost envelope may have held the notice of the replica's removal.
+func TestQuiescentFollowerProbesLeaderAfterLostEnvelope(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		peers := newScriptedPeers(c)
+		peers.send(nil)
+		peers.send(&pb.Message{RaftType: int32(raftpb.MsgHeartbeat), Term: c.getStatus(subjectNodeID, rootGroupID).Term}, 1)
+		peers.take(isKind(pb.MessageKind_KIND_PROBE))
+		peers.send(nil)
+		requireEqual(t, "probe without a loss", peers.take(isKind(pb.MessageKind_KIND_PROBE)), nil)
+		peers.sequences[1]++
+		peers.await(isKind(pb.MessageKind_KIND_PROBE))
 	})
 }

@@ -140,7 +140,8 @@ func TestStoreOfAnotherNodeIsRefused(t *testing.T) {
 func TestStalledDiskOfLeaderCausesFailover(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		resume := c.pauseAt(replication.PointLogBeforeSync, 1)
-		requireWithin(t, 8*time.Second, func() { c.put("key", "a") })
+		requireWithin(t, 1500*time.Millisecond, func() { c.put("key", "a") })
+		c.WaitUntil("the stalled store counts as dead", func() bool { return !c.Host(2).ListPeers()[0].IsLive })
 		resume()
 		c.requireConvergence(rootGroupID)
 	})

@@ -178,7 +178,9 @@ type Envelope struct {
 	Sender   *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Present five times a second.
-	Liveness      *Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
+	Liveness *Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
+	// Consecutive for one recipient, so that it notices a loss.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,15 +236,28 @@ func (x *Envelope) GetLiveness() *Liveness {
 	return nil
 }
 
+func (x *Envelope) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender needs liveness heartbeats in return.
 	IsSubscribed bool `protobuf:"varint,1,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
-	// The sender is shutting down and must not be made a leader.
-	IsDraining    bool   `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	Payload       []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender is shutting down or slow, and must not be made a leader.
+	DeclinesLeadership bool   `protobuf:"varint,2,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
+	Payload            []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The worse of the sender's log sync time and its median round trip.
+	LatencyNanoseconds int64 `protobuf:"varint,4,opt,name=latency_nanoseconds,json=latencyNanoseconds,proto3" json:"latency_nanoseconds,omitempty"`
+	// The sender's monotonic clock.
+	SendTimeNanoseconds int64 `protobuf:"varint,5,opt,name=send_time_nanoseconds,json=sendTimeNanoseconds,proto3" json:"send_time_nanoseconds,omitempty"`
+	// The recipient's last send time, plus the time for which the sender has held it.
+	EchoTimeNanoseconds int64 `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -282,9 +297,9 @@ func (x *Liveness) GetIsSubscribed() bool {
 	return false
 }
 
-func (x *Liveness) GetIsDraining() bool {
+func (x *Liveness) GetDeclinesLeadership() bool {
 	if x != nil {
-		return x.IsDraining
+		return x.DeclinesLeadership
 	}
 	return false
 }
@@ -294,6 +309,27 @@ func (x *Liveness) GetPayload() []byte {
 		return x.Payload
 	}
 	return nil
+}
+
+func (x *Liveness) GetLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.LatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *Liveness) GetSendTimeNanoseconds() int64 {
+	if x != nil {
+		return x.SendTimeNanoseconds
+	}
+	return 0
+}
+
+func (x *Liveness) GetEchoTimeNanoseconds() int64 {
+	if x != nil {
+		return x.EchoTimeNanoseconds
+	}
+	return 0
 }
 
 type Message struct {
@@ -757,16 +793,19 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x06Sender\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xb7\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xd3\x01\n" +
 	"\bEnvelope\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x129\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1d.tristore.replication.MessageR\bmessages\x12:\n" +
-	"\bliveness\x18\x03 \x01(\v2\x1e.tristore.replication.LivenessR\bliveness\"j\n" +
+	"\bliveness\x18\x03 \x01(\v2\x1e.tristore.replication.LivenessR\bliveness\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x93\x02\n" +
 	"\bLiveness\x12#\n" +
-	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12\x1f\n" +
-	"\vis_draining\x18\x02 \x01(\bR\n" +
-	"isDraining\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xb9\x04\n" +
+	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
+	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12/\n" +
+	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x122\n" +
+	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
+	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\"\xb9\x04\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -46,6 +46,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.Sender = m.Sender.CloneVT()
 	r.Liveness = m.Liveness.CloneVT()
+	r.Sequence = m.Sequence
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -70,7 +71,10 @@ func (m *Liveness) CloneVT() *Liveness {
 	}
 	r := new(Liveness)
 	r.IsSubscribed = m.IsSubscribed
-	r.IsDraining = m.IsDraining
+	r.DeclinesLeadership = m.DeclinesLeadership
+	r.LatencyNanoseconds = m.LatencyNanoseconds
+	r.SendTimeNanoseconds = m.SendTimeNanoseconds
+	r.EchoTimeNanoseconds = m.EchoTimeNanoseconds
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -276,6 +280,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if !this.Liveness.EqualVT(that.Liveness) {
 		return false
 	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -295,10 +302,19 @@ func (this *Liveness) EqualVT(that *Liveness) bool {
 	if this.IsSubscribed != that.IsSubscribed {
 		return false
 	}
-	if this.IsDraining != that.IsDraining {
+	if this.DeclinesLeadership != that.DeclinesLeadership {
 		return false
 	}
 	if string(this.Payload) != string(that.Payload) {
+		return false
+	}
+	if this.LatencyNanoseconds != that.LatencyNanoseconds {
+		return false
+	}
+	if this.SendTimeNanoseconds != that.SendTimeNanoseconds {
+		return false
+	}
+	if this.EchoTimeNanoseconds != that.EchoTimeNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -588,6 +604,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Liveness != nil {
 		size, err := m.Liveness.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -653,6 +674,21 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoTimeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTimeNanoseconds))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.SendTimeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LatencyNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Payload) > 0 {
 		i -= len(m.Payload)
 		copy(dAtA[i:], m.Payload)
@@ -660,9 +696,9 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.IsDraining {
+	if m.DeclinesLeadership {
 		i--
-		if m.IsDraining {
+		if m.DeclinesLeadership {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1131,6 +1167,9 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Liveness.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1144,12 +1183,21 @@ func (m *Liveness) SizeVT() (n int) {
 	if m.IsSubscribed {
 		n += 2
 	}
-	if m.IsDraining {
+	if m.DeclinesLeadership {
 		n += 2
 	}
 	l = len(m.Payload)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LatencyNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatencyNanoseconds))
+	}
+	if m.SendTimeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeNanoseconds))
+	}
+	if m.EchoTimeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTimeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1537,6 +1585,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1610,7 +1677,7 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 			m.IsSubscribed = bool(v != 0)
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesLeadership", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1627,7 +1694,7 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsDraining = bool(v != 0)
+			m.DeclinesLeadership = bool(v != 0)
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Payload", wireType)
@@ -1662,6 +1729,63 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 				m.Payload = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyNanoseconds", wireType)
+			}
+			m.LatencyNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeNanoseconds", wireType)
+			}
+			m.SendTimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimeNanoseconds", wireType)
+			}
+			m.EchoTimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,61 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+const injectedDelay = 300 * time.Millisecond
+
+func (c *testCluster) slowDisks(isSlow func(nodeID uint32) bool) {
+	c.setFaultHook(func(nodeID uint32, point fault.Point) {
+		if point == replication.PointLogBeforeSync && isSlow(nodeID) {
+			time.Sleep(injectedDelay)
+		}
+	})
+}
+
+func (c *testCluster) slowLinks(isSlow func(nodeID uint32) bool) {
+	c.Network.SetLatency(func(from, _ uint32) time.Duration {
+		if isSlow(from) {
+			return injectedDelay
+		}
+		return siteRoundTrip / 2
+	}, 0)
+}
+
+func (c *testCluster) writeFor(duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+		c.put("key", "a")
+	}
+}
+
+func TestSlowLeaderHandsOffUnlessAllStoresAreSlow(t *testing.T) {
+	for name, slowDown := range map[string]func(*testCluster, func(uint32) bool){"disk": (*testCluster).slowDisks, "network": (*testCluster).slowLinks} {
+		t.Run(name+"/leader", func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				slowDown(c, func(nodeID uint32) bool { return nodeID == 1 })
+				c.writeFor(2 * time.Second)
+				requireWithin(t, 2*siteRoundTrip, func() { c.put("key", "b") })
+				c.Host(c.FindLeader(rootGroupID)).TransferLeadership(rootGroupID, 1)
+				c.writeFor(time.Second)
+				requireEqual(t, "leaderships of the slow node", c.sumMetric("leaderships_total", 1), 1)
+				slowDown(c, func(uint32) bool { return false })
+				c.moveLeader(rootGroupID, 1)
+			})
+		})
+		t.Run(name+"/all", func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				slowDown(c, func(uint32) bool { return true })
+				for range 6 {
+					_, err := proposeCommand(t.Context(), c.Host(1), rootGroupID, "key=a")
+					requireNoError(t, err)
+				}
+				requireEqual(t, "leadership count", c.sumMetric("leaderships_total"), 1)
+			})
+		})
+	}
+}
