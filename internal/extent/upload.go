@@ -17,6 +17,7 @@ type Upload struct {
 	// Guarded by writer.mutex.
 	stripes    []*stripe // Those that hold its acknowledged records.
 	epoch      uint64    // The minimum of their extents.
+	isStarted  bool      // It has appended a record.
 	isReleased bool
 }
 
@@ -48,12 +49,17 @@ func (u *Upload) Append(record Record) *PendingRecord {
 	w := u.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	switch {
-	case w.isClosed || u.isReleased:
+	if w.isClosed || u.isReleased {
 		pending.complete(nil, ErrClosed)
-	case size > maxSmallRecordSize:
+		return pending
+	}
+	if !u.isStarted {
+		u.isStarted = true
+		w.concurrency.addUpload(pending.appendTime)
+	}
+	if size > maxSmallRecordSize {
 		w.bulk.enqueueLocked(pending)
-	default:
+	} else {
 		w.small.enqueueLocked(pending)
 	}
 	return pending
@@ -102,6 +108,9 @@ func (u *Upload) Release() {
 	u.writer.mutex.Lock()
 	defer u.writer.mutex.Unlock()
 	u.dropLeaseLocked()
+	if u.isStarted && !u.isReleased {
+		u.writer.concurrency.removeUpload()
+	}
 	u.stripes, u.isReleased = nil, true
 }
 

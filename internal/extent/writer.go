@@ -53,6 +53,7 @@ type Writer struct {
 	isClosed    bool
 	isActive    bool // The maintenance loop runs every activeCheckInterval.
 	small, bulk stream
+	concurrency concurrencyTracker
 	extents     map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseCounts map[uint64]int           // Uploads by minimum epoch.
 	encoders    map[erasure.Geometry]*erasure.Encoder
