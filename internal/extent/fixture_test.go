@@ -115,10 +115,10 @@ func (f *fixture) startWrite(upload *Upload, size int) func() (storedRecord, err
 // writeRecords appends records of the given sizes at once, and requires their acknowledgment.
 func (f *fixture) writeRecords(writer *Writer, sizes ...int) []storedRecord {
 	f.t.Helper()
-	upload := writer.NewUpload()
-	defer upload.Release()
 	var waits []func() (storedRecord, error)
 	for _, size := range sizes {
+		upload := writer.NewUpload()
+		defer upload.Release()
 		waits = append(waits, f.startWrite(upload, size))
 	}
 	var records []storedRecord

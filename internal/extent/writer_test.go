@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,10 +60,53 @@ func TestConcurrentRecordsShareStripes(t *testing.T) {
 		for _, record := range records {
 			stripes[record.Locator.StripeBlock] = true
 		}
-		if len(stripes) > 2 {
-			t.Fatalf("200 concurrent records are in %d stripes, expected at most 2", len(stripes))
+		if len(stripes) > 9 { // In a burst from idle, each stripe is as large as all before it.
+			t.Fatalf("200 concurrent records are in %d stripes, expected at most 9", len(stripes))
 		}
 		f.requireReadable(f.startReader(ReaderConfig{}), records...)
+	})
+}
+
+func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		var uploads sync.WaitGroup
+		stripeBlocks := make([]uint32, 1000)
+		for index := range stripeBlocks {
+			upload, start := writer.NewUpload(), time.Now()
+			wait := f.startWrite(upload, 100)
+			uploads.Go(func() {
+				defer upload.Release()
+				record, err := wait()
+				if elapsed := time.Since(start); err != nil || elapsed > maxBaseInterval+oneRoundTrip {
+					t.Errorf("record %d returned %v after %v", index, err, elapsed)
+				}
+				stripeBlocks[index] = record.Locator.GetStripeBlock()
+				time.Sleep(siteRoundTrip) // The index commit.
+			})
+			time.Sleep(time.Millisecond)
+		}
+		uploads.Wait()
+		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 40 {
+			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 40", stripeCount)
+		}
+		time.Sleep(time.Second)
+		for range 3 {
+			f.writeRecordWithin(writer, 100, oneRoundTrip)
+		}
+	})
+}
+
+func TestSmallRecordDoesNotWaitBehindLargeOnes(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		for _, node := range f.Nodes {
+			node.Throttled.SetSpeed(drivefs.Speed{BytesPerSecond: 10e6})
+		}
+		for range 3 {
+			f.startWrite(writer.NewUpload(), MaxRecordSize)
+		}
+		f.writeRecordWithin(writer, 100, oneRoundTrip)
 	})
 }
 
