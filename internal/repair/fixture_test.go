@@ -57,8 +57,10 @@ func runWithCluster(t *testing.T, width, groupCount int, test func(f *fixture)) 
 
 func (f *fixture) startRepair(node *drivetest.Node) {
 	dependencies := extent.Dependencies{Source: f.Source, Table: f.table, Drives: drive.NewClient(node.Transport)}
+	reader := extent.NewReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
+	f.Cleanup(reader.Close)
 	f.services[node.ID] = Start(Config{
-		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: extent.NewSealer(dependencies),
+		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: extent.NewSealer(dependencies), Reader: reader,
 		Hook: func(point fault.Point) {
 			if hook := f.hook.Load(); hook != nil {
 				hook.Reach(point)
