@@ -138,6 +138,7 @@ func TestNothingIsFormattedBeforeFirstMap(t *testing.T) {
 func TestHungDriveIsReportedSlowAndThenFailed(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: 5 * time.Minute})
+		f.startAppend(f.shard, 1, 0, 1)
 		waitForChecks()
 		if report := f.node.Service.Reports()[0]; !report.Slow || report.Failure != "" {
 			f.Fatalf("report %v, expected a slow drive", report)

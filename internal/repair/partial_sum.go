@@ -29,13 +29,18 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	}
 	defer s.partialSumLimit.release()
 	subset := erasure.SlotSet(request.SubsetSlots)
-	read := t.readSources(ctx, subset, request.FirstBlock, request.BlockCount)
-	defer read.release()
-	if failed := subset &^ read.complete; failed != 0 {
+	failed, shards := subset, make([][]byte, t.geometry.Width())
+	for slot, blocks := range t.readSources(ctx, subset, request.FirstBlock, request.BlockCount) {
+		if blocks != nil {
+			defer blocks.Release()
+			failed, shards[slot] = failed.Without(slot), blocks.Bytes
+		}
+	}
+	if failed != 0 {
 		return &repairpb.PartialSumResponse{FailedSlots: uint64(failed)}, rpc.Payload{}, nil
 	}
 	sum := buffer.Get(int(request.BlockCount) * drive.BlockSize)
-	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, read.shards, erasure.SlotSet(request.SourceSlots), subset)
+	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, shards, erasure.SlotSet(request.SourceSlots), subset)
 	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -41,52 +42,22 @@ func (t *target) locateShard(slot int) drive.Shard {
 	return drive.Shard{Address: drive.Address{NodeID: t.NodeIds[slot], DriveID: t.DriveIds[slot]}, ExtentID: t.ExtentId, Slot: slot}
 }
 
-// sourceBlocks holds the same range of blocks from several slots. Its slices are indexed by slot.
-type sourceBlocks struct {
-	answered erasure.SlotSet
-	complete erasure.SlotSet // All blocks are valid.
-	shards   [][]byte
-	states   []drive.BlockStates
-	buffers  []*buffer.Buffer
-}
-
-// readSources reads from slots in parallel, and reports those with invalid blocks to control.
-func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) *sourceBlocks {
+// readSources reads the same blocks from slots in parallel. The result is indexed by slot, and is nil for
+// a drive that did not answer or has an invalid block. The latter is reported to control.
+func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) []*buffer.Buffer {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	width := t.geometry.Width()
-	read := &sourceBlocks{shards: make([][]byte, width), states: make([]drive.BlockStates, width), buffers: make([]*buffer.Buffer, width)}
+	buffers := make([]*buffer.Buffer, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range (slots & t.online).All() {
 		readers.Go(func() {
-			blocks, states, err := t.service.drives.ReadAvailable(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
-			if err != nil {
-				t.service.config.Logger.Debug("repair source did not answer", "error", err)
-				return
+			var err error
+			buffers[slot], err = t.service.drives.Read(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
+			if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
+				t.service.config.Table.ReportDamage(t.ExtentId, uint64(erasure.SlotSetOf(slot)))
 			}
-			read.buffers[slot], read.shards[slot], read.states[slot] = blocks, blocks.Bytes, states
 		})
 	}
 	readers.Wait()
-	for slot, states := range read.states {
-		if states != nil {
-			if read.answered = read.answered.With(slot); states.AllValid() {
-				read.complete = read.complete.With(slot)
-			}
-		}
-	}
-	t.reportDamage(read.answered &^ read.complete)
-	return read
-}
-
-func (t *target) reportDamage(slots erasure.SlotSet) {
-	if slots != 0 {
-		t.service.config.Table.ReportDamage(t.ExtentId, uint64(slots))
-	}
-}
-
-func (b *sourceBlocks) release() {
-	for _, blocks := range b.buffers {
-		blocks.Release()
-	}
+	return buffers
 }

@@ -27,7 +27,17 @@ type Throttled struct {
 	mutex     sync.Mutex
 	speed     Speed
 	busyUntil time.Time
+	// cachedRanges models the page cache: a repeated read in ModeReadCached costs nothing.
+	cachedRanges map[fileRange]bool
 }
+
+type fileRange struct {
+	name   string
+	offset int64
+	length int
+}
+
+const maxCachedRanges = 256
 
 // NewThrottled returns a wrapper that has no effect until SetSpeed or SetFull is called.
 func NewThrottled(inner FS) *Throttled { return &Throttled{FS: inner} }
@@ -36,7 +46,21 @@ func NewThrottled(inner FS) *Throttled { return &Throttled{FS: inner} }
 func (t *Throttled) SetSpeed(speed Speed) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.speed, t.busyUntil = speed, time.Time{}
+	t.speed, t.busyUntil, t.cachedRanges = speed, time.Time{}, map[fileRange]bool{}
+}
+
+// addToCache reports whether the range was cached already.
+func (t *Throttled) addToCache(read fileRange) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.speed == (Speed{}) || t.cachedRanges[read] {
+		return true
+	}
+	if len(t.cachedRanges) >= maxCachedRanges {
+		clear(t.cachedRanges)
+	}
+	t.cachedRanges[read] = true
+	return false
 }
 
 // SetFull makes the drive report no available space, and makes files fail to grow with ENOSPC.
@@ -63,7 +87,7 @@ func (t *Throttled) Open(name string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &throttledFile{File: file, owner: t}, nil
+	return &throttledFile{File: file, owner: t, name: name, mode: mode}, nil
 }
 
 // Stat implements FS.
@@ -78,6 +102,8 @@ func (t *Throttled) Stat(directory string) (Volume, error) {
 type throttledFile struct {
 	File
 	owner *Throttled
+	name  string
+	mode  Mode
 }
 
 func (f *throttledFile) checkGrowth(size int64) error {
@@ -91,7 +117,9 @@ func (f *throttledFile) checkGrowth(size int64) error {
 }
 
 func (f *throttledFile) ReadAt(data []byte, offset int64) (int, error) {
-	f.owner.waitForDisk(1, len(data))
+	if f.mode != ModeReadCached || !f.owner.addToCache(fileRange{f.name, offset, len(data)}) {
+		f.owner.waitForDisk(1, len(data))
+	}
 	return f.File.ReadAt(data, offset)
 }
 
