@@ -4,7 +4,8 @@
 //  1. A record is unreferenced only if one linearizable snapshot of its key shows no overlapping
 //     locator and an epoch floor above the extent's epoch. No later commit can then refer to it,
 //     however long its gateway was paused. Clocks and leases decide when to look, never the result.
-//  2. An extent is quarantined only after one complete scan finds every record unreferenced.
+//  2. An extent is quarantined only after one complete scan finds every record unreferenced,
+//     or, if it cannot be decoded, after a scan of the whole index under raised floors does.
 //     A rewrite proves nothing by itself: the extent is judged again afterwards.
 //  3. A shard file is deleted only if its extent is quarantined, or if its row is absent from a
 //     linearizable read that started after the file was listed. Rows precede their files, and
@@ -155,6 +156,14 @@ func (c *Collector) collectExtent(ctx context.Context, row *clusterpb.Extent) er
 		}
 	}
 	quarantinePeriod := cluster.Duration(c.config.Source.Map().Settings().QuarantinePeriodMs)
+	if row.State == clusterpb.Extent_QUARANTINED && time.UnixMilli(row.QuarantinedMs).Sub(c.config.Now()) > quarantinePeriod {
+		// A clock was ahead. The quarantine starts again, and not when that time arrives.
+		_, err := cluster.ModifyExtent(ctx, c.config.Table, row, func(current *clusterpb.Extent) bool {
+			current.QuarantinedMs = c.config.Now().UnixMilli()
+			return true
+		})
+		return err
+	}
 	isExpired := c.config.Now().Sub(time.UnixMilli(row.QuarantinedMs)) >= quarantinePeriod
 	if row.State == clusterpb.Extent_QUARANTINED && (isExpired || row.BlockCount == 0) {
 		return c.deleteExtent(ctx, row)

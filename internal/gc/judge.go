@@ -24,6 +24,9 @@ type usage struct {
 // reclaimRecords judges a sealed extent, rewrites its referenced records if it is mostly garbage
 // or lacks a site, and quarantines it if nothing refers to it. It returns the updated row.
 func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
+	if row.Unrecoverable {
+		return c.reclaimUnrecoverable(ctx, row)
+	}
 	clusterMap := c.config.Source.Map()
 	settings := clusterMap.Settings()
 	canRewrite := hasWritableGroup(clusterMap)

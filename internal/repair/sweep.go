@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,8 @@ func selectStaleFiles(files []drive.ShardFile, group *clusterpb.Group, driveID u
 	})
 }
 
-// deleteStaleFiles keeps a file for as long as the slot's current drive may lack its blocks.
+// deleteStaleFiles keeps a file for as long as the slot's current drive may lack its blocks,
+// and copies them there if they cannot be rebuilt.
 func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
 	clusterMap, err := s.config.Source.RefreshMap(ctx)
 	if err != nil {
@@ -91,19 +93,24 @@ func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, g
 	if err != nil {
 		return fmt.Errorf("list extents of group %d: %w", groupID, err)
 	}
-	missingSlots := map[uint64]erasure.SlotSet{}
+	rowsByID := map[uint64]*clusterpb.Extent{}
 	for _, row := range rows {
-		missingSlots[row.Id] = erasure.SlotSet(row.MissingSlots)
+		rowsByID[row.Id] = row
 	}
+	var restoreErr error
 	for _, file := range selectStaleFiles(files, group, address.DriveID) {
-		if missingSlots[file.ExtentID].Contains(file.Slot) {
+		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
+		if row := rowsByID[file.ExtentID]; erasure.SlotSet(row.GetMissingSlots()).Contains(file.Slot) {
+			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); needsFormerDrives(clusterMap, row) && clusterMap.IsDriveOnline(current.DriveID) {
+				restoreErr = cmp.Or(s.restoreShard(ctx, shard, current, min(file.BlockCount, cmp.Or(row.BlockCount, file.BlockCount))), restoreErr)
+			}
 			continue
 		}
 		s.config.Hook.Reach(PointBeforeStaleDelete)
-		if err := s.drives.DeleteStale(ctx, drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}, group.Generation); err != nil {
+		if err := s.drives.DeleteStale(ctx, shard, group.Generation); err != nil {
 			return err
 		}
 		s.metrics.staleFiles.Inc()
 	}
-	return nil
+	return restoreErr
 }

@@ -113,7 +113,7 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
 			isNew := !row.Unrecoverable && response.HasLostStripe && row.State == clusterpb.Extent_SEALED
-			row.Unrecoverable = true
+			row.Unrecoverable, row.JudgedMs = true, 0 // The collector moves the other records out.
 			return isNew
 		}
 	}

@@ -2,12 +2,14 @@ package objects
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
@@ -232,5 +234,59 @@ func TestDeletedBucketReleasesIncompleteUploads(t *testing.T) {
 		requireError(t, f.store().DeleteBucket(t.Context(), f.BucketID), nil)
 		requireError(t, f.putThrough(f.Node(1).Store, "photo", generateBytes(3, 10)), object.ErrNoSuchBucket)
 		f.waitUntilDrivesAreEmpty()
+	})
+}
+
+func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		kept := generateBytes(1, 1000)
+		f.putObject("kept", kept)
+		f.putObject("lost", generateBytes(2, 1000))
+		damaged := f.getFirstLocator("lost")
+		if f.getFirstLocator("kept").ExtentId != damaged.ExtentId {
+			t.Fatal("the two objects are in different extents")
+		}
+		time.Sleep(time.Second)
+		for _, index := range f.ListNodes() {
+			for slot := range 12 { // Each drive has the file of one slot.
+				_ = f.Disks(index).Drives[0].FlipBit(drive.ShardFilePath(damaged.ExtentId, slot), int64(damaged.StripeBlock)*drive.BlockSize+500)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		f.Node(0).Control.ReportDamage(damaged.ExtentId, 1)
+		f.WaitUntil(func() error {
+			if f.getFirstLocator("kept").ExtentId == damaged.ExtentId {
+				return errors.New("the readable record is still in the damaged extent")
+			}
+			return nil
+		})
+		time.Sleep(15 * time.Second)
+		if row, err := f.Node(0).Control.GetExtent(t.Context(), damaged.ExtentId); err != nil || row.State != clusterpb.Extent_SEALED {
+			t.Fatalf("the referenced extent has row %v, error %v", row, err)
+		}
+		f.deleteObject("lost")
+		f.waitUntilDeleted(damaged.ExtentId)
+		f.requireContent(2, "kept", kept)
+	})
+}
+
+func TestQuarantineStampedByClockInTheFutureEnds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("key", generateBytes(1, 1000))
+		extentID := f.getFirstLocator("key").ExtentId
+		var row *clusterpb.Extent
+		f.WaitUntil(func() (err error) {
+			if row, err = f.Node(0).Control.GetExtent(t.Context(), extentID); err == nil && row.State == clusterpb.Extent_OPEN {
+				err = errors.New("the extent is open")
+			}
+			return err
+		})
+		f.deleteObject("key")
+		_, err := cluster.ModifyExtent(t.Context(), f.Node(0).Control, row, func(row *clusterpb.Extent) bool {
+			row.State, row.QuarantinedMs = clusterpb.Extent_QUARANTINED, time.Now().AddDate(1, 0, 0).UnixMilli()
+			return true
+		})
+		requireError(t, err, nil)
+		f.waitUntilDeleted(extentID)
 	})
 }

@@ -185,4 +185,16 @@ func (w *workload) readAllKeys() error {
 	return w.visitKeys(func(gateway int, key string) s3client.Response { return w.get(gateway, key, true) })
 }
 
-func (w *workload) deleteAllKeys() error { return w.visitKeys(w.delete) }
+// deleteAllKeys forgets the keys that it deleted, so that a repetition stays under the write limit.
+func (w *workload) deleteAllKeys() error {
+	var mutex sync.Mutex
+	return w.visitKeys(func(gateway int, key string) s3client.Response {
+		response := w.delete(gateway, key)
+		if response.Outcome.IsSuccess() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			delete(w.keys, key)
+		}
+		return response
+	})
+}

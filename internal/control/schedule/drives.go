@@ -6,6 +6,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // capacityTolerance is the relative change of a drive's capacity that does not update the map.
@@ -86,10 +87,9 @@ func (p *drivePlanner) isAcceptable(node *clusterpb.Node, report *clusterpb.Driv
 
 // retireDrive fails or removes a drive, given the current reports of its node.
 func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.DriveReport) {
-	isReported, isSuperseded := false, false
+	isReported := false
 	for _, report := range reports {
 		isReported = isReported || isWorking(report) && report.Id == drive.Id
-		isSuperseded = isSuperseded || report.Path == drive.Path && p.Map.IsDriveUsable(report.Id)
 	}
 	switch {
 	case drive.State == clusterpb.Drive_DRAINING && p.countSlots(drive.Id) == 0:
@@ -97,9 +97,29 @@ func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.
 	case isReported || len(reports) == 0 || slices.ContainsFunc(reports, isStarting) || p.changed[drive.Id] != nil:
 	case drive.State != clusterpb.Drive_FAILED:
 		p.setState(drive, clusterpb.Drive_FAILED)
-	case isSuperseded && p.countSlots(drive.Id) == 0:
+	case p.isSuperseded(drive) && p.countSlots(drive.Id) == 0 && !p.hasUndecodableExtent():
 		p.setState(drive, clusterpb.Drive_REMOVED)
 	}
+}
+
+// isSuperseded reports whether a drive has failed and a usable one has taken its directory.
+func (o *Observation) isSuperseded(drive *clusterpb.Drive) bool {
+	return drive.State == clusterpb.Drive_FAILED && slices.ContainsFunc(o.getCurrentHeartbeat(drive.NodeId).GetDrives(), func(report *clusterpb.DriveReport) bool {
+		return report.Path == drive.Path && o.Map.IsDriveUsable(report.Id)
+	})
+}
+
+// hasUndecodableExtent reports whether the return of a failed drive might save data. A removed
+// drive could not return.
+func (o *Observation) hasUndecodableExtent() bool {
+	for _, summary := range o.Summaries {
+		for _, class := range summary.GetClasses() {
+			if cluster.IsSealedData(class) && cluster.ComputeClassMargin(class, erasure.Geometry(class.Geometry).Slots()) < 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (p *drivePlanner) setState(drive *clusterpb.Drive, state clusterpb.Drive_State) {

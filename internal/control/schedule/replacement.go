@@ -83,9 +83,12 @@ func (o *Observation) findLostDrives() map[uint64]bool {
 
 // isSlotIrreplaceable reports whether an extent that cannot be decoded without the slot's drive,
 // and without the others in the same condition, could be decoded if they returned. Replacing the
-// slot would discard that shard.
+// slot would put that shard out of the readers' reach. A drive whose directory now holds another
+// drive is not expected to return.
 func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, online erasure.SlotSet) bool {
-	existing := cluster.SelectSlots(group, func(driveID uint64) bool { return o.Map.Drives[driveID].State != clusterpb.Drive_REMOVED })
+	existing := cluster.SelectSlots(group, func(driveID uint64) bool {
+		return o.Map.Drives[driveID].State != clusterpb.Drive_REMOVED && !o.isSuperseded(o.Map.Drives[driveID])
+	})
 	available := online
 	if !o.Map.IsDriveUsable(group.DriveIds[slot]) {
 		available = cluster.SelectSlots(group, o.Map.IsDriveUsable)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -51,7 +52,7 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 			addKey(degradedIndex, 0)
 		}
 		if row.BlockCount > 0 {
-			addKey(scrubIndex, max(row.SealedMs, row.ScrubbedMs))
+			addKey(scrubIndex, cmp.Or(row.ScrubbedMs, row.SealedMs))
 		}
 	}
 	return keys
@@ -134,16 +135,27 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 }
 
 // visitIndexed visits, in ID order, the rows above afterID that have an entry in one of the
-// indexes of maxRanks with at most that rank.
+// indexes of maxRanks with at most that rank. A time more than its period ahead was written by a
+// wrong clock, and is due too.
 func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, afterID uint64, visit func(*clusterpb.Extent) error) error {
 	var extentIDs []uint64
+	collect := func(key, _ []byte) error {
+		if _, extentID := parseWorkKey(key); extentID > afterID {
+			extentIDs = append(extentIDs, extentID)
+		}
+		return nil
+	}
+	settings := l.Map.Settings()
+	periodsMs := map[workIndex]int64{
+		judgmentIndex: settings.AuditPeriodMs, quarantineIndex: settings.QuarantinePeriodMs, scrubIndex: settings.ScrubPeriodMs,
+	}
 	for index, maxRank := range maxRanks {
-		err := l.Reader.Scan(buildWorkSpan(index, groupID, maxRank), func(key, _ []byte) error {
-			if _, extentID := parseWorkKey(key); extentID > afterID {
-				extentIDs = append(extentIDs, extentID)
-			}
-			return nil
-		})
+		err := l.Reader.Scan(buildWorkSpan(index, groupID, maxRank), collect)
+		if periodMs, isTimeIndex := periodsMs[index]; isTimeIndex && err == nil {
+			future := buildWorkSpan(index, groupID, math.MaxInt64)
+			future.Start = buildWorkSpan(index, groupID, l.NowMs+periodMs).End
+			err = l.Reader.Scan(future, collect)
+		}
 		if err != nil {
 			return fmt.Errorf("scan work index %q of group %d: %w", rune(index), groupID, err)
 		}

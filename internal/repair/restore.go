@@ -1,0 +1,61 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// needsFormerDrives reports whether the extent may be undecodable, or impossible to seal, without
+// the shards that remain on drives whose slots were replaced while they were absent.
+func needsFormerDrives(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
+	if row.State != clusterpb.Extent_SEALED {
+		return row.State == clusterpb.Extent_OPEN
+	}
+	online := cluster.SelectSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)], clusterMap.IsDriveOnline)
+	return row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0
+}
+
+// restoreShard copies the valid blocks of a former drive's file that the slot's current drive
+// lacks. Readers, the sealer and rebuilds then find them, because they use any valid block.
+func (s *Service) restoreShard(ctx context.Context, former, current drive.Shard, blockCount uint32) error {
+	for start := uint32(0); start < blockCount; start += windowBlocks {
+		if err := s.restoreBlocks(ctx, former, current, start, min(blockCount-start, windowBlocks)); err != nil {
+			return fmt.Errorf("restore %v from drive %016x: %w", current, former.DriveID, err)
+		}
+	}
+	return nil
+}
+
+func (s *Service) restoreBlocks(ctx context.Context, former, current drive.Shard, firstBlock, blockCount uint32) error {
+	const class = drive.ClassRepairCritical
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	present, err := s.drives.Verify(ctx, class, current, firstBlock, blockCount)
+	if err != nil || present.AllValid() {
+		return err
+	}
+	blocks, available, err := s.drives.ReadAvailable(ctx, class, former, firstBlock, blockCount)
+	if err != nil {
+		return err
+	}
+	defer blocks.Release()
+	for start, end := 0, 0; start < len(available); start = end + 1 {
+		for end = start; end < len(available) && available[end] == drive.BlockValid && present[end] != drive.BlockValid; {
+			end++
+		}
+		if end > start {
+			run := rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes[start*drive.BlockSize : end*drive.BlockSize]}
+			if err := s.drives.WriteRepair(ctx, class, current, firstBlock+uint32(start), run); err != nil {
+				return err
+			}
+			s.metrics.writtenBytes.Add(float64(len(run.Bytes)))
+		}
+	}
+	return nil
+}
