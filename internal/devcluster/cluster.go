@@ -34,7 +34,7 @@ type Options struct {
 	DataDirectory string
 	// Executable is the tristore binary.
 	Executable string
-	// OnNodeExit, if set, is called when a node exits before Stop.
+	// OnNodeExit, if set, is called when a node exits after Start has returned and before Stop.
 	OnNodeExit func(name string, state *os.ProcessState)
 }
 
@@ -43,11 +43,12 @@ type Cluster struct {
 	Config  *config.Cluster
 	RootKey config.RootKey
 
-	options    Options
-	directory  string
-	lockFile   *os.File
-	client     *http.Client
-	isStopping atomic.Bool
+	options   Options
+	directory string
+	lockFile  *os.File
+	client    *http.Client
+	isServing atomic.Bool
+	stopOnce  sync.Once
 
 	mutex     sync.Mutex
 	processes map[string]*process
@@ -70,6 +71,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		c.stop(syscall.SIGKILL)
 		return nil, err
 	}
+	c.isServing.Store(true)
 	return c, nil
 }
 
@@ -117,12 +119,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 func (c *Cluster) ConfigPath() string { return filepath.Join(c.directory, "cluster.toml") }
 
 // Stop ends every node and releases the data directory.
-func (c *Cluster) Stop() { c.stop(syscall.SIGTERM) }
+func (c *Cluster) Stop() { c.stopOnce.Do(func() { c.stop(syscall.SIGTERM) }) }
 
 func (c *Cluster) stop(signal syscall.Signal) {
-	if c.isStopping.Swap(true) {
-		return
-	}
+	c.isServing.Store(false)
 	var nodes sync.WaitGroup
 	c.mutex.Lock()
 	for name := range c.processes {

@@ -52,7 +52,7 @@ func (c *Cluster) StartNode(name string) error {
 	c.processes[name] = started
 	go func() {
 		_ = command.Wait() // ProcessState has the outcome
-		if c.options.OnNodeExit != nil && !c.isStopping.Load() {
+		if c.options.OnNodeExit != nil && c.isServing.Load() {
 			c.options.OnNodeExit(name, command.ProcessState)
 		}
 		close(started.exited)

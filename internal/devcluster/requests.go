@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/s3/sigv4"
@@ -37,6 +38,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 			steps = append(steps, func() error { return c.CheckReady(ctx, member.Name) })
 		}
 	}
+	steps = append(steps, func() error { return c.applySettings(ctx) })
 	endpoints := c.Describe().Endpoints
 	steps = append(steps, func() error {
 		return c.sendS3Request(ctx, http.MethodPut, endpoints[0]+"/"+Bucket, http.StatusOK, http.StatusConflict)
@@ -61,6 +63,19 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// applySettings changes the settings of an existing cluster, which ignores those of its file.
+func (c *Cluster) applySettings(ctx context.Context) error {
+	if len(c.options.Settings) == 0 {
+		return nil
+	}
+	client := &adminapi.Client{HTTP: c.client, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
+	for _, member := range c.Describe().Nodes {
+		client.URLs = append(client.URLs, member.AdminEndpoint)
+	}
+	_, err := adminapi.ChangeSettings.Call(ctx, client, adminapi.Settings{Values: c.options.Settings})
+	return err
 }
 
 // CheckReady returns nil if a node reports that it is ready.

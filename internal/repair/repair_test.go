@@ -262,7 +262,7 @@ func TestGroupFenceNeedsEnoughDrivesAndDoesNotWaitForDarkSite(t *testing.T) {
 
 func TestShardsOfFormerDrivesAreRestoredWhenTooFewOthersRemain(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
-		stored := f.writeExtent(1, true, 100_000, 3_000_000)
+		stored := f.writeExtent(1, true, 3_000_000, 3_000_000, 3_000_000)
 		f.replaceSlots(1, 0, 1, 2, 3, 4, 5, 6)
 		f.requireRestored(stored, 0)
 	})
