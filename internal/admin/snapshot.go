@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/placement"
 )
 
 // snapshotTimeout is how long a report waits for control and the index before it does without them.
@@ -104,7 +105,7 @@ func (s *snapshot) countLiveNodes(nodeIDs []uint32, getStoreFailure func(*contro
 			liveCount++
 		}
 	}
-	return liveCount
+	return min(liveCount, placement.VoterCount) // a joint configuration has one more
 }
 
 func listNodeNames(m *cluster.Map, nodeIDs []uint32) []string {

@@ -62,6 +62,9 @@ func addDrive(site *adminapi.SiteStatus, drive adminapi.Drive) {
 	site.DriveCount++
 	if drive.Online {
 		site.DrivesOnline++
+	}
+	// A new control leader knows a drive's usage only after its node's first heartbeat.
+	if drive.Online && drive.AvailableBytes+drive.ShardBytes > 0 {
 		site.CapacityBytes += drive.CapacityBytes
 		site.AvailableBytes += drive.AvailableBytes
 		site.ShardBytes += drive.ShardBytes

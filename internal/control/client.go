@@ -38,8 +38,8 @@ type ClientConfig struct {
 
 // Report is the state of the local roles that a heartbeat carries.
 type Report struct {
-	// Drives lists every configured drive, or none while that is unknown. An entry with neither an
-	// ID nor a failure is a drive that is still starting.
+	// Drives lists every configured drive, or none while that is unknown. Control fails a drive
+	// that a non-empty list omits.
 	Drives []*clusterpb.DriveReport
 	// MinimumEpoch is the lowest epoch of the writer's open or uncommitted extents, or zero.
 	MinimumEpoch uint64

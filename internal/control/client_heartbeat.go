@@ -94,14 +94,7 @@ func (c *Client) sendHeartbeat() error {
 	if err != nil {
 		return err
 	}
-	if source := response.MapSource; source != nil {
-		c.rememberAddress(source)
-		select {
-		case c.mapSources <- source.Id:
-		default:
-		}
-	}
-	return c.applyUpdate(response.MapUpdate)
+	return c.acceptResponse(response)
 }
 
 func formatFailure(err error) string {

@@ -1,14 +1,22 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// withheldUpdateInterval separates two requests for an update that the leader withheld.
+	withheldUpdateInterval = 500 * time.Millisecond
+	peerFetchTimeout       = 5 * time.Second
 )
 
 // mapRefresh is one linearizable read of the map, shared by the callers that arrived before it began.
@@ -125,12 +133,43 @@ func (c *Client) runMapRefreshes() {
 		if refresh == nil {
 			continue
 		}
-		response, err := callLeader(c.lifetime, c, getMapMethod, c.buildMapRequest())
-		if refresh.err = err; err == nil {
-			refresh.err = c.applyUpdate(response.MapUpdate)
-		}
+		refresh.err = c.readCommittedMap()
 		close(refresh.done)
 	}
+}
+
+// readCommittedMap returns once the cached map has the version that the leader first reports.
+func (c *Client) readCommittedMap() error {
+	var version uint64
+	for {
+		response, err := callLeader(c.lifetime, c, getMapMethod, c.buildMapRequest())
+		if err != nil {
+			return err
+		}
+		version = cmp.Or(version, response.Version)
+		changed := c.MapChanged()
+		if err := c.acceptResponse(response); err != nil {
+			return err
+		}
+		if c.Map().Version < version {
+			waitForTimeout(c.lifetime, withheldUpdateInterval, changed)
+		}
+		if c.Map().Version >= version {
+			return nil
+		}
+	}
+}
+
+// acceptResponse applies the leader's update, or starts to fetch it from the peer that it names.
+func (c *Client) acceptResponse(response *controlpb.MapResponse) error {
+	if source := response.MapSource; source != nil {
+		c.rememberAddress(source)
+		select {
+		case c.mapSources <- source.Id:
+		default:
+		}
+	}
+	return c.applyUpdate(response.MapUpdate)
 }
 
 // runPeerMapFetches reads large updates from the nodes that the leader names.
@@ -138,7 +177,7 @@ func (c *Client) runPeerMapFetches() {
 	for {
 		select {
 		case nodeID := <-c.mapSources:
-			ctx, cancel := context.WithTimeout(c.lifetime, attemptTimeout)
+			ctx, cancel := context.WithTimeout(c.lifetime, peerFetchTimeout)
 			response, err := getCachedMapMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, c.buildMapRequest())
 			cancel()
 			if err == nil {
@@ -159,7 +198,7 @@ func (c *Client) serveCachedMap(_ context.Context, request *controlpb.MapRequest
 		return nil, err
 	}
 	encoded, err := c.updates.encodeUpdate(m, request.BaseVersion)
-	return &controlpb.MapResponse{MapUpdate: encoded}, err
+	return &controlpb.MapResponse{Version: m.Version, MapUpdate: encoded}, err
 }
 
 // applyUpdate publishes the map that results from an encoded update, which may be empty.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,18 +39,20 @@ type testNode struct {
 	writerID    uint64
 	transport   *rpc.Transport
 	server      *Server
+	sentBytes   atomic.Int64
 
 	reportMutex sync.Mutex
 	report      Report
 }
 
 type testCluster struct {
-	t        *testing.T
-	options  testOptions
-	network  *simnet.Network
-	settings *clusterpb.Settings
-	seeds    []*clusterpb.Node
-	nodes    map[uint32]*testNode
+	t         *testing.T
+	options   testOptions
+	startTime time.Time
+	network   *simnet.Network
+	settings  *clusterpb.Settings
+	seeds     []*clusterpb.Node
+	nodes     map[uint32]*testNode
 
 	fenceMutex        sync.Mutex
 	fenceError        error
@@ -66,7 +69,7 @@ func runCluster(t *testing.T, options testOptions, test func(*testing.T, *testCl
 	}
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, options: options, network: simnet.New(1), settings: cluster.DefaultSettings(),
+			t: t, options: options, startTime: time.Now(), network: simnet.New(1), settings: cluster.DefaultSettings(),
 			nodes: map[uint32]*testNode{}, fencedGenerations: map[uint32]uint64{},
 		}
 		if options.configure != nil {
@@ -117,9 +120,10 @@ func (c *testCluster) start(nodeIDs ...uint32) {
 		listener, err := c.network.Listen(nodeID, node.description.Address)
 		c.check(err)
 		node.Client, node.transport = client, rpc.New(rpc.Config{
-			NodeID: nodeID, Listener: listener, Resolve: client.ResolveAddress,
+			NodeID: nodeID, Listener: countingListener{listener, &node.sentBytes}, Resolve: client.ResolveAddress,
 			Dial: func(ctx context.Context, address string) (net.Conn, error) {
-				return c.network.Dial(ctx, nodeID, address)
+				connection, err := c.network.Dial(ctx, nodeID, address)
+				return countingConnection{connection, &node.sentBytes}, err
 			},
 		})
 		client.Start(node.transport)
@@ -251,4 +255,24 @@ func countDownNodes(m *cluster.Map) (count int) {
 		}
 	}
 	return count
+}
+
+type countingListener struct {
+	net.Listener
+	sentBytes *atomic.Int64
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return countingConnection{connection, l.sentBytes}, err
+}
+
+type countingConnection struct {
+	net.Conn
+	sentBytes *atomic.Int64
+}
+
+func (c countingConnection) Write(data []byte) (int, error) {
+	c.sentBytes.Add(int64(len(data)))
+	return c.Conn.Write(data)
 }

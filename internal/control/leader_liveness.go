@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// discoveryAllowance is the time that nodes get to find a new leader before their silence counts.
+	// discoveryAllowance is the time that nodes get to find a new leader, however short the timeouts are.
 	discoveryAllowance = 3 * time.Second
 	// maxTickGap is the longest interval between two ticks of a leader that was not paused.
 	maxTickGap = 2 * time.Second
@@ -36,18 +36,18 @@ type writerRecord struct {
 type liveness struct {
 	mutex     sync.Mutex
 	termStart time.Time
-	// graceEnd is the earliest time from which silence counts.
-	graceEnd time.Time
-	lastTick time.Time
-	lastDark [cluster.SiteCount]time.Time
-	nodes    map[uint32]*nodeRecord
-	writers  map[uint64]*writerRecord
+	// listeningSince is the start of the term or the end of the last pause.
+	listeningSince time.Time
+	lastTick       time.Time
+	lastDark       [cluster.SiteCount]time.Time
+	nodes          map[uint32]*nodeRecord
+	writers        map[uint64]*writerRecord
 }
 
 func newLiveness() *liveness {
 	now := time.Now()
 	return &liveness{
-		termStart: now, graceEnd: now.Add(discoveryAllowance), lastTick: now,
+		termStart: now, listeningSince: now, lastTick: now,
 		lastDark: [cluster.SiteCount]time.Time{now, now, now},
 		nodes:    map[uint32]*nodeRecord{}, writers: map[uint64]*writerRecord{},
 	}
@@ -74,18 +74,22 @@ func (l *liveness) recordWriter(writerID, epoch uint64) {
 	l.writers[writerID] = &writerRecord{minimumEpoch: epoch, receivedAt: time.Now()}
 }
 
-// detectPause starts a new grace period if the process did not run for a while, because the
+// detectPause restarts the count of silence if the process did not run for a while, because the
 // heartbeats of that time are still unread. The mutex is held.
 func (l *liveness) detectPause(now time.Time) {
 	if now.Sub(l.lastTick) > maxTickGap {
-		l.graceEnd = now
+		l.listeningSince = now
 	}
 	l.lastTick = now
 }
 
 // computeSilence returns the time since receivedAt that counts. The mutex is held.
 func (l *liveness) computeSilence(receivedAt, now time.Time) time.Duration {
-	return max(0, min(now.Sub(receivedAt), now.Sub(l.graceEnd)))
+	listeningTime := now.Sub(l.listeningSince)
+	if listeningTime < discoveryAllowance {
+		return 0
+	}
+	return min(now.Sub(receivedAt), listeningTime)
 }
 
 func (l *liveness) isWriterDead(writerID uint64, lease time.Duration) bool {

@@ -31,7 +31,7 @@ const (
 
 var (
 	findLeaderMethod   = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader")
-	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.HeartbeatResponse](501, "control.Heartbeat")
+	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.MapResponse](501, "control.Heartbeat")
 	getMapMethod       = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap")
 	getCachedMapMethod = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap")
 	executeMethod      = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute")

@@ -63,7 +63,7 @@ func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderR
 	return response, nil
 }
 
-func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.HeartbeatResponse, error) {
+func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.MapResponse, error) {
 	m, nodeID := l.getMap(), rpc.PeerFromContext(ctx)
 	if err := checkRegistration(m, nodeID, request); err != nil {
 		return nil, err
@@ -72,12 +72,19 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		signal(l.membershipWake)
 	}
-	update, err := l.updates.encodeUpdate(m, request.MapVersion)
-	if err != nil || l.updateBudget.admit(len(update)) {
-		return &controlpb.HeartbeatResponse{MapUpdate: update}, err
+	return l.offerUpdate(m, nodeID, request.MapVersion)
+}
+
+// offerUpdate returns the update from baseVersion to m or, beyond the budget, a peer to ask for it.
+func (l *leader) offerUpdate(m *cluster.Map, nodeID uint32, baseVersion uint64) (*controlpb.MapResponse, error) {
+	update, err := l.updates.encodeUpdate(m, baseVersion)
+	if update == nil {
+		return &controlpb.MapResponse{}, err
 	}
-	response := &controlpb.HeartbeatResponse{}
-	if source := l.liveness.chooseMapSource(m, nodeID, request.MapVersion); source != nil {
+	response := &controlpb.MapResponse{Version: m.Version}
+	if l.updateBudget.admit(len(update)) {
+		response.MapUpdate = update
+	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion); source != nil {
 		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
 	}
 	return response, nil
@@ -108,8 +115,7 @@ func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*c
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	update, err := l.updates.encodeUpdate(l.getMap(), request.BaseVersion)
-	return &controlpb.MapResponse{MapUpdate: update}, err
+	return l.offerUpdate(l.getMap(), rpc.PeerFromContext(ctx), request.BaseVersion)
 }
 
 func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {

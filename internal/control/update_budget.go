@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// smallUpdateBytes is the size up to which a map update always travels in the heartbeat response.
+	// smallUpdateBytes is the size up to which a map update is always sent.
 	smallUpdateBytes = 8 << 10
 	// largeUpdateBytesPerSecond limits the larger ones. Nodes beyond it read from a peer, so the
 	// number of sources grows exponentially and the leader's link stays free for heartbeats.
 	largeUpdateBytesPerSecond = 8 << 20
 )
 
-// updateBudget limits the bytes of large map updates that the leader sends in heartbeat responses.
+// updateBudget limits the bytes of large map updates that the leader sends.
 type updateBudget struct {
 	mutex       sync.Mutex
 	windowStart time.Time

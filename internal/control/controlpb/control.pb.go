@@ -822,59 +822,6 @@ func (x *HeartbeatRequest) GetControlFailure() string {
 	return ""
 }
 
-// HeartbeatResponse is empty while the node's map is current.
-type HeartbeatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapUpdate     []byte                 `protobuf:"bytes,1,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate.
-	MapSource     *NodeAddress           `protobuf:"bytes,2,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a large update.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeartbeatResponse) Reset() {
-	*x = HeartbeatResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeartbeatResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeartbeatResponse) ProtoMessage() {}
-
-func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
-func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *HeartbeatResponse) GetMapUpdate() []byte {
-	if x != nil {
-		return x.MapUpdate
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetMapSource() *NodeAddress {
-	if x != nil {
-		return x.MapSource
-	}
-	return nil
-}
-
 type MapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -885,7 +832,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +844,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +857,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapRequest) GetIncarnation() uint64 {
@@ -927,16 +874,19 @@ func (x *MapRequest) GetBaseVersion() uint64 {
 	return 0
 }
 
+// MapResponse answers a MapRequest or a heartbeat. It is empty if the sender has no newer map.
 type MapResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapUpdate     []byte                 `protobuf:"bytes,1,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate; empty if there is nothing newer.
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MapUpdate     []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
+	MapSource     *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +898,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,12 +911,26 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MapResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *MapResponse) GetMapUpdate() []byte {
 	if x != nil {
 		return x.MapUpdate
+	}
+	return nil
+}
+
+func (x *MapResponse) GetMapSource() *NodeAddress {
+	if x != nil {
+		return x.MapSource
 	}
 	return nil
 }
@@ -985,7 +949,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +961,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +974,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtentsRequest) GetIncarnation() uint64 {
@@ -1065,7 +1029,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1041,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1054,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1116,7 +1080,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1092,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1105,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusRequest) GetIncarnation() uint64 {
@@ -1171,7 +1135,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1147,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1160,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1280,7 +1244,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1256,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1269,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1403,19 +1367,17 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rminimum_epoch\x18\x05 \x01(\x04R\fminimumEpoch\x125\n" +
 	"\x06drives\x18\x06 \x03(\v2\x1d.tristore.cluster.DriveReportR\x06drives\x12#\n" +
 	"\rindex_failure\x18\a \x01(\tR\findexFailure\x12'\n" +
-	"\x0fcontrol_failure\x18\b \x01(\tR\x0econtrolFailure\"p\n" +
-	"\x11HeartbeatResponse\x12\x1d\n" +
-	"\n" +
-	"map_update\x18\x01 \x01(\fR\tmapUpdate\x12<\n" +
-	"\n" +
-	"map_source\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\"Q\n" +
+	"\x0fcontrol_failure\x18\b \x01(\tR\x0econtrolFailure\"Q\n" +
 	"\n" +
 	"MapRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\",\n" +
-	"\vMapResponse\x12\x1d\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x84\x01\n" +
+	"\vMapResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"map_update\x18\x01 \x01(\fR\tmapUpdate\"\xb5\x01\n" +
+	"map_update\x18\x02 \x01(\fR\tmapUpdate\x12<\n" +
+	"\n" +
+	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\"\xb5\x01\n" +
 	"\x0eExtentsRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x1b\n" +
@@ -1464,7 +1426,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Result_Code)(0),               // 0: tristore.control.Result.Code
 	(*Command)(nil),                // 1: tristore.control.Command
@@ -1476,38 +1438,37 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*NodeAddress)(nil),            // 7: tristore.control.NodeAddress
 	(*FindLeaderResponse)(nil),     // 8: tristore.control.FindLeaderResponse
 	(*HeartbeatRequest)(nil),       // 9: tristore.control.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 10: tristore.control.HeartbeatResponse
-	(*MapRequest)(nil),             // 11: tristore.control.MapRequest
-	(*MapResponse)(nil),            // 12: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),         // 13: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),        // 14: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),          // 15: tristore.control.StatusRequest
-	(*Status)(nil),                 // 16: tristore.control.Status
-	(*NodeStatus)(nil),             // 17: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),    // 18: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),       // 19: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),  // 20: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),         // 21: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),  // 22: tristore.cluster.DriveReport
-	(*clusterpb.GroupSummary)(nil), // 23: tristore.cluster.GroupSummary
+	(*MapRequest)(nil),             // 10: tristore.control.MapRequest
+	(*MapResponse)(nil),            // 11: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),         // 12: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),        // 13: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),          // 14: tristore.control.StatusRequest
+	(*Status)(nil),                 // 15: tristore.control.Status
+	(*NodeStatus)(nil),             // 16: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),    // 17: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),       // 18: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),  // 19: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),         // 20: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),  // 21: tristore.cluster.DriveReport
+	(*clusterpb.GroupSummary)(nil), // 22: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	18, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	17, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	2,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	19, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	19, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	18, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	18, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
 	3,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	20, // 5: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	19, // 5: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
 	4,  // 6: tristore.control.Hints.damage:type_name -> tristore.control.Damage
 	0,  // 7: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	19, // 8: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	18, // 8: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
 	7,  // 9: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	21, // 10: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	22, // 11: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	7,  // 12: tristore.control.HeartbeatResponse.map_source:type_name -> tristore.control.NodeAddress
-	19, // 13: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	23, // 14: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	17, // 15: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	20, // 10: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	21, // 11: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	7,  // 12: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	18, // 13: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	22, // 14: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	16, // 15: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
 	9,  // 16: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -1535,7 +1496,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

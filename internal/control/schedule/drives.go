@@ -34,7 +34,7 @@ func PlanDrives(o *Observation) []*clusterpb.Drive {
 			planner.applyReport(node, report, drivesByNode[node.Id])
 		}
 		for _, drive := range drivesByNode[node.Id] {
-			planner.retireDrive(drive, reports)
+			planner.retireDrive(drive, reports, len(reports) == 0 && node.Roles.GetStorage())
 		}
 	}
 	return listByID(planner.changed)
@@ -47,8 +47,6 @@ type drivePlanner struct {
 }
 
 func isWorking(report *clusterpb.DriveReport) bool { return report.Id != 0 && report.Failure == "" }
-
-func isStarting(report *clusterpb.DriveReport) bool { return report.Id == 0 && report.Failure == "" }
 
 // applyReport registers or updates the drive of a report. known holds the node's drives.
 func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.DriveReport, known []*clusterpb.Drive) {
@@ -85,8 +83,8 @@ func (p *drivePlanner) isAcceptable(node *clusterpb.Node, report *clusterpb.Driv
 	return current.NodeId == node.Id || !p.Map.IsDriveOnline(current.Id) && p.Map.Nodes[current.NodeId].Site == node.Site
 }
 
-// retireDrive fails or removes a drive, given the current reports of its node.
-func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.DriveReport) {
+// retireDrive fails or removes a drive, given the current reports of its node, unless they are pending.
+func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.DriveReport, areReportsPending bool) {
 	isReported := false
 	for _, report := range reports {
 		isReported = isReported || isWorking(report) && report.Id == drive.Id
@@ -94,7 +92,7 @@ func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.
 	switch {
 	case drive.State == clusterpb.Drive_DRAINING && p.countSlots(drive.Id) == 0:
 		p.setState(drive, clusterpb.Drive_REMOVED)
-	case isReported || len(reports) == 0 || slices.ContainsFunc(reports, isStarting) || p.changed[drive.Id] != nil:
+	case isReported || areReportsPending || p.changed[drive.Id] != nil:
 	case drive.State != clusterpb.Drive_FAILED:
 		p.setState(drive, clusterpb.Drive_FAILED)
 	case p.isSuperseded(drive) && p.countSlots(drive.Id) == 0 && !p.hasUndecodableExtent():

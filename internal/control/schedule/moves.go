@@ -109,7 +109,7 @@ func (o *Observation) areDrivesRegistered() bool {
 		storageCounts[node.Site]++
 		reports := o.getCurrentHeartbeat(node.Id).GetDrives()
 		if node.Down || len(reports) == 0 || slices.ContainsFunc(reports, func(report *clusterpb.DriveReport) bool {
-			return isStarting(report) || isWorking(report) && o.Map.Drives[report.Id] == nil
+			return isWorking(report) && o.Map.Drives[report.Id] == nil
 		}) {
 			pendingCounts[node.Site]++
 		}

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+var scaleNodesPerSite = flag.Int("nodes-per-site", 20, "size of the cluster in TestOutageDuringRebuildAtScale; 334 is 1,002 nodes and 9,018 drives")
+
+// sumSentBytes returns the bytes that the nodes have written to the network.
+func (c *testCluster) sumSentBytes(nodeIDs ...uint32) (byteCount int64) {
+	for _, nodeID := range nodeIDs {
+		byteCount += c.nodes[nodeID].sentBytes.Load()
+	}
+	return byteCount
+}
+
+// measurePhase runs a phase and logs its cost. It returns the number of map versions that it took.
+func (c *testCluster) measurePhase(name string, observer *testNode, run func()) uint64 {
+	voters := observer.Map().Header.ControlNodes
+	start, version := time.Now(), observer.Map().Version
+	voterBytes, allBytes := c.sumSentBytes(voters...), c.sumSentBytes(c.listNodes(nil)...)
+	run()
+	versionCount := observer.Map().Version - version
+	c.t.Logf("%s: %v, %d map versions; voters sent %d kB, all nodes %d kB", name, time.Since(start).Round(100*time.Millisecond),
+		versionCount, (c.sumSentBytes(voters...)-voterBytes)/1000, (c.sumSentBytes(c.listNodes(nil)...)-allBytes)/1000)
+	return versionCount
+}
+
+func TestOutageDuringRebuildAtScale(t *testing.T) {
+	options := testOptions{nodesPerSite: *scaleNodesPerSite, drivesPerNode: 9, metadataNodesPerSite: 4}
+	options.configure = func(settings *clusterpb.Settings) { settings.EpochIntervalMs = time.Hour.Milliseconds() }
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		darkSite := getSite(c.findLeader(c.nodes[1]))
+		darkNodes, liveNodes := c.listSite(darkSite), c.listNodes(func(nodeID uint32) bool { return getSite(nodeID) != darkSite })
+		observer := c.nodes[liveNodes[len(liveNodes)-1]]
+		initial := observer.Map()
+		t.Logf("formed %d drives in %d groups after %v, in %d map versions; the map has %d kB; voters sent %d kB, all nodes %d kB",
+			len(initial.Drives), len(initial.Groups), time.Since(c.startTime).Round(100*time.Millisecond), initial.Version,
+			initial.BuildUpdate(0).SizeVT()/1000, c.sumSentBytes(initial.Header.ControlNodes...)/1000, c.sumSentBytes(c.listNodes(nil)...)/1000)
+		time.Sleep(2 * time.Second)
+		if versionCount := c.measurePhase("idle", observer, func() { time.Sleep(5 * time.Second) }); versionCount > 0 {
+			t.Errorf("an idle cluster produced %d map versions", versionCount)
+		}
+
+		versionCount := c.measurePhase("outage of the leader's site", observer, func() {
+			c.network.Partition(darkNodes, liveNodes)
+			c.waitUntil("the outage", func() bool { return countDownNodes(observer.Map()) >= len(darkNodes) })
+		})
+		if downCount := countDownNodes(observer.Map()); versionCount > 2 || downCount != len(darkNodes) {
+			t.Errorf("%d map versions marked %d nodes down, expected %d", versionCount, downCount, len(darkNodes))
+		}
+
+		c.measurePhase("replacement of 2.5% of the live drives", observer, func() {
+			failedCount := len(liveNodes) * options.drivesPerNode / 40
+			for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(liveNodes) * options.drivesPerNode)[:failedCount] {
+				c.modifyReport(liveNodes[index/options.drivesPerNode], func(report *Report) { report.Drives[index%options.drivesPerNode].Failure = "destroyed" })
+			}
+			time.Sleep(2 * time.Second)
+			c.waitUntil("the replacements", func() bool {
+				c.allocate(observer, 1)
+				m := observer.Map()
+				for _, group := range m.Groups {
+					if cluster.SelectSlots(group, m.IsDriveUsable).Count() < len(group.DriveIds) {
+						return false
+					}
+				}
+				return true
+			})
+		})
+
+		c.measurePhase("return of the site after a restart", observer, func() {
+			c.stop(darkNodes...)
+			c.network.Heal()
+			c.start(darkNodes...)
+			version := observer.Map().Version
+			c.waitForAllMaps("the return", func(m *cluster.Map) bool { return m.Version > version && countDownNodes(m) == 0 })
+		})
+		for _, nodeID := range liveNodes {
+			if node := observer.Map().Nodes[nodeID]; node != initial.Nodes[nodeID] {
+				t.Errorf("live node %d changed to %v", nodeID, node)
+			}
+		}
+	})
+}
+
+func TestPausedLeaderCountsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, record := &cluster.Map{Nodes: map[uint32]*clusterpb.Node{1: {}}}, newLiveness()
+		record.recordHeartbeat(1, &controlpb.HeartbeatRequest{WriterId: 7})
+		time.Sleep(time.Minute)
+		if silence := record.observe(m).Nodes[1].Silence; silence != 0 || record.isWriterDead(7, 20*time.Second) {
+			t.Fatalf("after a pause, the silence is %v, or the writer is dead", silence)
+		}
+		for range 21 {
+			time.Sleep(time.Second)
+			record.observe(m)
+		}
+		if silence := record.observe(m).Nodes[1].Silence; silence != 21*time.Second || !record.isWriterDead(7, 20*time.Second) {
+			t.Errorf("21 s later, the silence is %v, or the writer is live", silence)
+		}
+	})
+}
+
+func TestWithheldUpdateIsFetchedFromAPeer(t *testing.T) {
+	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
+		bucket, err := c.nodes[11].CreateBucket(t.Context(), "photos", "root")
+		c.check(err)
+		c.check(c.nodes[11].SetBucketCORS(t.Context(), bucket.Id, make([]byte, 2*smallUpdateBytes)))
+		c.stop(12)
+		time.Sleep(3 * time.Second)
+		budget := &c.nodes[c.findLeader(c.nodes[11])].server.leader.Load().updateBudget
+		budget.mutex.Lock()
+		budget.windowStart, budget.spentBytes = time.Now().Add(time.Hour), largeUpdateBytesPerSecond
+		budget.mutex.Unlock()
+		c.start(12)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m, err := c.nodes[12].RefreshMap(ctx)
+		if c.check(err); len(m.Buckets[bucket.Id].GetCorsXml()) != 2*smallUpdateBytes {
+			t.Errorf("the map has bucket %v", m.Buckets[bucket.Id])
+		}
+	})
+}
