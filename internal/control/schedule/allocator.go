@@ -19,13 +19,13 @@ const (
 	// A preferred group is abandoned once it holds this many full extents more than the mean group,
 	// or its drives are this much fuller than the mean.
 	preferredExtentExcess = 4
-	preferredFillExcess   = 0.03
+	preferredFillExcess   = 0.005
 
 	// The weights of the terms of a group's cost. The load term has weight 1, and is 1 for a group
 	// whose drives have the mean number of open extents.
 	impairedSlotWeight = 2
-	fillWeight         = 10
-	sizeWeight         = 1
+	fillWeight         = 100 // the term is limited to -0.5 to 0.5, so that empty drives do not attract every writer
+	sizeWeight         = 0.5
 )
 
 type driveLoad struct {
@@ -209,5 +209,6 @@ func (a *Allocator) computeCost(group *writableGroup) float64 {
 	meanLoad := float64(a.openSlotCount) / float64(a.driveCount)
 	load := (1 + float64(openSlotCount)/float64(len(group.drives))) / (1 + meanLoad)
 	size := group.slotBytes / (1 + group.slotBytes + a.meanSlotBytes)
-	return load + impairedSlotWeight*float64(group.impairedSlots) + fillWeight*group.fill + sizeWeight*size
+	fill := min(max(fillWeight*(group.fill-a.meanFill), -0.5), 0.5)
+	return load + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
 }

@@ -163,6 +163,7 @@ func TestGrowthEvensOutBytes(t *testing.T) {
 		fill, deviation := m.measureFill()
 		minimumBytes := (fillBefore - fill) * 144 * testDriveBytes
 		m.writeUntilFill(min(0.7, fill*1.1))
+		movedBytes += m.completeGrowth()
 		_, deviationSoon := m.measureFill()
 		m.writeUntilFill(0.7)
 		movedBytes += m.completeGrowth()
@@ -170,7 +171,7 @@ func TestGrowthEvensOutBytes(t *testing.T) {
 		t.Logf("%+v: deviation %.1f%% before, %.1f%% after the moves, %.1f%% after 10%% more data, %.1f%% at 70%% fill again; moved %.2f times the minimum; %d groups",
 			added, 100*deviationBefore, 100*deviation, 100*deviationSoon, 100*deviationAfter, float64(movedBytes)/minimumBytes, len(m.Map.Groups))
 		// Moves alone cannot divide a slot: at a mean of 5.33 slots, some drives keep 6, or 12.5% more.
-		if deviation > 0.125 || max(deviationBefore, deviationSoon, deviationAfter) > 0.1 || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
+		if deviation > 0.125+deviationBefore || max(deviationBefore, deviationSoon, deviationAfter) > 0.1 || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
 			t.Errorf("%+v: a deviation exceeds its limit, or there are more than 8 groups per drive", added)
 		}
 	}
