@@ -72,6 +72,11 @@ The first design had only the first two rows and "wait". Working through cases s
   block is decodable. The rule therefore applies per block, and a corrupt block counts as possible, because rot cannot be
   told from a torn write.
 
+The cluster simulation then found a fourth: an unwritten extent with 6 of 12 slots replaced was never sealed. A two-site stripe could
+have been acknowledged on the replaced drives and one rolled-back one, so the verdict was "keep", but no header gave a length to
+keep. Nothing was unreachable, so waiting could not help. Now the walk continues at the next header that any drive has, and
+the extent ends there if there is none.
+
 The durability proof could replace the third row too, and sealing would then never wait for a partly written tail. That was
 rejected: there the stripe becomes readable when the site returns, so waiting protects against more than one rollback at no
 cost to data that is readable now. The cost is that such an extent is not repaired until then.

@@ -50,21 +50,22 @@ func TestRecoverySealDecisions(t *testing.T) {
 		expectedStripes    int
 		expectedMissingSet erasure.SlotSet
 	}{
-		"no stripe":                           {threeSites, nil, 0, 0, 0, 0},
-		"no stripe, one site down":            {threeSites, nil, all.InSite(1), 0, 0, 0},
-		"complete stripes":                    {threeSites, []erasure.SlotSet{all, all}, 0, 0, 2, 0},
-		"decodable tail is kept":              {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, 0, 0, 2, all &^ erasure.AllSlots(6)},
-		"undecodable tail is dropped":         {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, 0, 1, 0},
-		"stripe after a dropped one":          {threeSites, []erasure.SlotSet{all, set(1), all}, 0, 0, 1, 0},
-		"gaps in different slots":             {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, 0, 0, 3, set(0, 1)},
-		"site and drive down":                 {threeSites, []erasure.SlotSet{all.Without(2), all}, all.InSite(0).With(1), 0, 2, all.InSite(0) | set(1, 2)},
-		"tail that may be on dark site":       {threeSites, []erasure.SlotSet{all, set(0, 3, 6, 1, 2, 4)}, all.InSite(0), 0, undecided, 0},
-		"too few slots to fence":              {threeSites, []erasure.SlotSet{all}, all.InSite(0) | set(1, 4), 0, undecided, 0},
-		"replaced slots do not block":         {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, set(10, 11), 1, set(10, 11)},
-		"lost stripe keeps its successors":    {threeSites, []erasure.SlotSet{all.Without(0), all}, 0, all &^ erasure.AllSlots(6), 2, all&^erasure.AllSlots(6) | set(0)},
-		"two sites":                           {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), 0, 2, twoSites.Slots() &^ set(1, 2)},
-		"two sites, one of them down":         {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), 0, 1, all.InSite(1) | set(2, 5)},
-		"two sites, header only on dark site": {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, 0},
+		"no stripe":                             {threeSites, nil, 0, 0, 0, 0},
+		"no stripe, one site down":              {threeSites, nil, all.InSite(1), 0, 0, 0},
+		"complete stripes":                      {threeSites, []erasure.SlotSet{all, all}, 0, 0, 2, 0},
+		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, 0, 0, 2, all &^ erasure.AllSlots(6)},
+		"undecodable tail is dropped":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, 0, 1, 0},
+		"stripe after a dropped one":            {threeSites, []erasure.SlotSet{all, set(1), all}, 0, 0, 1, 0},
+		"gaps in different slots":               {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, 0, 0, 3, set(0, 1)},
+		"site and drive down":                   {threeSites, []erasure.SlotSet{all.Without(2), all}, all.InSite(0).With(1), 0, 2, all.InSite(0) | set(1, 2)},
+		"tail that may be on dark site":         {threeSites, []erasure.SlotSet{all, set(0, 3, 6, 1, 2, 4)}, all.InSite(0), 0, undecided, 0},
+		"too few slots to fence":                {threeSites, []erasure.SlotSet{all}, all.InSite(0) | set(1, 4), 0, undecided, 0},
+		"replaced slots do not block":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, set(10, 11), 1, set(10, 11)},
+		"lost stripe keeps its successors":      {threeSites, []erasure.SlotSet{all.Without(0), all}, 0, all &^ erasure.AllSlots(6), 2, all&^erasure.AllSlots(6) | set(0)},
+		"no stripe, half of the slots replaced": {threeSites, nil, 0, all.InSite(2) | set(7, 10), 0, all.InSite(2) | set(7, 10)},
+		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), 0, 2, twoSites.Slots() &^ set(1, 2)},
+		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), 0, 1, all.InSite(1) | set(2, 5)},
+		"two sites, header only on dark site":   {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
@@ -131,6 +132,20 @@ func TestRecoverySealKeepsStripeWithRotInMostUnits(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "block count", row.BlockCount, 2*unitBlocks)
 		requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), erasure.AllSlots(9))
+	})
+}
+
+func TestRecoverySealKeepsStripesAfterLostHeader(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		all := erasure.AllSlots(12)
+		extentID, unitBlocks := f.abandonExtent(erasure.DefaultGeometry(12), all, all, all)
+		for slot := range 12 {
+			f.flipBit(extentID, slot, unitBlocks)
+		}
+		row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		requireNoError(t, err)
+		requireEqual(t, "block count", row.BlockCount, 3*unitBlocks)
+		requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), all)
 	})
 }
 

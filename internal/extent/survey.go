@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -87,21 +88,15 @@ func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (U
 	seal := cluster.Seal{ExtentID: extentID}
 	geometries := erasure.GroupGeometries(len(s.states))
 	for {
-		start := seal.BlockCount
-		first := s.assessBlock(start)
-		if first.valid == 0 {
-			for _, geometry := range geometries {
-				if first.judge(geometry) != verdictDrop {
-					return seal, fmt.Errorf("%w: slots %v of extent %#x may hold a stripe at block %d", ErrSealUndecided, first.unreachable|first.lost, extentID, start)
-				}
-			}
+		header, err := s.findNextHeader(seal.BlockCount, geometries, readHeader)
+		if err != nil {
+			return seal, fmt.Errorf("%w: extent %#x: %w", ErrSealUndecided, extentID, err)
+		}
+		if header.BlockCount == 0 {
 			return seal, nil
 		}
-		header, err := readHeader(start)
-		if err != nil {
-			return seal, fmt.Errorf("%w: %w", ErrSealUndecided, err)
-		}
-		if header.Geometry.Width() != len(s.states) || start > 0 && header.Geometry != geometries[0] {
+		start := header.StripeBlock
+		if header.Geometry.Width() != len(s.states) || seal.BlockCount > 0 && header.Geometry != geometries[0] {
 			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x has geometry %v, expected %v", ErrCorrupt, start, extentID, header.Geometry, geometries)
 		}
 		geometries = []erasure.Geometry{header.Geometry}
@@ -117,7 +112,41 @@ func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (U
 		case verdictWait:
 			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", ErrSealUndecided, start, extentID, complete, s.unreachable)
 		}
+		if start != seal.BlockCount {
+			complete = 0 // The seal now includes a lost stripe.
+		}
 		seal.Geometry, seal.BlockCount = uint32(header.Geometry), start+header.BlockCount
 		seal.MissingSlots |= uint64(header.Geometry.Slots() &^ complete)
 	}
+}
+
+// findNextHeader returns the header at block start, or the zero value if the extent ends there. If a
+// stripe at start may have been acknowledged in one of geometries, but is lost together with its header,
+// waiting cannot help: the result is the next header that any drive has.
+func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry, readHeader func(block uint32) (UnitHeader, error)) (UnitHeader, error) {
+	first := s.assessBlock(start)
+	if first.valid != 0 {
+		return readHeader(start)
+	}
+	mayBeLost := false
+	for _, geometry := range geometries {
+		switch first.judge(geometry) {
+		case verdictWait:
+			return UnitHeader{}, fmt.Errorf("unreachable slots %v may hold a stripe at block %d", first.unreachable, start)
+		case verdictKeep:
+			mayBeLost = true
+		}
+	}
+	end := 0
+	for _, states := range s.states {
+		end = max(end, len(states))
+	}
+	for block := start + 1; mayBeLost && int(block) < end; block++ {
+		if s.assessBlock(block).valid != 0 {
+			if header, err := readHeader(block); !errors.Is(err, ErrCorrupt) {
+				return header, err
+			}
+		}
+	}
+	return UnitHeader{}, nil
 }
