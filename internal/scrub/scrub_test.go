@@ -25,7 +25,7 @@ import (
 
 const (
 	scrubPeriod = 20 * time.Minute
-	recordSize  = 1 << 20
+	recordSize  = 1000 << 10
 )
 
 // fixture is one group with one sealed extent of two stripes, each with one record.
@@ -156,6 +156,19 @@ func TestIntactExtentIsVerifiedOncePerPeriodAcrossRestarts(t *testing.T) {
 			t.Fatal("the extent was not verified in the next period")
 		}
 		f.requireLogCount("level=", 0)
+	})
+}
+
+func TestOperatorRequestStartsVerificationAtOnce(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.startScrubber()
+		f.flipBit(3, 1)
+		time.Sleep(time.Second)
+		header := f.Source.Map().Header.CloneVT()
+		header.ScrubRequestedMs = time.Now().UnixMilli()
+		f.Source.Update(&clusterpb.MapUpdate{Header: header})
+		time.Sleep(time.Second)
+		f.requireState(true, 3)
 	})
 }
 

@@ -35,7 +35,10 @@ func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
 }
 
 func (s *Scrubber) runVerifications(ctx context.Context) {
-	for s.waitForRound(ctx, time.Now(), func(*cluster.Map) bool { return false }) {
+	var requestedMs int64
+	isRequested := func(clusterMap *cluster.Map) bool { return clusterMap.Header.ScrubRequestedMs != requestedMs }
+	for s.waitForRound(ctx, time.Now(), isRequested) {
+		requestedMs = s.config.Source.Map().Header.ScrubRequestedMs
 		// Groups share few drives, and each drive enforces the scrub rate.
 		var groups sync.WaitGroup
 		for _, groupID := range s.config.Source.Map().ListMaintainedGroups(s.config.NodeID) {
@@ -69,10 +72,12 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 }
 
 // verifyExtent verifies an extent and records the result. It waits for drives that are offline, but
-// only for half a period: they must not keep the other drives from being scrubbed.
+// only for half a period and not at an operator's request: they
+// must not keep the other drives from being scrubbed.
 func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
 	slots, online := findCompleteSlots(row), cluster.SelectSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)], clusterMap.IsDriveOnline)
-	isOverdue := s.config.Now().UnixMilli()-max(row.SealedMs, row.ScrubbedMs) >= clusterMap.Settings().ScrubPeriodMs*3/2
+	verifiedMs, requestedMs := max(row.SealedMs, row.ScrubbedMs), clusterMap.Header.ScrubRequestedMs
+	isOverdue := s.config.Now().UnixMilli()-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs
 	if slots&^online != 0 && !isOverdue {
 		return nil
 	}
@@ -93,7 +98,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
 		modified.MissingSlots |= uint64(result.damaged)
 		if isFinished {
-			modified.ScrubbedMs = s.config.Now().UnixMilli()
+			modified.ScrubbedMs = max(s.config.Now().UnixMilli(), requestedMs+1) // Control has another clock.
 		}
 		return modified.State == clusterpb.Extent_SEALED
 	})

@@ -166,7 +166,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.CollectableExtents:
 		return isSealed && row.JudgedMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
-		return isSealed && time.Now().UnixMilli()-max(row.SealedMs, row.ScrubbedMs) >= clusterMap.Settings().ScrubPeriodMs
+		return isSealed && max(row.SealedMs, row.ScrubbedMs) <= max(time.Now().UnixMilli()-clusterMap.Settings().ScrubPeriodMs, clusterMap.Header.ScrubRequestedMs)
 	default:
 		return true
 	}
