@@ -1,13 +1,18 @@
 package extent
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // journal/stripe-batching.md has the measurements behind these values.
 const (
-	// maxSmallRecordSize separates the two streams. Stripes are acknowledged in order, so a small
+	// minBulkRecordSize separates the two streams. Stripes are acknowledged in order, so a small
 	// record would otherwise wait for every large one before it.
-	maxSmallRecordSize = 1 << 20
-	// maxStripePayload closes a stripe at once. It leaves room for a record's directory entry and checksums.
+	minBulkRecordSize = 1 << 20
+	// maxBulkDelay bounds how long a bulk record that nobody awaits yet stays in the queue.
+	maxBulkDelay = 50 * time.Millisecond
+	// A stripe closes at once at MaxRecordSize. maxStripePayload adds room for directory entries and checksums.
 	maxStripePayload = MaxRecordSize + 16<<10
 
 	// The windows bound the payload of a stream's unacknowledged stripes.
@@ -15,9 +20,13 @@ const (
 	bulkWindowBytes  = 32 << 20
 
 	// The interval between stripes is baseLatencyFactor times the latency of a stripe on idle drives,
-	// at most maxBaseInterval, plus the time that stripes now spend in queues.
-	baseLatencyFactor = 2
-	maxBaseInterval   = 40 * time.Millisecond
+	// at most maxBaseInterval and maxIntervalPerSlot for each slot, plus the time
+	// that stripes now spend in queues.
+	baseLatencyFactor  = 3
+	maxBaseInterval    = 45 * time.Millisecond
+	maxIntervalPerSlot = 500 * time.Microsecond
+	// At referenceWidth, a stripe closes early when it holds half of the uploads.
+	referenceWidth    = 12
 	maxStripeInterval = 500 * time.Millisecond
 	// baseLatencyDrift is the number of stripes over which the base latency follows a lasting increase.
 	baseLatencyDrift = 1024
@@ -27,10 +36,12 @@ const (
 
 // batchingPolicy decides when a stream closes its next stripe. Every stripe costs a request and a sync
 // on each drive, so stripes are spaced by an interval that grows with congestion. A stripe closes
-// earlier once it holds half of the uploads that are likely to exist: a lone upload never waits, and
-// clients that each await their answer are not kept waiting for each other.
+// earlier once it holds enough of the uploads that are likely to exist, from half on 6+6 to three
+// quarters on 18+18: a lone upload never waits, and clients that each await their answer are not kept
+// waiting for each other. A bulk stripe closes when it is full or one of its uploads has no more to add.
 type batchingPolicy struct {
 	isBulk bool
+	width  int // Of the last stripe's group.
 
 	inFlightCount int
 	inFlightBytes int
@@ -47,15 +58,23 @@ func (p *batchingPolicy) isWindowFull() bool {
 }
 
 // computeDelay returns how much longer the queued records wait for others.
-func (p *batchingPolicy) computeDelay(now time.Time, queuedCount, queuedBytes, peakUploadCount int) time.Duration {
-	if p.isBulk || queuedBytes >= maxStripePayload || 2*queuedCount >= peakUploadCount {
+func (p *batchingPolicy) computeDelay(now time.Time, queue []*PendingRecord, queuedBytes, peakUploadCount int) time.Duration {
+	switch {
+	case queuedBytes >= MaxRecordSize:
+		return 0
+	case p.isBulk && slices.ContainsFunc(queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }):
+		return 0
+	case p.isBulk:
+		return queue[0].appendTime.Add(maxBulkDelay).Sub(now)
+	case len(queue)*(p.width+referenceWidth) >= peakUploadCount*p.width:
 		return 0
 	}
-	interval := min(baseLatencyFactor*p.baseLatency, maxBaseInterval) + p.averageLatency - p.baseLatency
-	return p.closeTime.Add(min(interval, maxStripeInterval)).Sub(now)
+	baseInterval := min(baseLatencyFactor*p.baseLatency, maxBaseInterval+time.Duration(p.width)*maxIntervalPerSlot)
+	return p.closeTime.Add(min(baseInterval+p.averageLatency-p.baseLatency, maxStripeInterval)).Sub(now)
 }
 
-func (p *batchingPolicy) recordClose(now time.Time, payloadBytes int) {
+func (p *batchingPolicy) recordClose(now time.Time, width, payloadBytes int) {
+	p.width = width
 	p.inFlightCount++
 	p.inFlightBytes += payloadBytes
 	p.closeTime = now

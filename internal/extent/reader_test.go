@@ -73,7 +73,7 @@ func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 
 func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		record := f.writeSealedRecords(maxSmallRecordSize)[0]
+		record := f.writeSealedRecords(minBulkRecordSize - 1)[0]
 		reader, counts := f.startReader(ReaderConfig{}), f.countDriveReads()
 		f.requireReadable(reader, record)
 		requireEqual(t, "slots of the whole record", findReadSlots(counts), erasure.AllSlots(6))
@@ -149,7 +149,7 @@ func TestDamageInEverySlotIsDecodedIfBlocksDiffer(t *testing.T) {
 
 func TestUndecodableBytesAreAnErrorAndOtherRangesStayReadable(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		record := f.writeSealedRecords(maxSmallRecordSize)[0]
+		record := f.writeSealedRecords(minBulkRecordSize - 1)[0]
 		for slot := range 7 {
 			f.flipBit(record.Locator.ExtentId, slot, 30)
 		}
@@ -283,7 +283,7 @@ func TestScanListsEveryRecordOrFails(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(WriterConfig{})
 		var expected []DirectoryEntry
-		for _, sizes := range [][]int{{1}, slices.Repeat([]int{3}, 500), slices.Repeat([]int{maxSmallRecordSize}, 4), {9000}, {50_000, 50_000}} {
+		for _, sizes := range [][]int{{1}, slices.Repeat([]int{3}, 500), slices.Repeat([]int{minBulkRecordSize - 1}, 4), {9000}, {50_000, 50_000}} {
 			for _, record := range f.writeRecords(writer, sizes...) {
 				expected = append(expected, record.DirectoryEntry)
 			}

@@ -41,7 +41,7 @@ func (s *stream) requeueLocked(records []*PendingRecord) {
 func (s *stream) dispatchLocked() {
 	for len(s.queue) > 0 && !s.policy.isWindowFull() && !s.writer.isClosed {
 		now := time.Now()
-		if delay := s.policy.computeDelay(now, len(s.queue), s.queuedBytes, s.writer.concurrency.peakUploadCount()); delay > 0 {
+		if delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount()); delay > 0 {
 			s.startTimerLocked(now, delay)
 			return
 		}

@@ -53,7 +53,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	e.nextBlock = s.blocks.end
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
-	e.stream.policy.recordClose(now, s.payloadBytes)
+	e.stream.policy.recordClose(now, e.geometry.Width(), s.payloadBytes)
 
 	encoder := w.findEncoderLocked(e.geometry)
 	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })

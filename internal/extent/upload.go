@@ -18,6 +18,8 @@ type Upload struct {
 	stripes    []*stripe // Those that hold its acknowledged records.
 	epoch      uint64    // The minimum of their extents.
 	isStarted  bool      // It has appended a record.
+	isBulk     bool      // It has appended a large record. The rest of the object follows that one.
+	isAwaited  bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
 	isReleased bool
 }
 
@@ -27,6 +29,7 @@ type PendingRecord struct {
 	payloadShare int
 	upload       *Upload
 	appendTime   time.Time
+	isBulk       bool
 
 	done    chan struct{}
 	locator *clusterpb.Locator
@@ -57,7 +60,8 @@ func (u *Upload) Append(record Record) *PendingRecord {
 		u.isStarted = true
 		w.concurrency.addUpload(pending.appendTime)
 	}
-	if size > maxSmallRecordSize {
+	if u.isBulk = u.isBulk || size >= minBulkRecordSize; u.isBulk {
+		pending.isBulk, u.isAwaited = true, size < minBulkRecordSize
 		w.bulk.enqueueLocked(pending)
 	} else {
 		w.small.enqueueLocked(pending)
@@ -65,8 +69,15 @@ func (u *Upload) Append(record Record) *PendingRecord {
 	return pending
 }
 
-// Wait returns the record's locator once its stripe satisfies the durability rule.
+// Wait returns the record's locator once its stripe satisfies the durability rule. The pieces of a large
+// object share stripes if they are appended before the first of them is awaited.
 func (p *PendingRecord) Wait(ctx context.Context) (*clusterpb.Locator, error) {
+	if w := p.upload.writer; p.isBulk {
+		w.mutex.Lock()
+		p.upload.isAwaited = true
+		w.bulk.dispatchLocked()
+		w.mutex.Unlock()
+	}
 	select {
 	case <-p.done:
 		return p.locator, p.err

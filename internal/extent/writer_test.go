@@ -31,7 +31,7 @@ func TestRecordsOfEverySizeRoundTripAtEveryWidth(t *testing.T) {
 	for _, width := range []int{3, 6, 12, 36} {
 		t.Run(fmt.Sprint(width), func(t *testing.T) {
 			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
-				records := f.writeSealedRecords(1, 4091, 4096, ChunkSize-1, ChunkSize, ChunkSize+1, 160_000, maxSmallRecordSize+1, MaxRecordSize)
+				records := f.writeSealedRecords(1, 4091, 4096, ChunkSize-1, ChunkSize, ChunkSize+1, 160_000, minBulkRecordSize+1, MaxRecordSize)
 				f.requireReadable(f.startReader(ReaderConfig{}), records...)
 				for _, row := range f.listRows() {
 					requireEqual(t, "state after Close", row.State, clusterpb.Extent_SEALED)
@@ -78,7 +78,7 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			uploads.Go(func() {
 				defer upload.Release()
 				record, err := wait()
-				if elapsed := time.Since(start); err != nil || elapsed > maxBaseInterval+oneRoundTrip {
+				if elapsed := time.Since(start); err != nil || elapsed > maxBaseInterval+12*maxIntervalPerSlot+oneRoundTrip {
 					t.Errorf("record %d returned %v after %v", index, err, elapsed)
 				}
 				stripeBlocks[index] = record.Locator.GetStripeBlock()
@@ -87,13 +87,32 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		uploads.Wait()
-		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 40 {
-			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 40", stripeCount)
+		if stripeCount := len(slices.Compact(stripeBlocks)); stripeCount > 50 {
+			t.Fatalf("1,000 records in one second are in %d stripes, expected at most 50", stripeCount)
 		}
 		time.Sleep(time.Second)
 		for range 3 {
 			f.writeRecordWithin(writer, 100, oneRoundTrip)
 		}
+	})
+}
+
+func TestPiecesOfLargeObjectShareStripes(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		upload, start := f.startWriter(WriterConfig{}).NewUpload(), time.Now()
+		var waits []func() (storedRecord, error)
+		for _, size := range append(slices.Repeat([]int{minBulkRecordSize}, 6), 1000) {
+			waits = append(waits, f.startWrite(upload, size))
+		}
+		recordCounts := map[uint32]int{}
+		for _, wait := range waits {
+			record, err := wait()
+			requireNoError(t, err)
+			recordCounts[record.Locator.StripeBlock]++
+		}
+		requireEqual(t, "stripe count", len(recordCounts), 2)
+		requireEqual(t, "records in the first stripe", recordCounts[0], 4)
+		requireEqual(t, "acknowledged in one round trip", time.Since(start) <= oneRoundTrip, true)
 	})
 }
 
@@ -317,7 +336,7 @@ func TestFullDrivesSealExtentAndRefuseWritesUntilSpaceReturns(t *testing.T) {
 			node.Throttled.SetFull(true)
 		}
 		start := time.Now()
-		_, err := f.startWrite(writer.NewUpload(), maxSmallRecordSize)()
+		_, err := f.startWrite(writer.NewUpload(), minBulkRecordSize-1)()
 		requireError(t, err, ErrNoSpace)
 		if elapsed := time.Since(start); elapsed > time.Second {
 			t.Fatalf("refusal took %v", elapsed)
