@@ -104,12 +104,12 @@ func (s *snapshot) findCell(nodeID uint32) *clusterpb.Cell {
 }
 
 // countGroupsLosingData returns the number of groups with an extent that the drives that are not
-// removed can decode, but cannot without the targets.
+// removed can decode, but the usable drives outside the targets cannot.
 func (s *snapshot) countGroupsLosingData(removed targets) int {
 	groupCount := 0
 	for _, group := range s.Groups {
 		before := cluster.SelectSlots(group, func(driveID uint64) bool { return s.Drives[driveID].State != clusterpb.Drive_REMOVED })
-		after := before &^ cluster.SelectSlots(group, func(driveID uint64) bool { return removed.containsDrive(s.Map, driveID) })
+		after := cluster.SelectSlots(group, s.IsDriveUsable) &^ cluster.SelectSlots(group, func(driveID uint64) bool { return removed.containsDrive(s.Map, driveID) })
 		if slices.ContainsFunc(s.summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
 			geometry, stored := cluster.DescribeStoredSlots(group, class)
 			return geometry.Margin(stored&before) >= 0 && geometry.Margin(stored&after) < 0

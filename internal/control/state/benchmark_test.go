@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func BenchmarkFourPetabytes(b *testing.B) {
 			s.flush()
 		}
 	}
-	b.Logf("filled in %v; %d MB on disk", time.Since(start).Round(time.Second), s.db.Metrics().Total().TablesSize/1e6)
+	fmt.Printf("filled in %v; %d MB on disk\n", time.Since(start).Round(time.Second), s.db.Metrics().Total().TablesSize/1e6)
 	header := s.Map().Header.CloneVT()
 	header.Epoch, header.CollectableEpoch = 10, 9
 	s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Header: header}))

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+)
+
+func executeCommand(arguments ...string) (output string, exitCode int, err error) {
+	var buffer bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&buffer)
+	root.SetArgs(arguments)
+	if err = root.Execute(); err != nil {
+		exitCode = 1
+	}
+	if coder, ok := errors.AsType[exitCoder](err); ok {
+		exitCode = coder.ExitCode()
+	}
+	return buffer.String(), exitCode, err
+}
+
+func TestAdminOutputAndExitStatus(t *testing.T) {
+	t.Setenv("TRISTORE_CONFIG", filepath.Join(t.TempDir(), "absent.toml"))
+	t.Setenv("TRISTORE_ACCESS_KEY", "access")
+	t.Setenv("TRISTORE_SECRET_KEY", "secret")
+	startingNode := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no map", http.StatusServiceUnavailable) }))
+	defer startingNode.Close()
+	for _, test := range []struct {
+		arguments        string
+		response         any
+		expectedOutput   string
+		expectedExitCode int
+	}{
+		{"status", adminapi.Status{Health: adminapi.SeverityOK, Redundancy: adminapi.Redundancy{GroupCount: 1, MinimumMargin: 6, MinimumSiteMargin: 2}}, "survives 6 more drive failures, or a site and 2", 0},
+		{"health", adminapi.Status{Health: adminapi.SeverityWarning, Findings: []adminapi.Finding{{Affected: []string{"a"}, AffectedCount: 3}}}, "a, and 2 more", exitWarning},
+		{"health --json", adminapi.Status{Health: adminapi.SeverityCritical}, `"health": "critical"`, exitCritical},
+		{"progress", adminapi.Status{}, "", 1},
+		{"safe-to-stop a", adminapi.Verdict{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
+		{"verify photos key", adminapi.ObjectLocation{}, "Object", exitCritical},
+		{"ranges", adminapi.RangeList{Ranges: []adminapi.Range{{Start: adminapi.Boundary{BucketID: 1, Bucket: "b", Key: "\x1b[2J\n"}}}}, `"b/\x1b[2J\n"`, 0},
+		{"site-lost a", adminapi.Change{Changed: []string{"node"}}, "", 1},
+		{"keys scope ID", adminapi.AccessKey{}, "", 1},
+		{"settings a=1 A=2", adminapi.Settings{}, "", 1},
+		{"stauts", nil, "", 1},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, secret, _ := r.BasicAuth(); secret != "secret" || json.NewEncoder(w).Encode(test.response) != nil {
+				t.Errorf("%s: the secret is %q, or the response failed", test.arguments, secret)
+			}
+		}))
+		output, exitCode, err := executeCommand(append([]string{"admin", "--endpoint", startingNode.URL + "," + server.URL}, strings.Fields(test.arguments)...)...)
+		if server.Close(); exitCode != test.expectedExitCode || !strings.Contains(output, test.expectedOutput) {
+			t.Errorf("%s: exit status %d (%v) and output %q, expected %d and %q", test.arguments, exitCode, err, output, test.expectedExitCode, test.expectedOutput)
+		}
+	}
+}
+
+func TestParseScopes(t *testing.T) {
+	expected := []adminapi.Scope{{Bucket: "photos", Prefix: "2027/a:b", Read: true, Write: true}, {Read: true}}
+	if actual, err := parseScopes([]string{"RW:photos/2027/a:b", "r:*"}); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("scopes are %+v (%v), expected %+v", actual, err, expected)
+	}
+	for _, text := range []string{"photos", "x:photos", "r:", "r:/prefix"} {
+		if _, err := parseScopes([]string{text}); err == nil {
+			t.Errorf("scope %q was accepted", text)
+		}
+	}
+}
+
+func TestPlan(t *testing.T) {
+	output, _, err := executeCommand(strings.Fields("plan --json --nodes-per-site 12 --drives-per-node 10 --drive-size 1TB --failed-drives 200 --trials 100")...)
+	var report planReport
+	if err := errors.Join(err, json.Unmarshal([]byte(output), &report)); err != nil {
+		t.Fatal(err)
+	}
+	if report.Code != "18+18" || report.GroupCount != 80 || report.UsableBytes != 180e12 || report.SimulatedProbability != 1 {
+		t.Errorf("the plan is %+v", report)
+	}
+	for arguments, expected := range map[string]string{"--nodes-per-site 2": "index role", "--group-width 7": "group width is 7", "--trials 0": "--trials", "--drives-per-node 0": "positive"} {
+		if _, _, err := executeCommand(strings.Fields("plan " + arguments)...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("plan %s: error is %v, expected %q", arguments, err, expected)
+		}
+	}
+}
