@@ -230,3 +230,36 @@ func (s *simulation) checkDrivesEmpty() error {
 		return fmt.Errorf("drive %s holds %s of %d bytes", drivePath, file.Name, file.Size)
 	})
 }
+
+// logClusterState writes what explains most failures to converge.
+func (s *simulation) logClusterState() {
+	ctx, cancel := newCheckContext()
+	defer cancel()
+	observer := s.cluster.Node(0)
+	clusterMap := observer.Control.Map()
+	logState := func(format string, arguments ...any) { fmt.Fprintf(s.t.Output(), "STATE "+format+"\n", arguments...) }
+	logState("header %v", clusterMap.Header)
+	var query cluster.ExtentQuery
+	for _, group := range clusterMap.Groups {
+		logState("group %v", group)
+		query.GroupIDs = append(query.GroupIDs, group.Id)
+	}
+	for _, entity := range clusterMap.Drives {
+		logState("drive %016x %v", entity.Id, entity)
+	}
+	logState("extent rows, error %v", cluster.VisitExtents(ctx, observer.Control, query, func(row *clusterpb.Extent) error {
+		logState("extent %016x %v", row.Id, row)
+		return nil
+	}))
+	keys, _, err := observer.Index.ScanReferences(ctx, nil, 1000)
+	logState("references in the first range %v, error %v", keys, err)
+	for _, role := range []config.Role{config.RoleControl, config.RoleIndex} {
+		hosts, _ := s.listHosts(role)
+		for nodeID, host := range hosts {
+			for _, status := range host.ListReplicas() {
+				status.StateMachine = nil
+				logState("%s replica on node %d with store %d: %+v", role, nodeID, host.StoreID(), status)
+			}
+		}
+	}
+}

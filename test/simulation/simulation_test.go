@@ -148,6 +148,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
+			s.logClusterState()
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
 		s.actAsOperator()
