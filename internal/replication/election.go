@@ -104,7 +104,11 @@ func (r *replica) prepareForVoteRequest(request *pb.Message) {
 	case request.Term <= r.hardState.term:
 		return
 	case r.leaderID == 0:
-	case request.FromReplicaId == r.leaderID || r.host.isPeerSilent(r.leaderNodeID):
+	case request.FromReplicaId == r.leaderID:
+		// It has stepped down because it hears no quorum, so its campaign is not worth waiting for.
+		r.forgetLeader()
+		return
+	case r.host.isPeerSilent(r.leaderNodeID):
 		r.forgetLeader()
 	default:
 		r.suspectLeader()

@@ -106,7 +106,9 @@ type testCluster struct {
 	mutex         sync.Mutex
 	desiredVoters []replication.Member
 	registries    map[uint32]*prometheus.Registry
-	faultHook     func(nodeID uint32, point fault.Point)
+	// leaderRuns holds the run of a host that led each term of each group.
+	leaderRuns map[[2]uint64]*replication.Config
+	faultHook  func(nodeID uint32, point fault.Point)
 }
 
 type clusterOptions struct {
@@ -121,7 +123,7 @@ type clusterOptions struct {
 func runCluster(t *testing.T, options clusterOptions, test func(t *testing.T, c *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, registries: map[uint32]*prometheus.Registry{}}
+		c := &testCluster{t: t, registries: map[uint32]*prometheus.Registry{}, leaderRuns: map[[2]uint64]*replication.Config{}}
 		if options.siteRoundTrip == 0 {
 			options.siteRoundTrip = siteRoundTrip
 		}
@@ -132,7 +134,10 @@ func runCluster(t *testing.T, options clusterOptions, test func(t *testing.T, c 
 				config.MaxLogBytes = options.maxLogBytes
 				config.Registerer = c.getRegistry(nodeID)
 				config.FaultHook = func(point fault.Point) { c.reachFaultPoint(nodeID, point) }
-				config.OnReplicaChange = func(status replication.ReplicaStatus) { checkVoterLayout(t, status.Descriptor) }
+				config.OnReplicaChange = func(status replication.ReplicaStatus) {
+					checkVoterLayout(t, status.Descriptor)
+					c.checkSingleLeader(config, status)
+				}
 				if options.configure != nil {
 					options.configure(nodeID, config)
 				}
@@ -160,6 +165,20 @@ func checkVoterLayout(t *testing.T, descriptor *replication.Descriptor) {
 			t.Errorf("voters are not 3/3/3 on nine nodes: %v", descriptor)
 		}
 	}
+}
+
+// checkSingleLeader checks, in every test, that no term has two leaders, or one leader twice.
+func (c *testCluster) checkSingleLeader(run *replication.Config, status replication.ReplicaStatus) {
+	if !status.IsLeader {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := [2]uint64{status.Descriptor.GroupId, status.Term}
+	if previous := c.leaderRuns[key]; previous != nil && previous != run {
+		c.t.Errorf("nodes %d and %d both led term %d of group %d", previous.Transport.NodeID(), run.Transport.NodeID(), key[1], key[0])
+	}
+	c.leaderRuns[key] = run
 }
 
 func (c *testCluster) getRegistry(nodeID uint32) *prometheus.Registry {

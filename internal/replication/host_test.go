@@ -219,3 +219,25 @@ func TestLivenessHeartbeatCarriesPayload(t *testing.T) {
 		})
 	})
 }
+
+func TestNewLeaderServesNoReadBeforeItHasAppliedOldCommands(t *testing.T) {
+	var resumed chan struct{}
+	configure := func(nodeID uint32, config *replication.Config) {
+		if nodeID == 5 {
+			resumed = make(chan struct{})
+			config.Application.(*testApplication).mutateValue = func(value []byte) []byte {
+				<-resumed
+				return value
+			}
+		}
+	}
+	runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+		c.put("key", "acknowledged")
+		c.moveLeader(rootGroupID, 5)
+		time.AfterFunc(time.Second, func() { close(resumed) })
+		value, err := readKey(t.Context(), c.Host(5), rootGroupID, "key")
+		<-resumed
+		requireNoError(t, err)
+		requireEqual(t, "value", value, "acknowledged")
+	})
+}

@@ -70,7 +70,8 @@ func (h *Host) detectSlowness() {
 	if len(roundTrips) == 0 {
 		return
 	}
-	h.latency = max(findMedian(roundTrips), time.Duration(max(h.logStallTicks-1, 0))*tickInterval)
+	roundTrip := findMedian(roundTrips)
+	h.latency = max(roundTrip, time.Duration(max(h.logStallTicks-1, 0))*tickInterval)
 	if h.pendingLogWriteCount > 0 || h.tickCount <= h.lastSyncTick+syncSampleTicks {
 		h.latency = max(h.latency, h.lastSyncDuration)
 	}
@@ -79,7 +80,8 @@ func (h *Host) detectSlowness() {
 		h.slowTickCount = 0
 		return
 	}
-	if h.slowTickCount++; h.slowTickCount < slownessOnsetTicks {
+	// The peers' reports are older than this store's measurement by up to a round trip.
+	if h.slowTickCount++; h.slowTickCount < slownessOnsetTicks+int(roundTrip/tickInterval) {
 		return
 	}
 	wasDeclining := h.declinesLeadership()

@@ -215,3 +215,18 @@ func TestLeaderlessChildSendsSnapshotsToItsVoters(t *testing.T) {
 		c.requireConvergence(rootGroupID, 2)
 	})
 }
+
+func TestSnapshotThatSkipsSplitDeletesRowsOfChildThatMovedAway(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 18, maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+		c.put("z", "old")
+		c.requireConvergence(rootGroupID)
+		c.Stop(5)
+		c.split(rootGroupID, makeChild(2, "m", 2))
+		c.setCell(2, 1)
+		c.putMany("a", 10, 500)
+		c.requireConvergence(2)
+		c.Start(5)
+		c.requireConvergence(rootGroupID, 2)
+		requireEqual(t, "row count", c.countAllRows(5, rootGroupID), 10)
+	})
+}
