@@ -1,5 +1,5 @@
 // Package s3_test checks the S3 API of a multi-process cluster with hand-built HTTP requests.
-// The numbered cases are those of docs/s3-compatibility.md.
+// The numbered cases are 28 behaviors that S3 implementations commonly get wrong.
 package s3_test
 
 import (
