@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -94,18 +95,31 @@ func (c *testCluster) beginOutage(failed []*member) (end func()) {
 }
 
 // verifyHistory reads and lists every key through the running nodes, and checks the cluster's whole record.
-func (c *testCluster) verifyHistory() *history.Report {
+func (c *testCluster) verifyHistory() {
 	c.t.Helper()
-	config := bench.ReadBackConfig{Target: c.target, Concurrency: chooseSize(64, 1024), Timeout: requestTimeout, RetryTimeout: recoveryTimeout}
+	config := bench.ReadBackConfig{Target: c.target, Concurrency: chooseSize(256, 1024), Timeout: requestTimeout, RetryTimeout: recoveryTimeout}
 	config.Target.Endpoints = listEndpoints(c.selectMembers(func(m *member) bool { return m.running }))
 	histories, err := c.recordHistory(func(file io.Writer) error { return bench.ReadBack(c.t.Context(), config, c.histories, file) })
 	c.requireSuccess(err)
 	c.histories = append(c.histories, histories...)
-	report := history.Check(history.Options{RequireReadBack: true, Outages: c.outages}, c.histories...)
+	c.verifyLogs()
+	report := history.Check(history.Options{RequireReadBack: true, RefusalsHaveNoEffect: true, Outages: c.outages}, c.histories...)
 	if err := report.Err(); err != nil {
 		c.requireSuccess(fmt.Errorf("the history violates the promises:\n%w", err))
 	}
 	c.logEvent("history checked: %d operations, %d keys read back, %d key observations by LIST, %d operations in outages, %d ambiguous reads",
 		report.OperationCount, report.ReadBackKeyCount, report.ListObservationCount, report.OutageOperationCount, report.AmbiguousReadCount)
-	return report
+}
+
+// verifyLogs fails the test if a node reported damage that tolerated faults must not cause, even if it was repaired.
+func (c *testCluster) verifyLogs() {
+	c.t.Helper()
+	pattern := regexp.MustCompile(`.*level=ERROR.*(panicked|unrecoverable|wrong parity|differ from the majority|dangling).*`)
+	for _, m := range c.members {
+		log, err := os.ReadFile(c.LogPath(m.Name))
+		c.requireSuccess(err)
+		if line := pattern.Find(log); line != nil {
+			c.t.Errorf("node %s logged: %s", m.Name, line)
+		}
+	}
 }

@@ -122,3 +122,84 @@ func TestLoseSiteAndIndexDrive(t *testing.T) {
 	running.stop()
 	c.verifyHistory()
 }
+
+// countOperations returns how many of the cluster's recorded operations started in [start, end) and satisfy include.
+func (c *testCluster) countOperations(start, end time.Time, include func(*history.Operation) bool) (count int) {
+	for _, recorded := range c.histories {
+		for index := range recorded.Operations {
+			if operation := &recorded.Operations[index]; operation.Start >= start.UnixNano() && operation.Start < end.UnixNano() && include(operation) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func isAcknowledgedMutation(operation *history.Operation) bool {
+	return operation.Kind.IsMutation() && operation.Outcome == history.OK
+}
+
+func skipUnlessFullSize(t *testing.T) {
+	if !*fullSize {
+		t.Skip("enable with -faults.full")
+	}
+}
+
+// The first site returns only after the second is gone, so nothing written in the outage was re-encoded.
+func TestWritesOfAnOutageSurviveAnotherSiteAndDrive(t *testing.T) {
+	skipUnlessFullSize(t)
+	c, running := startScenario(t, 2_000)
+	c.stopNodes(syscall.SIGKILL, c.selectSite(0)...)
+	start := time.Now()
+	c.observeOutage(c.selectSite(0))
+	time.Sleep(5 * time.Second) // The second fault must not hit requests that are checked against P4.
+	c.loseSiteAndDataDrive(1)
+	running.stop()
+	if c.countOperations(start, time.Now(), isAcknowledgedMutation) == 0 {
+		t.Error("no write was acknowledged during the outage")
+	}
+	c.startNodes(c.selectSite(0)...)
+	c.verifyHistory()
+}
+
+func TestOneSiteAcknowledgesNoWrite(t *testing.T) {
+	skipUnlessFullSize(t)
+	c, running := startScenario(t, 500)
+	failed := c.selectOthers(c.selectSite(0))
+	c.stopNodes(syscall.SIGKILL, failed...)
+	start := time.Now()
+	time.Sleep(10 * time.Second)
+	running.stop()
+	offeredCount := c.countOperations(start, time.Now(), func(operation *history.Operation) bool { return operation.Kind.IsMutation() })
+	if count := c.countOperations(start, time.Now(), isAcknowledgedMutation); count > 0 || offeredCount == 0 {
+		t.Errorf("one site acknowledged %d of %d writes, expected none of some", count, offeredCount)
+	}
+	c.startNodes(failed...)
+	c.verifyHistory()
+}
+
+func TestRollingRestartFailsNoRequestOnOtherGateways(t *testing.T) {
+	skipUnlessFullSize(t)
+	c, running := startScenario(t, 2_000)
+	var times []time.Time
+	for _, m := range c.members {
+		times = append(times, time.Now())
+		c.stopNodes(syscall.SIGTERM, m)
+		c.startNodes(m)
+		c.waitUntilReady(m)
+		time.Sleep(time.Second)
+	}
+	times = append(times, time.Now())
+	running.stop()
+	for index, m := range c.members {
+		// A request that is in flight when the next node stops may be one of that node's.
+		failedCount := c.countOperations(times[index], times[index+1], func(operation *history.Operation) bool {
+			isExempt := int(operation.Endpoint) == index || (int(operation.Endpoint) == index+1 && operation.End >= times[index+1].UnixNano())
+			return !operation.Outcome.IsSuccess() && !isExempt
+		})
+		if failedCount > 0 {
+			t.Errorf("%d requests failed on other gateways while %s restarted", failedCount, m.Name)
+		}
+	}
+	c.verifyHistory()
+}
