@@ -104,7 +104,6 @@ func planReconfiguration(
 		storeID := findLiveStoreID(member.NodeId)
 		return slices.Contains(desired, Member{NodeID: member.NodeId, Site: int(member.Site)}) && (storeID == 0 || storeID == member.StoreId)
 	}
-	// A learner is obsolete too if its node's old store, which holds a voter, has come back.
 	replicas := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *pb.Replica) bool {
 		return member.Role == pb.Role_ROLE_LEARNER && !isDesired(member)
 	})

@@ -36,26 +36,27 @@ func (r *replica) newProposal() *proposal {
 	return &proposal{id: r.host.lastRequestID, term: r.hardState.term, startTick: r.host.tickCount, startTime: time.Now()}
 }
 
-// trackProposal records the outcome of handing p to Raft, which refuses it only if too many bytes
-// are unapplied.
-func (r *replica) trackProposal(p *proposal, refusal error) {
-	if refusal != nil {
-		p.fail(ErrOverloaded)
+// submitProposal registers p before propose hands it to Raft, so that it is completed even if the
+// store fails there. Raft refuses a leader's proposal only if too many bytes are unapplied.
+func (r *replica) submitProposal(p *proposal, propose func() error) {
+	r.proposals = append(r.proposals, p)
+	if propose() != nil {
+		r.failProposals(ErrOverloaded, func(other *proposal) bool { return other == p })
 		return
 	}
-	r.proposals = append(r.proposals, p)
 	r.host.metrics.entries.Inc()
 	r.markDirty()
 	r.wake()
 }
 
-// proposeCommands proposes a prefix of requests as one entry, and returns the remainder.
-func (r *replica) proposeCommands(requests []request) []request {
-	count, bodyLength := 0, 0
+// proposeCommands proposes a prefix of the queued requests as one entry.
+func (r *replica) proposeCommands() {
+	requests, count, bodyLength := r.queuedRequests, 0, 0
 	for count < len(requests) && requests[count].hostCommand == nil && bodyLength < maxEntryBytes {
 		bodyLength += binary.MaxVarintLen32 + len(requests[count].command)
 		count++
 	}
+	r.queuedRequests = requests[count:]
 	p := r.newProposal()
 	p.callbacks = make([]func(any, error), count)
 	data := makeEntryHeader(entryKindCommands, p.id, bodyLength)
@@ -64,8 +65,7 @@ func (r *replica) proposeCommands(requests []request) []request {
 		p.callbacks[i] = request.onResult
 	}
 	r.host.metrics.commands.Add(float64(count))
-	r.trackProposal(p, r.node.Propose(data))
-	return requests[count:]
+	r.submitProposal(p, func() error { return r.node.Propose(data) })
 }
 
 // proposeHostCommand proposes command; done may be nil.
@@ -77,14 +77,15 @@ func (r *replica) proposeHostCommand(command *pb.HostCommand, done func(any, err
 	body, err := command.MarshalVT()
 	failStoreOnError(err)
 	data := append(makeEntryHeader(entryKindHostCommand, p.id, len(body)), body...)
-	if reconfiguration := command.GetReconfiguration(); reconfiguration != nil {
+	r.submitProposal(p, func() error {
+		reconfiguration := command.GetReconfiguration()
+		if reconfiguration == nil {
+			return r.node.Propose(data)
+		}
 		change := makeConfChange(r.descriptor.Replicas, reconfiguration.Replicas)
 		change.Context = data
-		err = r.node.ProposeConfChange(change)
-	} else {
-		err = r.node.Propose(data)
-	}
-	r.trackProposal(p, err)
+		return r.node.ProposeConfChange(change)
+	})
 	r.drainReady()
 	r.leader.urgentIndex = r.log.lastIndex()
 }

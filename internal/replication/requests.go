@@ -137,14 +137,16 @@ func (r *replica) dispatchRequests() {
 		}
 	}
 	r.startReadRound(reads)
-	for requests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil }); len(requests) > 0; {
-		if first := requests[0]; first.hostCommand != nil {
+	r.queuedRequests = slices.DeleteFunc(requests, func(q request) bool { return q.onRead != nil })
+	for len(r.queuedRequests) > 0 {
+		if first := r.queuedRequests[0]; first.hostCommand != nil {
+			r.queuedRequests = r.queuedRequests[1:]
 			r.proposeHostCommand(first.hostCommand, first.onResult)
-			requests = requests[1:]
 		} else {
-			requests = r.proposeCommands(requests)
+			r.proposeCommands()
 		}
 	}
+	r.queuedRequests = nil
 }
 
 // getLeaderHint returns the node to which a client should turn, or 0.

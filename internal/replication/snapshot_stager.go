@@ -141,7 +141,7 @@ func (t *tableReplacer) commitReplacement() error {
 	t.closeWriter()
 	// An ingestion bypasses the WAL. The sync keeps it from surviving a crash that loses earlier
 	// unsynced batches, such as the deletion of an overlapping replica.
-	if err := errors.Join(t.err, t.store.database.LogData(nil, pebble.Sync), t.store.failure.get()); err != nil {
+	if err := errors.Join(t.err, t.store.sync()); err != nil {
 		return err
 	}
 	return errors.Join(t.store.database.Ingest(context.Background(), t.paths), t.store.failure.get())

@@ -94,6 +94,10 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 	}))
 	batch.descriptor = parent
 	r.commitHostCommand(entry, batch)
+	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
+		// The batch holds this replica's vote for itself, which must be durable before it leads.
+		failStoreOnError(h.store.sync())
+	}
 	h.config.FaultHook.Reach(PointSplitAfterApply)
 
 	// The children become visible first, so that Lookup finds an owner for every key at all times.

@@ -230,3 +230,26 @@ func TestSnapshotThatSkipsSplitDeletesRowsOfChildThatMovedAway(t *testing.T) {
 		requireEqual(t, "row count", c.countAllRows(5, rootGroupID), 10)
 	})
 }
+
+func TestRequestQueueIsBoundedWhileEventLoopIsBlocked(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		resume := c.pauseAt(replication.PointSplitBeforeApply, 1)
+		var requests sync.WaitGroup
+		requests.Go(func() { c.split(rootGroupID, makeChild(2, "m", 2)) })
+		c.WaitForLeader(2)
+		const queueLength, excessCount = 1 << 16, 10
+		var refusalCount atomic.Int64
+		for range queueLength + excessCount {
+			requests.Add(1)
+			c.Host(1).ReadIndexAsync(rootGroupID, func(err error) {
+				if errors.Is(err, replication.ErrOverloaded) {
+					refusalCount.Add(1)
+				}
+				requests.Done()
+			})
+		}
+		resume()
+		requests.Wait()
+		requireEqual(t, "refusal count", refusalCount.Load(), excessCount)
+	})
+}

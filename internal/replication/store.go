@@ -175,6 +175,11 @@ func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
 	return s.failure.get()
 }
 
+// sync makes all committed batches durable.
+func (s *store) sync() error {
+	return errors.Join(s.database.LogData(nil, pebble.Sync), s.failure.get())
+}
+
 // close closes the database. A corrupt one is moved aside, so that the next open starts empty.
 func (s *store) close() error {
 	cause := s.failure.get()
