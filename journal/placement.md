@@ -1,0 +1,64 @@
+# Placement: groups, allocation and rebalancing
+
+## Problem
+
+Three things pull on the assignment of slots to drives. Few groups keep the chance low that a site outage plus 150 drive failures makes anything unreadable. Many groups make balance fine-grained and rebuilds parallel. And no machine or rack should hold more of a group than it must.
+
+## Groups
+
+One greedy function chooses a drive for a slot, for creation, replacement and moves alike: the lowest spread penalty, then the lowest load per byte of capacity.
+
+- **Machine limit:** equal, `ceil(slots per site / machines)`.
+- **Rack limit:** proportional to the rack's capacity. An equal limit would give a rack with one machine half of its site's slots. That was rejected by reasoning, not built.
+- **Ties** are broken by a jitter that is redrawn after each assignment. Capacities differ by a few bytes, so without it the order would be fixed and the same drives would meet in every group.
+
+The first version was greedy only. Its tests failed: on 12 machines of 4 drives in 4 racks one drive had 9 slots in place of 8, and with 1 TB and 3 TB drives one had 11 in place of 12, because the last groups have no legal choice left. Running the rebalancer on the new, empty groups before they are published made every count exact in those tests.
+
+`tristore plan --nodes-per-site 300 --drives-per-node 10 --drive-size 1TB`, 100,000 trials, a site down and 150 drives failed:
+
+| Code | Groups | Real placement | Hypergeometric formula |
+| --- | --- | --- | --- |
+| 6+6 | 6,000 | 99.1% | 99.1% |
+| 12+12 | 3,000 | 9.01% | 9.14% |
+| 18+18 | 2,000 | 0.26%, with 1 and with 12 racks per site | 0.257% |
+
+So the spread constraints neither help nor hurt against independent failures. Creating 2,000 groups scans a site's drives for each of 72,000 slots and takes about 2 s, once; a heap was not worth a second code path.
+
+## Drains and rebalancing copy first
+
+Replacing a slot and letting repair refill it is the simplest move, and it lowers the margin of every extent in the group for as long as the copy takes. A move instead names a destination while the old drive stays in the group; each extent row records that it was copied; the drives are swapped when none is left. The price is that a moving group takes no new extents, so at most a quarter of the groups move at once. In the smallest cluster one machine is in every group.
+
+A wrong guess: the first version raised the generation at the start of a move and left the group active, since no drive changed yet. The sealer takes an active group's generation as proof that earlier ones are fenced, so that could have sealed an extent under a live writer. Moves now begin with a fence, and the state machine rejects a generation that rises in any other way.
+
+Load is stored bytes plus a tenth of a mean slot's capacity per slot. With bytes alone, a burst into a few groups of a nearly empty cluster would look like a gross imbalance and move data during the burst. The consequence is that a nearly empty cluster is balanced by slot count, not by bytes.
+
+New groups are created only after the moves end. Created first, they would all land on the new drives.
+
+## How even it gets
+
+`TestGrowthEvensOutBytes`: 48 drives per site filled to 70% through the real allocator, then growth. Largest deviation of a drive's fill from the mean:
+
+| Added per site | After the moves | After 10% more data | At 70% again | Bytes moved / minimum |
+| --- | --- | --- | --- | --- |
+| 3 drives | 8.9% | 4.0% | 3.5% | 0.95 |
+| 12 drives | 9.7% | 3.5% | 3.8% | 0.96 |
+| 24 drives | **13.0%** | 4.7% | 3.4% | 0.97 |
+| 48 drives | 5.7% | 5.2% | 5.7% | 1.00 |
+| 24 drives of twice the size | 4.1% | 6.7% | 6.3% | 1.01 |
+
+The target of 10% is missed right after growth by half: the mean is 5.33 slots, and a drive with 6 is 12.5% above it. The test first demanded 10% there, and now states this bound. Other ratios can be worse by the same arithmetic (a mean of 4.1 leaves a few drives with 5). More groups per drive would fix it and raise the outage risk in proportion; rewriting extents into other groups would cost an index update per object. Neither was built, because new writes close the gap.
+
+They did not at first. The allocator's cost is open extents on the group's drives, plus impaired slots, plus drive fill, plus group size. Deviation after 10% more data, in the five cases above, with no moves in between:
+
+| Fill weight | Fill excess that ends a writer's preference | Size weight | Deviations (%) |
+| --- | --- | --- | --- |
+| 10 | 0.03 | 1 | 11.1, 10.0, 6.4, 8.1, 9.3 |
+| 100 | 0.03 | 1 | 14.4, 13.7, 11.7, 13.0, 9.3 |
+| 10 | 0.005 | 1 | 11.1, 5.6, 5.0, 5.6, 7.4 |
+| 10 | 0.03 | 0.1 | 7.0, 5.3, 6.1, 15.9, 15.6 |
+| 100 | 0.005 | 1 | 11.7, 5.1, 5.6, 6.7, 7.4 |
+| 100 | 0.002 | 0.5 | 11.5, 5.1, 4.7, 3.0, 4.8 |
+
+The preference threshold was the gain; a higher fill weight alone made it worse, because writers stayed on the group that had been emptiest. The chosen values are 100 (clamped, so that empty drives cannot attract every writer or outweigh a dead drive), 0.005 and 0.5. The first table also lets the rebalancer run after the writes, as it does in a cluster.
+
+Concurrent extents are not on disjoint drives, as first assumed: 4 groups of 12 on 120 drives already overlapped. The allocator only minimizes the overlap; 10 groups use at least 90 drives, where random ones would use 78.
