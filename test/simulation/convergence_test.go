@@ -158,8 +158,8 @@ func (s *simulation) checkDataRedundancy() error {
 	}
 	var query cluster.ExtentQuery
 	for _, group := range clusterMap.Groups {
-		if online := cluster.SelectSlots(group, clusterMap.IsDriveOnline); online.Count() != len(group.DriveIds) || group.State == clusterpb.Group_FENCING {
-			return fmt.Errorf("group %d is %v with online slots %v", group.Id, group.State, online)
+		if online := cluster.SelectSlots(group, clusterMap.IsDriveOnline); online.Count() != len(group.DriveIds) || group.State == clusterpb.Group_FENCING || group.Move != nil {
+			return fmt.Errorf("group %d is %v with online slots %v and move %v", group.Id, group.State, online, group.Move)
 		}
 		query.GroupIDs = append(query.GroupIDs, group.Id)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/extent"
@@ -77,6 +78,9 @@ func drawSchedule(j *injector, random *rand.Rand) *schedule {
 	}
 	for range random.IntN(10) {
 		s.addTrigger()
+	}
+	if random.IntN(5) == 0 {
+		s.addDrain()
 	}
 	if random.IntN(3) > 0 {
 		s.addDataLoss()
@@ -235,20 +239,42 @@ func (s *schedule) addIndexErrors() {
 }
 
 func (s *schedule) addSplit() {
-	requester := s.drawNode()
 	var keys []index.Key
 	for range 1 + s.random.IntN(3) {
 		keys = append(keys, index.Key{BucketID: s.cluster.BucketID, Name: formatKey(s.random.IntN(4 * overwrittenKeyCount))})
 	}
+	s.addRequest(func(ctx context.Context, requester *node.Node) error { return requester.Index.Split(ctx, keys) }, "split at %v", keys)
+}
+
+// addDrain moves the slots of one drive to the other drives of its site.
+func (s *schedule) addDrain() {
+	path := choose(s.random, s.cluster.Config.Nodes[s.drawStorageNode(isAnyNode)].Drives...)
+	s.addRequest(func(ctx context.Context, requester *node.Node) error {
+		return requester.Control.ChangeMap(ctx, func(current *cluster.Map) (*clusterpb.MapUpdate, error) {
+			for _, entity := range current.Drives {
+				if entity.Path == path && entity.State == clusterpb.Drive_ACTIVE {
+					draining := entity.CloneVT()
+					draining.State = clusterpb.Drive_DRAINING
+					return &clusterpb.MapUpdate{Drives: []*clusterpb.Drive{draining}}, nil
+				}
+			}
+			return nil, nil
+		})
+	}, "drain %s", path)
+}
+
+// addRequest sends an operator's request through a random node. The faults may prevent it.
+func (s *schedule) addRequest(send func(context.Context, *node.Node) error, format string, arguments ...any) {
+	index := s.drawNode()
 	s.add(s.drawOffset(), func() {
-		if running := s.cluster.Node(requester); running != nil {
+		if requester := s.cluster.Node(index); requester != nil {
 			s.injector.background.Go(func() {
 				ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 				defer cancel()
-				_ = running.Index.Split(ctx, keys) // faults may prevent it
+				_ = send(ctx, requester)
 			})
 		}
-	}, "split at %v", keys)
+	}, format, arguments...)
 }
 
 // addTrigger crashes or pauses the node that next reaches a fault point.
