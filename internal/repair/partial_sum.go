@@ -44,21 +44,24 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
 }
 
-// selectSources returns up to k of candidates: all that are in the site of slot, and then as few other
-// sites as possible, because each costs one inter-site transfer. The choice within a site is random.
-func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) (sources erasure.SlotSet) {
+// selectSources returns k of candidates, from the site of slot and as few other sites as possible,
+// because each of those costs one inter-site transfer. Among those sites the choice is uniform, which
+// spreads the reads over all of their drives.
+func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) erasure.SlotSet {
 	local := erasure.SlotSite(slot)
-	sites := [erasure.SiteCount]erasure.SlotSet{candidates.InSite(local), candidates.InSite((local + 1) % erasure.SiteCount), candidates.InSite((local + 2) % erasure.SiteCount)}
-	neededCount := geometry.DataShards() - sites[0].Count()
-	if sites[2].Count() >= neededCount && (sites[1].Count() < neededCount || rand.IntN(2) == 0) {
-		sites[1], sites[2] = sites[2], sites[1]
+	first, second := (local+1)%erasure.SiteCount, (local+2)%erasure.SiteCount
+	if rand.IntN(2) == 0 {
+		first, second = second, first
 	}
-	for _, site := range sites {
-		slots := slices.Collect(site.All())
-		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-		sources |= erasure.SlotSetOf(slots[:min(len(slots), geometry.DataShards()-sources.Count())]...)
+	for _, pool := range []erasure.SlotSet{candidates.InSite(local), candidates.OutsideSite(first), candidates.OutsideSite(second)} {
+		if geometry.Margin(pool) >= 0 {
+			candidates = pool
+			break
+		}
 	}
-	return sources
+	slots := slices.Collect(candidates.All())
+	rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	return erasure.SlotSetOf(slots[:geometry.DataShards()]...)
 }
 
 // decodeWindow fills blocks from partial sums. It avoids the slots that are marked missing if it can,
@@ -66,8 +69,10 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
 	for ctx.Err() == nil {
 		candidates := r.findReachableSlots().Without(r.slot) &^ r.failedSources
-		if intact := candidates &^ r.missing; r.geometry.Margin(intact) >= 0 {
-			candidates = intact
+		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources} {
+			if r.geometry.Margin(candidates&^avoided) >= 0 {
+				candidates &^= avoided
+			}
 		}
 		if r.geometry.Margin(candidates) < 0 {
 			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
@@ -116,7 +121,8 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 			case failedSources != 0:
 				failed |= failedSources
 			case err != nil || len(sum.Bytes) != len(blocks):
-				failed |= failedWithNode
+				// If the site is dark, trying its other nodes would cost one connection timeout each.
+				failed, r.suspectedSources = failed|failedWithNode, r.suspectedSources|r.online.InSite(site)
 			default:
 				subtle.XORBytes(blocks, blocks, sum.Bytes)
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
@@ -16,6 +17,9 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
+// timeSlice is how long a rebuild waits or runs before the maintainer computes its priority again.
+const timeSlice = 3 * time.Second
+
 // rebuild completes one shard file on a drive of this node. It takes each unit from the cheapest version
 // that passes verification: the file itself, which makes it resumable; the slot's present drive, during
 // a move; partial sums; and finally the valid blocks of all slots.
@@ -25,9 +29,10 @@ type rebuild struct {
 	blockCount  uint32
 	missing     erasure.SlotSet
 	response    repairpb.RebuildResponse
+	isEnding    bool // The time slice is over.
 
-	existing, copied, decoded unitReader
-	sources, failedSources    erasure.SlotSet
+	existing, copied, decoded                unitReader
+	sources, failedSources, suspectedSources erasure.SlotSet
 
 	// pending holds verified units that start at pendingBlock and are not written yet.
 	pending      *buffer.Buffer
@@ -39,8 +44,10 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if err != nil {
 		return nil, err
 	}
-	if err := s.rebuildLimit.acquire(ctx, t.Priority); err != nil {
-		return nil, err
+	admission, cancel := context.WithTimeout(ctx, timeSlice)
+	defer cancel()
+	if s.rebuildLimit.acquire(admission, t.Priority) != nil {
+		return &repairpb.RebuildResponse{NextBlock: request.FirstBlock}, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
 	r := &rebuild{target: t, blockCount: request.BlockCount, missing: erasure.SlotSet(request.MissingSlots), destination: drive.Shard{
@@ -59,8 +66,11 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	}
 	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
 	defer r.releaseBuffers()
-	if err := r.rebuildUnits(ctx); err != nil {
+	if err := r.rebuildUnits(ctx, request.FirstBlock); err != nil {
 		return nil, fmt.Errorf("rebuild %v: %w", r.destination, err)
+	}
+	if r.response.NextBlock < r.blockCount {
+		return &r.response, nil
 	}
 	return &r.response, s.drives.Trim(ctx, r.destination, r.blockCount)
 }
@@ -83,8 +93,15 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 	return reader
 }
 
-func (r *rebuild) rebuildUnits(ctx context.Context) error {
-	for position := uint32(0); position < r.blockCount; {
+// rebuildUnits proceeds from position until the end of the file or of the time slice.
+func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
+	for endTime := time.Now().Add(timeSlice); position < r.blockCount; {
+		if !time.Now().Before(endTime) {
+			// Finish the units that were decoded already, in whole or in part, and read no further ahead.
+			if r.isEnding = true; position >= r.decoded.getBufferEnd() {
+				break
+			}
+		}
 		unit, err := r.existing.readUnit(ctx, position, r.blockCount)
 		nextPosition := position + uint32(len(unit)/drive.BlockSize)
 		if err != nil {
@@ -99,6 +116,7 @@ func (r *rebuild) rebuildUnits(ctx context.Context) error {
 		}
 		position = nextPosition
 	}
+	r.response.NextBlock = position
 	return r.writePending(ctx)
 }
 
@@ -106,6 +124,9 @@ func (r *rebuild) rebuildUnits(ctx context.Context) error {
 func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uint32, error) {
 	// A reader reads ahead only as far as the cheaper ones are known to lack blocks.
 	gapEnd := r.existing.findGapEnd(position, r.blockCount)
+	if r.isEnding {
+		gapEnd = position
+	}
 	for _, reader := range []*unitReader{&r.copied, &r.decoded} {
 		if unit, err := reader.readUnit(ctx, position, gapEnd); err == nil {
 			return unit, position + uint32(len(unit)/drive.BlockSize), nil

@@ -2,14 +2,18 @@ package repair
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/repair/repairpb"
 )
 
 func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
@@ -110,7 +114,9 @@ func TestRebuildResumesAfterPowerLossOfDestination(t *testing.T) {
 func TestWrongSourceWithValidTrailersIsNotPropagated(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
+		// Every choice of six sources in two sites includes one of these slots.
 		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2)
+		f.falsifyBlock(stored, 6, stored.stripes[1].StripeBlock+1)
 		f.replaceSlots(1, 0)
 		f.requireRestored(stored, 0)
 	})
@@ -161,6 +167,30 @@ func TestLowestMarginIsRepairedFirst(t *testing.T) {
 		f.waitUntil("the weakest extent gains a shard", func() bool { return erasure.SlotSet(f.getRow(weakest).MissingSlots).Count() < 2 })
 		if waiting := slices.DeleteFunc(extents, func(other *storedExtent) bool { return f.getRow(other).MissingSlots == 0 }); len(waiting) < 15 {
 			f.Errorf("%d extents were still degraded when the weakest was repaired, expected at least 15", len(waiting))
+		}
+	})
+}
+
+func TestRunningRebuildGainsPriorityWhenSiteGoesDark(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 8)...)
+		f.replaceSlots(1, 0)
+		for _, node := range f.Nodes {
+			node.Throttled.SetSpeed(drivefs.Speed{BytesPerSecond: 1 << 19})
+		}
+		f.pauseAt(PointAfterWrite)()
+		f.cutOffSite(2)
+		var latestClass atomic.Uint32
+		destination := f.FindNode(stored.Id, 0)
+		rebuildMethod.Handle(destination.Transport, func(ctx context.Context, request *repairpb.RebuildRequest) (*repairpb.RebuildResponse, error) {
+			if request.FirstBlock > 0 {
+				latestClass.Store(request.Target.Class)
+			}
+			return f.services[destination.ID].handleRebuild(ctx, request)
+		})
+		f.requireRestored(stored, 0)
+		if written, _ := f.sumBytes(); drive.Class(latestClass.Load()) != drive.ClassRepairCritical || written != len(stored.shards[0]) {
+			f.Errorf("continued in class %v and wrote %d bytes, expected critical repair and %d", drive.Class(latestClass.Load()), written, len(stored.shards[0]))
 		}
 	})
 }

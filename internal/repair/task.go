@@ -69,42 +69,67 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	// Extents start at different slots, so that all replaced drives of a group are written at once.
 	t.slot = slots[(uint64(failureCount%stepCount)+row.Id)%uint64(len(slots))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
-	available := t.online &^ missing
-	t.priority = int32(geometry.Margin(available))
-	switch {
-	case geometry.Margin(available) <= max(geometry.DataShards()/6, 1):
-		t.class = drive.ClassRepairCritical
-	case !geometry.IsDurable(available):
-		t.class = drive.ClassRepairUrgent
-	}
+	t.priority, t.class = computeUrgency(row, t.online)
 	return t
 }
 
-func (t *task) buildRequest(clusterMap *cluster.Map) *repairpb.RebuildRequest {
+// computeUrgency returns the priority and the class of a rebuild.
+func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
+	geometry, available := erasure.Geometry(row.Geometry), online&^erasure.SlotSet(row.MissingSlots)
+	switch margin := int32(geometry.Margin(available)); {
+	case int(margin) <= max(geometry.DataShards()/6, 1):
+		return margin, drive.ClassRepairCritical
+	case !geometry.IsDurable(available):
+		return margin, drive.ClassRepairUrgent
+	default:
+		return margin, drive.ClassRepair
+	}
+}
+
+// buildRequest takes the sources and the urgency from the current map, and not from the time of planning.
+func (t *task) buildRequest(clusterMap *cluster.Map, firstBlock uint32) *repairpb.RebuildRequest {
+	online, priority, class := findOnlineSlots(clusterMap, t.group), t.priority, t.class
+	if !t.isCopy {
+		priority, class = computeUrgency(t.row, online)
+	}
 	target := &repairpb.Target{
-		ExtentId: t.row.Id, Geometry: t.row.Geometry, Slot: uint32(t.slot), Class: uint32(t.class), Priority: t.priority,
+		ExtentId: t.row.Id, Geometry: t.row.Geometry, Slot: uint32(t.slot), Class: uint32(class), Priority: priority,
 		DriveIds: make([]uint64, len(t.group.DriveIds)), NodeIds: make([]uint32, len(t.group.DriveIds)),
 	}
-	for slot := range t.online.All() {
+	for slot := range online.All() {
 		address := drive.LocateDrive(clusterMap, t.group.DriveIds[slot])
 		target.DriveIds[slot], target.NodeIds[slot] = address.DriveID, address.NodeID
 	}
 	return &repairpb.RebuildRequest{
 		Target: target, DestinationDriveId: t.destination.DriveID, GroupGeneration: t.group.Generation,
-		BlockCount: t.row.BlockCount, MissingSlots: t.row.MissingSlots,
+		FirstBlock: firstBlock, BlockCount: t.row.BlockCount, MissingSlots: t.row.MissingSlots,
 	}
+}
+
+// rebuildShard calls the destination once per time slice, and returns the total of the responses.
+func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildResponse, error) {
+	total := &repairpb.RebuildResponse{}
+	if !erasure.Geometry(t.row.Geometry).Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
+		return total, nil
+	}
+	for total.NextBlock < t.row.BlockCount {
+		response, err := rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map(), total.NextBlock))
+		if err != nil {
+			return nil, err
+		}
+		total.NextBlock, total.HasLostStripe = response.NextBlock, total.HasLostStripe || response.HasLostStripe
+		total.UndecodableBlockCount += response.UndecodableBlockCount
+	}
+	return total, nil
 }
 
 // runTask returns the extent's new row, or nil if it no longer exists.
 func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
-	geometry, response := erasure.Geometry(t.row.Geometry), &repairpb.RebuildResponse{}
-	if geometry.Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
-		var err error
-		if response, err = rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map())); err != nil {
-			return t.row, err
-		}
+	response, err := s.rebuildShard(ctx, t)
+	if err != nil {
+		return t.row, err
 	}
 	s.config.Hook.Reach(PointBeforeRecord)
 	modify := func(row *clusterpb.Extent) bool { return t.recordCompletion(s.config.Source.Map(), row) }

@@ -50,6 +50,7 @@ func (o *observer) close() {
 type progress struct {
 	hasData                  map[uint32]bool // By group ID.
 	extentCount, storedBytes uint64
+	deletedSlotCount         int
 	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt.
 	pendingBytes uint64
 	// fencedExtentCount is the number of open extents in groups with a deleted drive.
@@ -70,6 +71,7 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 	p := progress{hasData: map[uint32]bool{}, marginCounts: map[int]uint64{}}
 	for _, summary := range status.Groups {
 		deleted := cluster.SelectSlots(clusterMap.Groups[summary.GroupId], func(driveID uint64) bool { return isDeleted[driveID] })
+		p.deletedSlotCount += deleted.Count()
 		if cluster.CountSlotBlocks(summary) > 0 {
 			p.hasData[summary.GroupId] = true
 		}

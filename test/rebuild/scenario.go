@@ -27,6 +27,8 @@ import (
 )
 
 const (
+	writtenBytesMetric = "tristore_repair_written_bytes_total"
+
 	stoppedSite      = 2
 	progressInterval = 500 * time.Millisecond
 	maxFillBytes     = 1 << 30
@@ -41,6 +43,24 @@ type scenario struct {
 	observer  *observer
 	history   bytes.Buffer
 	isDeleted map[uint64]bool
+	samples   []sample
+}
+
+// sample is the number of bytes that had been rebuilt at some time.
+type sample struct {
+	time         time.Time
+	writtenBytes float64
+}
+
+// logSteadyRate logs the rate between 10% and 90% of the bytes, which excludes the start and the tail.
+func logSteadyRate(samples []sample) {
+	findSample := func(share float64) sample {
+		return samples[slices.IndexFunc(samples, func(s sample) bool { return s.writtenBytes >= share*samples[len(samples)-1].writtenBytes })]
+	}
+	if len(samples) > 0 {
+		first, last := findSample(0.1), findSample(0.9)
+		log.Printf("from 10%% to 90%% of the bytes: %.1f MB/s", (last.writtenBytes-first.writtenBytes)/1e6/last.time.Sub(first.time).Seconds())
+	}
 }
 
 func (s *scenario) run(ctx context.Context) error {
@@ -253,9 +273,10 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 	if err != nil {
 		return err
 	}
-	written, duration := totals["tristore_repair_written_bytes_total"], endTime.Sub(firstTime)
+	written, duration := totals[writtenBytesMetric], endTime.Sub(firstTime)
 	log.Printf("rebuilt %.0f MB in %.1f s (%.1f MB/s); %.2f inter-site bytes per byte; %.0f failed attempts", written/1e6, duration.Seconds(),
 		written/1e6/duration.Seconds(), totals["tristore_repair_inter_site_bytes_total"]/written, totals["tristore_repair_failures_total"])
+	logSteadyRate(s.samples)
 	if s.diskSlowdown > 0 {
 		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
 	}
@@ -268,12 +289,12 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 	return nil
 }
 
-// followRepair returns the last time before any shard was rebuilt, and the time at which all were.
+// followRepair returns the last time before control replaced a drive, and the time at which all shards were rebuilt.
 func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	var previous progress
-	hasStarted := false
+	hasStarted, maxDeletedSlotCount := false, 0
 	for firstTime = time.Now(); ; time.Sleep(progressInterval) {
 		p, err := s.observer.measureProgress(ctx, s.isDeleted)
 		if err != nil {
@@ -282,14 +303,22 @@ func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Ti
 		if p.pendingBytes != previous.pendingBytes {
 			log.Printf("%d kB pending; extents by margin: %v", p.pendingBytes/1e3, p.marginCounts)
 		}
+		if s.putRate == 0 { // Reading the metrics of every node would disturb the clients.
+			totals, err := sumMetrics(ctx, s.listNodes(false))
+			if err != nil {
+				return firstTime, endTime, err
+			}
+			s.samples = append(s.samples, sample{time.Now(), totals[writtenBytesMetric]})
+		}
 		if !hasStarted && p.pendingBytes < previous.pendingBytes {
 			if hasStarted = true; s.timing == timingMidRebuild {
 				if err := s.signalStoppedSite(syscall.SIGSTOP); err != nil {
 					return firstTime, endTime, err
 				}
 			}
-		} else if !hasStarted {
-			firstTime = time.Now()
+		}
+		if p.deletedSlotCount >= maxDeletedSlotCount && !hasStarted {
+			firstTime, maxDeletedSlotCount = time.Now(), p.deletedSlotCount
 		}
 		if previous = p; p.pendingBytes == 0 && endTime.IsZero() {
 			endTime = time.Now()

@@ -123,6 +123,7 @@ type RebuildRequest struct {
 	GroupGeneration    uint64                 `protobuf:"varint,3,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"`
 	BlockCount         uint32                 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	MissingSlots       uint64                 `protobuf:"varint,5,opt,name=missing_slots,json=missingSlots,proto3" json:"missing_slots,omitempty"`
+	FirstBlock         uint32                 `protobuf:"varint,6,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"` // Zero, or next_block of the previous response.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -192,9 +193,19 @@ func (x *RebuildRequest) GetMissingSlots() uint64 {
 	return 0
 }
 
+func (x *RebuildRequest) GetFirstBlock() uint32 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
 type RebuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Blocks that the answering drives cannot decode. If it is zero, the file is complete and synced.
+	// The blocks from first_block to next_block are verified and synced, apart from the undecodable ones.
+	// A call ends after a few seconds, so that the next one can have another priority and other sources.
+	NextBlock uint32 `protobuf:"varint,3,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
+	// Blocks that the answering drives cannot decode.
 	UndecodableBlockCount uint32 `protobuf:"varint,1,opt,name=undecodable_block_count,json=undecodableBlockCount,proto3" json:"undecodable_block_count,omitempty"`
 	HasLostStripe         bool   `protobuf:"varint,2,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"` // Some of them cannot be decoded even if all drives answer.
 	unknownFields         protoimpl.UnknownFields
@@ -229,6 +240,13 @@ func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RebuildResponse.ProtoReflect.Descriptor instead.
 func (*RebuildResponse) Descriptor() ([]byte, []int) {
 	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RebuildResponse) GetNextBlock() uint32 {
+	if x != nil {
+		return x.NextBlock
+	}
+	return 0
 }
 
 func (x *RebuildResponse) GetUndecodableBlockCount() uint32 {
@@ -379,15 +397,19 @@ const file_internal_repair_repairpb_repair_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\rR\x05class\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\x11R\bpriority\"\xe4\x01\n" +
+	"\bpriority\x18\a \x01(\x11R\bpriority\"\x85\x02\n" +
 	"\x0eRebuildRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x120\n" +
 	"\x14destination_drive_id\x18\x02 \x01(\x06R\x12destinationDriveId\x12)\n" +
 	"\x10group_generation\x18\x03 \x01(\x04R\x0fgroupGeneration\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\rR\n" +
 	"blockCount\x12#\n" +
-	"\rmissing_slots\x18\x05 \x01(\x04R\fmissingSlots\"q\n" +
-	"\x0fRebuildResponse\x126\n" +
+	"\rmissing_slots\x18\x05 \x01(\x04R\fmissingSlots\x12\x1f\n" +
+	"\vfirst_block\x18\x06 \x01(\rR\n" +
+	"firstBlock\"\x90\x01\n" +
+	"\x0fRebuildResponse\x12\x1d\n" +
+	"\n" +
+	"next_block\x18\x03 \x01(\rR\tnextBlock\x126\n" +
 	"\x17undecodable_block_count\x18\x01 \x01(\rR\x15undecodableBlockCount\x12&\n" +
 	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\"\xcc\x01\n" +
 	"\x11PartialSumRequest\x12/\n" +

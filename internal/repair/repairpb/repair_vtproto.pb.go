@@ -61,6 +61,7 @@ func (m *RebuildRequest) CloneVT() *RebuildRequest {
 	r.GroupGeneration = m.GroupGeneration
 	r.BlockCount = m.BlockCount
 	r.MissingSlots = m.MissingSlots
+	r.FirstBlock = m.FirstBlock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +78,7 @@ func (m *RebuildResponse) CloneVT() *RebuildResponse {
 		return (*RebuildResponse)(nil)
 	}
 	r := new(RebuildResponse)
+	r.NextBlock = m.NextBlock
 	r.UndecodableBlockCount = m.UndecodableBlockCount
 	r.HasLostStripe = m.HasLostStripe
 	if len(m.unknownFields) > 0 {
@@ -198,6 +200,9 @@ func (this *RebuildRequest) EqualVT(that *RebuildRequest) bool {
 	if this.MissingSlots != that.MissingSlots {
 		return false
 	}
+	if this.FirstBlock != that.FirstBlock {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -218,6 +223,9 @@ func (this *RebuildResponse) EqualVT(that *RebuildResponse) bool {
 		return false
 	}
 	if this.HasLostStripe != that.HasLostStripe {
+		return false
+	}
+	if this.NextBlock != that.NextBlock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -398,6 +406,11 @@ func (m *RebuildRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstBlock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBlock))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MissingSlots != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlots))
 		i--
@@ -461,6 +474,11 @@ func (m *RebuildResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextBlock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBlock))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.HasLostStripe {
 		i--
@@ -638,6 +656,9 @@ func (m *RebuildRequest) SizeVT() (n int) {
 	if m.MissingSlots != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlots))
 	}
+	if m.FirstBlock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBlock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -653,6 +674,9 @@ func (m *RebuildResponse) SizeVT() (n int) {
 	}
 	if m.HasLostStripe {
 		n += 2
+	}
+	if m.NextBlock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBlock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1096,6 +1120,25 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBlock", wireType)
+			}
+			m.FirstBlock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstBlock |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1186,6 +1229,25 @@ func (m *RebuildResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostStripe = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBlock", wireType)
+			}
+			m.NextBlock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBlock |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
