@@ -100,7 +100,18 @@ func (s *scenario) run(ctx context.Context) error {
 	if err := s.measureRepair(ctx, startRepair); err != nil {
 		return errors.Join(readBackErr, err)
 	}
-	return errors.Join(readBackErr, s.setDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}), s.checkReadBack(ctx))
+	if err := s.setDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}); err != nil {
+		return err
+	}
+	if readBackErr = errors.Join(readBackErr, s.checkReadBack(ctx)); readBackErr == nil {
+		return nil
+	}
+	// Show whether the objects were lost, or only unreadable during the outage.
+	if err := s.signalStoppedSite(syscall.SIGCONT); err != nil {
+		return err
+	}
+	time.Sleep(2 * settleTime)
+	return errors.Join(readBackErr, s.checkReadBack(ctx))
 }
 
 // preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
