@@ -56,7 +56,7 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	if err := h.executeHostCommand(ctx, groupID, command); err != nil {
 		return ConsistencyReport{}, err
 	}
-	digests, index := h.collectChecksums(ctx, descriptor, results)
+	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
 	for _, digest := range digests {
 		if hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
 			return r.repairMinority(descriptor, digests, digest, index), nil
@@ -68,7 +68,13 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 
 // collectChecksums returns digests by replica ID. Once a majority has reported, the others get as
 // long again, because a replica that skips the request through a snapshot never reports.
-func (h *Host) collectChecksums(ctx context.Context, descriptor *Descriptor, results <-chan checksumResult) (digests map[uint64]string, index uint64) {
+// It runs outside the event loop.
+func (r *replica) collectChecksums(
+	ctx context.Context, descriptor *Descriptor, checkID uint64, results <-chan checksumResult,
+) (digests map[uint64]string, index uint64) {
+	h := r.host
+	reminders := time.NewTicker(retryTicks * tickInterval)
+	defer reminders.Stop()
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
@@ -78,6 +84,14 @@ func (h *Host) collectChecksums(ctx context.Context, descriptor *Descriptor, res
 			digests[result.replicaID], index = result.digest, result.index
 			if graceEnd == nil && hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] != "" }) {
 				graceEnd = time.After(max(time.Since(startTime), minChecksumGrace))
+			}
+		case <-reminders.C:
+			for _, member := range descriptor.Replicas {
+				if digests[member.ReplicaId] == "" {
+					h.inbox.postTask(func() {
+						r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_REMINDER, Nonce: checkID})
+					})
+				}
 			}
 		case <-graceEnd:
 			return digests, index
@@ -133,6 +147,7 @@ func (r *replica) startChecksum(request *pb.ChecksumRequest) {
 		h.inbox.postTask(func() {
 			h.runningChecksumCount--
 			if err == nil { // otherwise the store has failed or is closing
+				r.lastChecksumResult = result
 				r.deliver(request.RequesterReplicaId, result)
 			}
 		})

@@ -89,11 +89,11 @@ func (r *replica) campaign() {
 }
 
 // probeMembers asks whichever member leads to announce itself.
-func (r *replica) probeMembers() {
-	for _, member := range r.descriptor.Replicas {
-		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
-	}
-}
+func (r *replica) probeMembers() { r.broadcast(pb.MessageKind_KIND_PROBE) }
+
+// announceResignation reaches the followers that the next leader cannot: they would trust this
+// replica for as long as its store is live, and never learn that the group has removed them.
+func (r *replica) announceResignation() { r.broadcast(pb.MessageKind_KIND_RESIGNATION) }
 
 // prepareForVoteRequest decides, before Raft sees a vote request, whether to abandon the leader.
 func (r *replica) prepareForVoteRequest(request *pb.Message) {

@@ -162,3 +162,12 @@ func TestChildRemovedAndAddedBeforeSplitApplies(t *testing.T) {
 		c.requireConvergence(rootGroupID, 2)
 	})
 }
+
+// Node 5 hears nothing from the next leader or about its own removal, and its leader's store stays live.
+func TestReplicaRemovedBehindPartitionIsCollected(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
+		c.Network.Partition([]uint32{5}, c.ListNodeIDs()[9:])
+		c.setCell(rootGroupID, 1)
+		c.WaitUntil("node 5 has no replica", func() bool { return len(c.Host(5).ListReplicas()) == 0 })
+	})
+}

@@ -45,6 +45,13 @@ func (r *replica) send(toReplicaID uint64, message *pb.Message) {
 	}
 }
 
+// broadcast sends a message without fields to all other members.
+func (r *replica) broadcast(kind pb.MessageKind) {
+	for _, member := range r.descriptor.Replicas {
+		r.send(member.ReplicaId, &pb.Message{Kind: kind})
+	}
+}
+
 func (h *Host) reply(nodeID uint32, request, response *pb.Message) {
 	response.GroupId, response.FromReplicaId, response.ToReplicaId = request.GroupId, request.ToReplicaId, request.FromReplicaId
 	h.queueMessage(nodeID, response)
@@ -145,6 +152,14 @@ func (r *replica) handleMessage(message *pb.Message) {
 		r.handleChecksumResult(message)
 	case pb.MessageKind_KIND_DIVERGED:
 		r.markDiverged()
+	case pb.MessageKind_KIND_RESIGNATION:
+		if message.FromReplicaId == r.leaderID {
+			r.suspectLeader()
+		}
+	case pb.MessageKind_KIND_CHECKSUM_REMINDER:
+		if r.lastChecksumResult.GetNonce() == message.Nonce {
+			r.send(message.FromReplicaId, r.lastChecksumResult.CloneVT())
+		}
 	}
 }
 

@@ -100,6 +100,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 	}
 	if wasLeader {
+		r.announceResignation()
 		r.failReads(r.makeNotLeaderError())
 	}
 	r.wake()

@@ -83,6 +83,7 @@ type replica struct {
 	snapshotRetryTicks   map[uint64]uint64
 	runningSnapshotCount int
 	checksumResults      map[uint64]chan<- checksumResult
+	lastChecksumResult   *pb.Message
 
 	isDirty, isAwake bool
 }
@@ -213,6 +214,9 @@ func (r *replica) startNode() {
 // freeze stops the replica, and calls onIdle once nothing else reads or writes its keys.
 func (r *replica) freeze(onIdle func()) {
 	r.published.Store(nil)
+	if r.leader != nil {
+		r.announceResignation()
+	}
 	r.isFrozen, r.onIdle = true, onIdle
 	r.node, r.leader, r.candidacy, r.committedEntries = nil, nil, nil, nil
 	r.abandonRequests(r.makeNotLeaderError())

@@ -100,3 +100,17 @@ func TestDivergedReplicaIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestLostChecksumResultIsRequestedAgain(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Network.PartitionOneWay([]uint32{5}, []uint32{1})
+		time.AfterFunc(300*time.Millisecond, func() {
+			c.Network.ResetConnections(5)
+			c.Network.Heal()
+		})
+		c.put("key", "a")
+		report, err := c.Host(1).CheckConsistency(t.Context(), rootGroupID)
+		requireNoError(t, err)
+		requireEqual(t, "matching node count", len(report.MatchingNodeIDs), 9)
+	})
+}

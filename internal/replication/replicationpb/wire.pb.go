@@ -49,6 +49,10 @@ const (
 	MessageKind_KIND_CHECKSUM_RESULT MessageKind = 10
 	// The recipient's rows differed from the majority's.
 	MessageKind_KIND_DIVERGED MessageKind = 11
+	// The sender no longer leads.
+	MessageKind_KIND_RESIGNATION MessageKind = 12
+	// Asks for the result of the check with the ID in nonce again.
+	MessageKind_KIND_CHECKSUM_REMINDER MessageKind = 13
 )
 
 // Enum value maps for MessageKind.
@@ -66,6 +70,8 @@ var (
 		9:  "KIND_DESCRIPTOR_NOTICE",
 		10: "KIND_CHECKSUM_RESULT",
 		11: "KIND_DIVERGED",
+		12: "KIND_RESIGNATION",
+		13: "KIND_CHECKSUM_REMINDER",
 	}
 	MessageKind_value = map[string]int32{
 		"KIND_RAFT":                 0,
@@ -80,6 +86,8 @@ var (
 		"KIND_DESCRIPTOR_NOTICE":    9,
 		"KIND_CHECKSUM_RESULT":      10,
 		"KIND_DIVERGED":             11,
+		"KIND_RESIGNATION":          12,
+		"KIND_CHECKSUM_REMINDER":    13,
 	}
 )
 
@@ -845,7 +853,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xb1\x02\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xe3\x02\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -860,7 +868,9 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x16KIND_DESCRIPTOR_NOTICE\x10\t\x12\x18\n" +
 	"\x14KIND_CHECKSUM_RESULT\x10\n" +
 	"\x12\x11\n" +
-	"\rKIND_DIVERGED\x10\vBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\rKIND_DIVERGED\x10\v\x12\x14\n" +
+	"\x10KIND_RESIGNATION\x10\f\x12\x1a\n" +
+	"\x16KIND_CHECKSUM_REMINDER\x10\rBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_wire_proto_rawDescOnce sync.Once
