@@ -62,7 +62,7 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	c.requireSuccess(err)
 	t.Cleanup(release)
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Layout:        devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), Settings: settings},
+		Layout:        devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings},
 		DataDirectory: c.directory,
 		Executable:    executable,
 		OnNodeExit: func(name string, state *os.ProcessState) {
@@ -141,7 +141,9 @@ func listNames(members []*member) (names []string) {
 
 func listEndpoints(members []*member) (endpoints []string) {
 	for _, m := range members {
-		endpoints = append(endpoints, m.Endpoint)
+		if m.Endpoint != "" {
+			endpoints = append(endpoints, m.Endpoint)
+		}
 	}
 	return endpoints
 }

@@ -107,8 +107,11 @@ func (c *testCluster) verifyConvergence() {
 	if audit.DanglingCount > 0 || audit.KeyCount == 0 {
 		c.requireSuccess(fmt.Errorf("audit %+v, expected keys and no dangling entry", audit))
 	}
-	c.logEvent("converged: %d keys in %d ranges, %d valid shard files", audit.KeyCount,
-		len(callAdmin(c, adminapi.ListRanges, adminapi.Empty{}).Ranges), len(c.listShardFiles()))
+	rangeCounts := map[uint32]int{}
+	for _, described := range callAdmin(c, adminapi.ListRanges, adminapi.Empty{}).Ranges {
+		rangeCounts[described.Cell]++
+	}
+	c.logEvent("converged: %d keys, ranges by cell %v, %d valid shard files", audit.KeyCount, rangeCounts, len(c.listShardFiles()))
 }
 
 // verifyNoOrphans deletes every key, and requires that all shard files disappear.

@@ -17,6 +17,7 @@ var (
 	fullSize      = flag.Bool("faults.full", false, "run the scenarios at full size, and check P4 from the first instant of each outage")
 	scheduleCount = flag.Int("faults.schedules", 0, "number of random fault schedules to run")
 	firstSeed     = flag.Uint64("faults.seed", 1, "seed of the first random fault schedule")
+	cellCount     = flag.Int("faults.cells", 1, "number of index cells; with 2, index-only nodes are added and ranges move between cells")
 	workDirectory = flag.String("faults.directory", "", "parent of the clusters' directories, in which those of failed tests are kept (default: a temporary directory)")
 )
 

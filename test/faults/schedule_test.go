@@ -86,7 +86,7 @@ func (s *schedule) chooseDuration(minimum, maximum time.Duration) time.Duration 
 }
 
 func (s *schedule) chooseDrive(members []*member) dataDrive {
-	owner := chooseOne(s.random, members)
+	owner := chooseOne(s.random, slices.DeleteFunc(members, func(m *member) bool { return len(m.Drives) == 0 }))
 	return dataDrive{owner, chooseOne(s.random, owner.Drives)}
 }
 
