@@ -27,6 +27,8 @@ type Throttled struct {
 	mutex     sync.Mutex
 	speed     Speed
 	busyUntil time.Time
+	// speedChanged is closed when speed is replaced.
+	speedChanged chan struct{}
 	// cachedRanges models the page cache: a repeated read in ModeReadCached costs nothing.
 	cachedRanges map[fileRange]bool
 }
@@ -42,11 +44,16 @@ const maxCachedRanges = 256
 // NewThrottled returns a wrapper that has no effect until SetSpeed or SetFull is called.
 func NewThrottled(inner FS) *Throttled { return &Throttled{FS: inner} }
 
-// SetSpeed applies to operations that start later. They are served one at a time.
+// SetSpeed applies to operations that start later, which are served one at a time. Waiting operations
+// complete at once, so that the queue of a very slow disk does not outlast its fault.
 func (t *Throttled) SetSpeed(speed Speed) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.speed, t.busyUntil, t.cachedRanges = speed, time.Time{}, map[fileRange]bool{}
+	if t.speedChanged != nil {
+		close(t.speedChanged)
+	}
+	t.speedChanged = make(chan struct{})
 }
 
 // addToCache reports whether the range was cached already.
@@ -77,8 +84,14 @@ func (t *Throttled) waitForDisk(seekCount, byteCount int) {
 		duration += max(0, t.busyUntil.Sub(now))
 		t.busyUntil = now.Add(duration)
 	}
+	speedChanged := t.speedChanged
 	t.mutex.Unlock()
-	time.Sleep(duration)
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-speedChanged:
+		}
+	}
 }
 
 // Open implements FS.
