@@ -361,3 +361,12 @@ func TestThrottledRepairDoesNotDelayAppendsToSameFile(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletingOpenFileThatHasVanishedDoesNotFailDrive(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.requireError(f.appendBlocks(0, 1), nil)
+		f.requireError(f.node.Memory.Remove(drive.ShardFilePath(f.shard.ExtentID, f.shard.Slot)), nil)
+		f.requireError(f.Client.Delete(f.Context(), f.shard), nil)
+		f.requireError(<-f.startAppend(f.selectExtent(1, 2), 1, 0, 1), nil)
+	})
+}

@@ -113,7 +113,7 @@ func (d *drive) trim(key fileKey, blockCount uint32, generation uint64) error {
 		if err := writer.closeFile(); err != nil || blockCount > 0 {
 			return err
 		}
-		if err := d.filesystem.Remove(key.path()); err != nil {
+		if err := d.filesystem.Remove(key.path()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return d.filesystem.SyncDirectory(formatGroupDirectory(key.groupID()))
