@@ -98,14 +98,18 @@ func (c *Collector) Close() {
 }
 
 func (c *Collector) runCollection(ctx context.Context) {
-	for round := c.config.NodeID; c.waitForInterval(ctx); round++ {
+	for intervalCount, roundTime := c.config.NodeID, time.Now(); c.waitForInterval(ctx); {
+		// Sweeps follow the elapsed time, so that long rounds do not postpone them.
+		interval := cluster.Duration(c.config.Source.Map().Settings().CollectionIntervalMs)
+		elapsedCount := uint32(min(max(time.Since(roundTime)/interval, 1), intervalsPerSweep))
+		intervalCount, roundTime = intervalCount+elapsedCount, time.Now()
 		groupIDs := c.config.Source.Map().ListMaintainedGroups(c.config.NodeID)
 		if len(groupIDs) == 0 {
 			continue
 		}
 		c.logFailure(ctx, "collect extents", c.collectGroups(ctx, groupIDs))
 		for _, groupID := range groupIDs {
-			if (round+groupID)%intervalsPerSweep == 0 {
+			if (intervalCount+groupID)%intervalsPerSweep < elapsedCount {
 				c.logFailure(ctx, "sweep stray shard files", c.sweepGroup(ctx, groupID))
 			}
 		}
