@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
-	"github.com/tristore/tristore/internal/testcluster"
 )
 
 func newCheckContext() (context.Context, context.CancelFunc) {
@@ -51,26 +49,12 @@ func (s *simulation) listHosts(role config.Role) (map[uint32]*replication.Host, 
 	return hosts, err
 }
 
-// actAsOperator does the only two things that the cluster leaves to an operator. It replaces a
-// corrupt index disk once a store on it has failed. And if the schedule destroyed four voters' disks,
-// it attests that the others were not rolled back.
-func (s *simulation) actAsOperator() {
+// attestStores is the operator's statement that the surviving index disks were not rolled back.
+func (s *simulation) attestStores() {
 	for _, role := range []config.Role{config.RoleIndex, config.RoleControl} {
 		hosts, _ := s.listHosts(role)
-		s.plan.corruptIndexNodes = slices.DeleteFunc(s.plan.corruptIndexNodes, func(index int) bool {
-			member := s.cluster.Config.Nodes[index]
-			if !member.HasRole(role) || hosts[member.ID()] != nil {
-				return false
-			}
-			logEvent(s.t, "the operator replaces the index disk of %s", member.Name)
-			s.cluster.ReplaceDisks(index, testcluster.Disks{Index: s.cluster.NewEmptyDisks(index).Index})
-			s.cluster.Start(index)
-			return true
-		})
-		if s.plan.needsAttestation {
-			for _, host := range hosts {
-				_, _ = host.AttestStore() // repeated until the checks pass
-			}
+		for _, host := range hosts {
+			_, _ = host.AttestStore() // repeated until the checks pass
 		}
 	}
 }

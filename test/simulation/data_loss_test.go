@@ -86,7 +86,6 @@ func (s *schedule) addRollback(index int, offset time.Duration, description stri
 // addIndexRot flips one bit in every table of a node's index and control stores.
 func (s *schedule) addIndexRot(index int) {
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-	s.corruptIndexNodes = append(s.corruptIndexNodes, index)
 	s.add(s.drawOffset(), func() {
 		filesystem := s.cluster.Disks(index).Index
 		for _, store := range []string{node.IndexStoreDirectory, node.ControlStoreDirectory} {

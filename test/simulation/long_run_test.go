@@ -29,9 +29,10 @@ func TestLongRun(t *testing.T) {
 	}
 	failurePattern := regexp.MustCompile(`(FAILURE|panic|fatal error|DATA RACE).*`)
 	pointPattern := regexp.MustCompile(`SIMULATION point (\S+)`)
+	errorPattern := regexp.MustCompile(`level=ERROR msg="([^"]*)"`)
 	var mutex sync.Mutex
 	var cpuTime time.Duration
-	failureCount, pointCounts := 0, make(map[string]int)
+	failureCount, pointCounts, errorCounts := 0, make(map[string]int), make(map[string]int)
 	var workers errgroup.Group
 	workers.SetLimit(*workerCount)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -50,6 +51,9 @@ func TestLongRun(t *testing.T) {
 			for _, match := range pointPattern.FindAllSubmatch(output, -1) {
 				pointCounts[string(match[1])]++
 			}
+			for _, match := range errorPattern.FindAllSubmatch(output, -1) {
+				errorCounts[string(match[1])]++
+			}
 			if err == nil {
 				return nil
 			}
@@ -62,6 +66,8 @@ func TestLongRun(t *testing.T) {
 	if err := workers.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%d of %d schedules failed (logs in %s); %v of CPU per schedule; faults at points: %v",
-		failureCount, *seedCount, *outputDirectory, (cpuTime / time.Duration(*seedCount)).Round(time.Millisecond), pointCounts)
+	t.Logf("%d of %d schedules failed (logs in %s); %v of CPU per schedule",
+		failureCount, *seedCount, *outputDirectory, (cpuTime / time.Duration(*seedCount)).Round(time.Millisecond))
+	t.Logf("faults at points: %v", pointCounts)
+	t.Logf("errors that the nodes logged: %v", errorCounts)
 }

@@ -48,8 +48,6 @@ type schedule struct {
 	// needsAttestation is set if the index disks of a site and of one more node are lost, after
 	// which restarted survivors need the operator's attestation (I10).
 	needsAttestation bool
-	// corruptIndexNodes have bit rot on their index disks.
-	corruptIndexNodes []int
 }
 
 type siteOutage struct {

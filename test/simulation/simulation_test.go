@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,7 +83,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s := &simulation{t: t, injector: newInjector(t)}
-	options.Hook = s.injector.reachPoint
+	options.Hook, options.Log = s.injector.reachPoint, logInspector{t}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
 	s.workload = newWorkload(s.cluster, options.Seed)
@@ -151,10 +153,25 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 			s.logClusterState()
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
-		s.actAsOperator()
+		if s.plan.needsAttestation {
+			s.attestStores()
+		}
 		time.Sleep(time.Second)
 	}
 	logEvent(s.t, "%s", condition)
+}
+
+// defectPattern matches the log records of defects that the cluster would repair and so hide.
+var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|(?i:diverge)`)
+
+// logInspector passes the nodes' log records to the test's output.
+type logInspector struct{ t *testing.T }
+
+func (l logInspector) Write(record []byte) (int, error) {
+	if !bytes.Contains(record, []byte("level=INFO")) && defectPattern.Match(record) {
+		l.t.Errorf("FAILURE: %s", record)
+	}
+	return l.t.Output().Write(record)
 }
 
 // logEvent writes a line that sorts with the nodes' log records.
