@@ -96,7 +96,7 @@ func (f *fixture) startReader(config ReaderConfig) *Reader {
 
 func (f *fixture) makeRecord(size int) Record {
 	data := buffer.Get(size)
-	f.random.Read(data.Bytes)
+	_, _ = f.random.Read(data.Bytes)
 	f.recordCount++
 	return Record{Owner{7, fmt.Sprintf("2027/01/08/%d.jpg", f.recordCount), uint64(f.recordCount)}, data, ComputeChecksums(data.Bytes)}
 }

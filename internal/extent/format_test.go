@@ -25,7 +25,7 @@ func makeSampleRecords(sizes ...int) []Record {
 	var records []Record
 	for index, size := range sizes {
 		data := buffer.Get(size)
-		random.Read(data.Bytes)
+		_, _ = random.Read(data.Bytes)
 		checksums := Checksums{Seed: uint32(index)}
 		for chunk := range countChunks(size) {
 			checksums.Chunks = append(checksums.Chunks, computeChunkChecksum(checksums.Seed, chunk, getChunk(data.Bytes, chunk)))

@@ -14,10 +14,6 @@ func (r blockRange) contains(other blockRange) bool {
 	return r.start <= other.start && other.end <= r.end
 }
 
-func (r blockRange) overlaps(other blockRange) bool {
-	return r.start < other.end && other.start < r.end
-}
-
 // extend returns the smallest range that contains both ranges. An empty r contributes nothing.
 func (r blockRange) extend(other blockRange) blockRange {
 	if r.count() == 0 {

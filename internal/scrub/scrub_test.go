@@ -56,7 +56,7 @@ func runWithExtent(t *testing.T, test func(t *testing.T, f *fixture)) {
 			time.Sleep(time.Second)
 			f.oldDisk = f.Nodes[5].Memory.Clone()
 			data := buffer.Get(recordSize)
-			random.Read(data.Bytes)
+			_, _ = random.Read(data.Bytes)
 			record := extent.Record{Owner: extent.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}
 			locator, err := writer.NewUpload().Append(record).Wait(t.Context())
 			f.requireNoError(err)
