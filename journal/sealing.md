@@ -81,6 +81,13 @@ The durability proof could replace the third row too, and sealing would then nev
 rejected: there the stripe becomes readable when the site returns, so waiting protects against more than one rollback at no
 cost to data that is readable now. The cost is that such an extent is not repaired until then.
 
+### Stripes that are kept but were never acknowledged
+
+The random fault test failed in about 1 run of 100: a sealed extent could not be scanned. Its tail was a two-site stripe that had reached
+exactly `k` = 2 drives. The seal kept it, and one of the two was replaced before any repair. No acknowledged record was lost, but the
+extent could never be collected or re-encoded, and would have been reported as unrecoverable. Dropping a decodable stripe on the
+durability proof was rejected for the reason above. The sealer now writes the missing units of such stripes before it records the seal.
+
 ## Evidence
 
 - `TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback` enumerates, for widths 9 and 12 and all their geometries, every

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 const (
@@ -65,12 +66,35 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 		}
 	}
 	finder := headerFinder{drives: s.dependencies.Drives, shards: shards, survey: survey}
-	seal, err := survey.findSeal(extentID, func(block uint32) (UnitHeader, error) { return finder.readHeader(ctx, block) })
+	seal, partial, err := survey.findSeal(extentID, func(block uint32) (UnitHeader, error) { return finder.readHeader(ctx, block) })
 	if err != nil {
 		return nil, err
 	}
+	s.completeStripes(ctx, seal, shards, partial)
 	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", erasure.SlotSet(seal.MissingSlots))
 	return recordSeal(ctx, s.dependencies, seal, shards)
+}
+
+// completeStripes writes the missing units of stripes that are about to enter the seal with little or
+// no margin. Nothing refers to such a stripe, but its loss after the seal would make the extent
+// impossible to scan. After a failure the slot is left to repair, which the seal tells about it anyway.
+func (s *Sealer) completeStripes(ctx context.Context, seal cluster.Seal, shards []drive.Shard, partial []partialStripe) {
+	reader := NewReader(ReaderConfig{Dependencies: s.dependencies, Background: true})
+	defer reader.Close()
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount}
+	for _, stripe := range partial {
+		runForSlots(stripe.lacking, func(slot int) {
+			unit, _, err := reader.RecoverUnit(ctx, sealClass, row, slot, stripe.start)
+			if err == nil {
+				err = s.dependencies.Drives.WriteRepair(ctx, sealClass, shards[slot], stripe.start, rpc.Payload{Bytes: unit})
+			}
+			if err != nil {
+				s.dependencies.Logger.Debug("unacknowledged stripe was not completed", "shard", shards[slot], "block", stripe.start, "error", err)
+			}
+		})
+	}
 }
 
 // fenceShards returns the slots that were fenced, and the lengths of their files.

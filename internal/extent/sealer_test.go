@@ -149,6 +149,18 @@ func TestRecoverySealKeepsStripesAfterLostHeader(t *testing.T) {
 	})
 }
 
+func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.AllSlots(6))
+		_, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		requireNoError(t, err)
+		f.Network.Isolate(append(f.listSiteNodes(1), f.Nodes[0].ID)...)
+		entries, err := f.scanExtent(f.startReader(ReaderConfig{}), extentID)
+		requireNoError(t, err)
+		requireEqual(t, "entry count", len(entries), 2)
+	})
+}
+
 func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
 	for _, point := range []fault.Point{PointBeforeAppend, PointDuringAppend} {
 		t.Run(string(point), func(t *testing.T) {

@@ -82,35 +82,45 @@ func mayHaveBeenAcknowledged(geometry erasure.Geometry, possible erasure.SlotSet
 	return false
 }
 
+// partialStripe was never acknowledged, but is decodable and therefore kept.
+type partialStripe struct {
+	start   uint32
+	lacking erasure.SlotSet // Slots that answered and do not have the whole unit.
+}
+
 // findSeal walks the stripes from block zero and returns the seal that ends before the first one that
 // is proved unacknowledged. Stripes are acknowledged in order, so no later one was acknowledged either.
-func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (UnitHeader, error)) (cluster.Seal, error) {
-	seal := cluster.Seal{ExtentID: extentID}
+func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (UnitHeader, error)) (seal cluster.Seal, partial []partialStripe, err error) {
+	seal.ExtentID = extentID
 	geometries := erasure.GroupGeometries(len(s.states))
 	for {
 		header, err := s.findNextHeader(seal.BlockCount, geometries, readHeader)
 		if err != nil {
-			return seal, fmt.Errorf("%w: extent %#x: %w", ErrSealUndecided, extentID, err)
+			return seal, nil, fmt.Errorf("%w: extent %#x: %w", ErrSealUndecided, extentID, err)
 		}
 		if header.BlockCount == 0 {
-			return seal, nil
+			return seal, partial, nil
 		}
 		start := header.StripeBlock
 		if header.Geometry.Width() != len(s.states) || seal.BlockCount > 0 && header.Geometry != geometries[0] {
-			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x has geometry %v, expected %v", ErrCorrupt, start, extentID, header.Geometry, geometries)
+			return seal, nil, fmt.Errorf("%w: stripe at block %d of extent %#x has geometry %v, expected %v", ErrCorrupt, start, extentID, header.Geometry, geometries)
 		}
 		geometries = []erasure.Geometry{header.Geometry}
 
-		outcome, complete := verdictKeep, header.Geometry.Slots()
+		outcome, complete, isPartial := verdictKeep, header.Geometry.Slots(), false
 		for block := start; block < start+header.BlockCount; block++ {
 			evidence := s.assessBlock(block)
 			outcome, complete = max(outcome, evidence.judge(header.Geometry)), complete&evidence.valid
+			isPartial = isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.valid|evidence.unreachable|evidence.lost)
 		}
 		switch outcome {
 		case verdictDrop:
-			return seal, nil
+			return seal, partial, nil
 		case verdictWait:
-			return seal, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", ErrSealUndecided, start, extentID, complete, s.unreachable)
+			return seal, nil, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", ErrSealUndecided, start, extentID, complete, s.unreachable)
+		}
+		if isPartial {
+			partial = append(partial, partialStripe{start, header.Geometry.Slots() &^ (complete | s.unreachable | s.lost)})
 		}
 		if start != seal.BlockCount {
 			complete = 0 // The seal now includes a lost stripe.
