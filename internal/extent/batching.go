@@ -27,7 +27,7 @@ const (
 	maxIntervalPerSlot = 500 * time.Microsecond
 	// At referenceWidth, a stripe closes early when it holds half of the uploads.
 	referenceWidth    = 12
-	maxStripeInterval = 500 * time.Millisecond
+	maxStripeInterval = 80 * time.Millisecond
 	// baseLatencyDrift is the number of stripes over which the base latency follows a lasting increase.
 	baseLatencyDrift = 1024
 
