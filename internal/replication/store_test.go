@@ -86,8 +86,8 @@ func TestDeletedDirectoryFailsStoreAndIsReplaced(t *testing.T) {
 	})
 }
 
-// flipBit damages every file with suffix at a quarter of its length.
-func flipBit(t *testing.T, disk *vfs.MemFS, suffix string) {
+// flipBit damages every file with suffix at percent of its length.
+func flipBit(t *testing.T, disk *vfs.MemFS, suffix string, percent int) {
 	names, err := disk.List(databaseDirectory)
 	requireNoError(t, err)
 	for _, name := range names {
@@ -98,7 +98,7 @@ func flipBit(t *testing.T, disk *vfs.MemFS, suffix string) {
 		requireNoError(t, err)
 		contents, err := io.ReadAll(file)
 		requireNoError(t, err)
-		if offset := len(contents) / 4; offset > 0 {
+		if offset := len(contents) * percent / 100; offset > 0 {
 			_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
 		}
 		requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
@@ -112,7 +112,7 @@ func TestCorruptStoreIsQuarantinedAndReplaced(t *testing.T) {
 				storeID := c.Host(5).StoreID()
 				c.putMany("key", rowCount, 20_000)
 				c.Stop(5)
-				flipBit(t, c.Disk(5), suffix)
+				flipBit(t, c.Disk(5), suffix, 2)
 				c.WaitUntil("the damage is found", func() bool {
 					c.Stop(5)
 					c.Start(5)
@@ -126,6 +126,20 @@ func TestCorruptStoreIsQuarantinedAndReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Pebble takes damage late in its WAL for a torn write, and silently drops the synced writes after it.
+func TestUndetectedWALDamageIsRepairedAsRollback(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		storeID := c.Host(5).StoreID()
+		c.putMany("key", 10, 500)
+		c.Stop(5)
+		flipBit(t, c.Disk(5), ".log", 50)
+		c.Start(5)
+		c.requireConvergence(rootGroupID)
+		requireEqual(t, "store ID", c.Host(5).StoreID(), storeID)
+		requireEqual(t, "regressed log count", c.sumMetric("regressed_logs_total"), 1)
+	})
 }
 
 func TestStoreOfAnotherNodeIsRefused(t *testing.T) {
