@@ -162,7 +162,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 }
 
 // defectPattern matches the log records of defects that the cluster would repair and so hide.
-var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|(?i:diverge)`)
+var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|differs? from the majority|wrong parity|handler panicked`)
 
 // logInspector passes the nodes' log records to the test's output.
 type logInspector struct{ t *testing.T }
