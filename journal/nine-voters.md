@@ -66,6 +66,7 @@ What went wrong with it:
 | --- | --- | --- |
 | Up to 2.3 s when the leader can send but not receive | Followers postponed their staggered campaigns for the old leader's hopeless one, then split their votes | They ignore it: at most 1.4 s |
 | One simulation seed of 300 kept a removed replica forever | It missed the next leader and its removal behind a partition, and its old leader's store stayed live | A leader announces its resignation; a gap in the envelope sequence also causes a probe |
+| Then one seed of 500 did the same | A heartbeat that had waited for the local split was replayed, but the resignation after it had been dropped | A replayed message is followed by a probe |
 | A stalled disk needed a 5 s timeout, and a slow one was never noticed | Liveness says nothing about speed | Stores compare their latency with their peers' and hand off: a write completes within 1.5 s of a stall |
 
 The comparison first fired when all links slowed at once, because peers' reports lag by a round trip; the

@@ -112,8 +112,13 @@ func (h *Host) takeEarlyMessages(matches func(earlyMessage) bool) (taken []early
 }
 
 func (h *Host) deliverEarlyMessages() {
-	for _, early := range h.takeEarlyMessages(func(early earlyMessage) bool { return h.directory.byGroupID[early.message.GroupId] != nil }) {
+	deliverable := h.takeEarlyMessages(func(early earlyMessage) bool { return h.directory.byGroupID[early.message.GroupId] != nil })
+	for _, early := range deliverable {
 		h.routeMessage(early.nodeID, early.message)
+	}
+	// They do not prove that their sender still leads: a later resignation was not kept.
+	for _, early := range deliverable {
+		h.directory.byGroupID[early.message.GroupId].suspectLeader()
 	}
 }
 

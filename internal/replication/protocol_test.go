@@ -58,7 +58,7 @@ func (s *scriptedPeers) send(message *pb.Message, nodeIDs ...uint32) {
 		s.sendEnvelope(nodeID)
 	}
 	for _, nodeID := range nodeIDs {
-		message.GroupId, message.FromReplicaId, message.ToReplicaId = rootGroupID, uint64(nodeID), subjectNodeID
+		message.GroupId, message.FromReplicaId, message.ToReplicaId = max(message.GroupId, rootGroupID), uint64(nodeID), subjectNodeID
 		s.sendEnvelope(nodeID, message)
 	}
 	time.Sleep(2 * siteRoundTrip)
@@ -189,5 +189,27 @@ func TestQuiescentFollowerProbesLeaderAfterLostEnvelope(t *testing.T) {
 		requireEqual(t, "probe without a loss", peers.take(isKind(pb.MessageKind_KIND_PROBE)), nil)
 		peers.sequences[1]++
 		peers.await(isKind(pb.MessageKind_KIND_PROBE))
+	})
+}
+
+func TestChildDoesNotTrustLeaderThatResignedBeforeLocalSplit(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		peers := newScriptedPeers(c)
+		const childGroupID, firstLeaderTerm = 2, 2
+		split := &pb.Split{Children: []*pb.Split_Child{{GroupId: childGroupID, StartKey: []byte("m"), LeaderReplicaId: 2}}}
+		body, err := (&pb.HostCommand{Operation: &pb.HostCommand_Split{Split: split}}).MarshalVT()
+		requireNoError(t, err)
+		status := c.getStatus(subjectNodeID, rootGroupID)
+		index := status.AppliedIndex + 1
+		peers.send(nil)
+		peers.send(&pb.Message{GroupId: childGroupID, RaftType: int32(raftpb.MsgHeartbeat), Term: firstLeaderTerm}, 2)
+		peers.send(&pb.Message{GroupId: childGroupID, Kind: pb.MessageKind_KIND_RESIGNATION}, 2)
+		peers.send(&pb.Message{
+			RaftType: int32(raftpb.MsgApp), Term: status.Term, Index: index - 1, LogTerm: status.Term, Commit: index,
+			Entries: []*pb.Entry{{Index: index, Term: status.Term, Data: append([]byte{2, 0, 0, 0, 0, 0, 0, 0, 0}, body...)}},
+		}, 1)
+		peers.await(func(message *pb.Message) bool {
+			return message.GroupId == childGroupID && isRaftType(raftpb.MsgPreVote)(message)
+		})
 	})
 }
