@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,7 +78,7 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err := erasure.SelfTest(); err != nil {
 		return err
 	}
-	configureGarbageCollector(self.MemoryLimit)
+	configureHeap(self.MemoryLimit)
 	running, err := node.Start(cluster, self, environment)
 	if err != nil {
 		return err
@@ -91,17 +89,4 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	running.Shutdown(values.drainTimeout)
 	logger.Info("node stopped")
 	return nil
-}
-
-// configureGarbageCollector lets the heap use the node's memory before it collects: every
-// collection empties buffer pools. GOGC and GOMEMLIMIT take precedence.
-func configureGarbageCollector(memoryLimit config.Size) {
-	// The rest covers the executable's pages and the runtime's overshoot.
-	const heapPercent, growthPercent = 85, 300
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(memoryLimit) / 100 * heapPercent)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(growthPercent)
-	}
 }

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"os"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tristore/tristore/internal/config"
+)
+
+// maxHugePageHeapBytes keeps adviseHugePages below the size at which the kernel refuses one mapping.
+const maxHugePageHeapBytes = 2 << 30
+
+// configureHeap lets the heap use the node's memory before it collects: every collection empties
+// buffer pools. GOGC and GOMEMLIMIT take precedence.
+func configureHeap(memoryLimit config.Size) {
+	// The rest covers the executable's pages and the runtime's overshoot.
+	const heapPercent, growthPercent = 85, 300
+	heapBytes := int64(memoryLimit) / 100 * heapPercent
+	adviseHugePages(min(heapBytes, maxHugePageHeapBytes))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
+	}
+}
+
+// adviseHugePages makes the next byteCount bytes of the heap eligible for transparent huge pages on a
+// kernel that grants them only on request. A direct write from 4 KiB pages needs one DMA segment per
+// page, which slows a fast disk (journal/single-machine-roofline.md).
+//
+// The runtime has no such option. The advice outlives the allocation, because the runtime keeps its
+// mappings and reuses the lowest addresses first. The bytes are never touched, so they cost no memory.
+func adviseHugePages(byteCount int64) {
+	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE) // Advice affects only speed.
+	debug.FreeOSMemory()
+}
