@@ -179,6 +179,9 @@ func (c *Client) retryAfterBackoff(operations []*operation) {
 		level := min(op.backoffCount, backoffLevelCount-1)
 		levels[level] = append(levels[level], op)
 		op.backoffCount, op.redirectCount = op.backoffCount+1, 0
+		if op.mutation != nil && level > 0 {
+			op.mutation.Retry = true
+		}
 	}
 	for level, operations := range levels {
 		if len(operations) == 0 {

@@ -20,11 +20,22 @@ const listRangesTimeout = 5 * time.Second
 
 // Split makes each of keys the first key of a range.
 func (c *Client) Split(ctx context.Context, keys []Key) error {
-	return c.SplitAtIndexKeys(ctx, encodeSorted(keys), indexpb.SplitRecord_MANUAL)
+	return c.split(ctx, encodeSorted(keys), indexpb.SplitRecord_MANUAL)
 }
 
-// SplitAtIndexKeys is Split for distinct index keys in ascending order.
-func (c *Client) SplitAtIndexKeys(ctx context.Context, sortedKeys [][]byte, reason indexpb.SplitRecord_Reason) error {
+// Presplit is for index stores. It makes indexKey the first key of a range and, if that range is
+// idle, asks for it to be in the cell and to be led by this node.
+func (c *Client) Presplit(ctx context.Context, indexKey []byte, cellID uint32) error {
+	if err := c.split(ctx, [][]byte{indexKey}, indexpb.SplitRecord_PRESPLIT); err != nil {
+		return err
+	}
+	_, err := c.command(ctx, &indexpb.Mutation{
+		Kind: indexpb.Mutation_MOVE, Key: indexKey, Arguments: &indexpb.Arguments{CellId: cellID, SplitReason: indexpb.SplitRecord_PRESPLIT},
+	})
+	return err
+}
+
+func (c *Client) split(ctx context.Context, sortedKeys [][]byte, reason indexpb.SplitRecord_Reason) error {
 	for chunk := range slices.Chunk(sortedKeys, splitpolicy.MaxRangeCount-1) {
 		err := c.visitKeyOwners(ctx, chunk, func(ctx context.Context, keys [][]byte) ([]byte, error) {
 			result, err := c.command(ctx, &indexpb.Mutation{

@@ -324,7 +324,7 @@ type Mutation struct {
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`        // For RAISE_EPOCH_FLOOR, the floor.
 	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`             // An Object, Upload or Part in its stored form.
 	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"` // Absent from an unconditional PUT or DELETE.
-	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`        // The mutation was refused before, so it is not new load.
+	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`        // The mutation was delayed or sent before, so it is backlog and not new load.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1635,13 +1635,16 @@ func (x *SplitHistory) GetRecords() []*SplitRecord {
 
 // StoreLoad is what a store tells the other stores about itself.
 type StoreLoad struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	LedWritesPerSecond     float64                `protobuf:"fixed64,1,opt,name=led_writes_per_second,json=ledWritesPerSecond,proto3" json:"led_writes_per_second,omitempty"`
-	AppliedWritesPerSecond float64                `protobuf:"fixed64,2,opt,name=applied_writes_per_second,json=appliedWritesPerSecond,proto3" json:"applied_writes_per_second,omitempty"` // As leader or follower.
-	SizeBytes              uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	SpaceLow               bool                   `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The load of the ranges that the store leads, by the cell that they are assigned to, in units of
+	// what one store should lead.
+	LedLoadByCell      map[uint32]float64 `protobuf:"bytes,5,rep,name=led_load_by_cell,json=ledLoadByCell,proto3" json:"led_load_by_cell,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	CellLoad           float64            `protobuf:"fixed64,6,opt,name=cell_load,json=cellLoad,proto3" json:"cell_load,omitempty"`                              // Only from GetLoad: what the stores of its cell lead for that cell.
+	DeclinesLeadership bool               `protobuf:"varint,7,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"` // Set by the receiver.
+	SizeBytes          uint64             `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SpaceLow           bool               `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreLoad) Reset() {
@@ -1674,18 +1677,25 @@ func (*StoreLoad) Descriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *StoreLoad) GetLedWritesPerSecond() float64 {
+func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
 	if x != nil {
-		return x.LedWritesPerSecond
+		return x.LedLoadByCell
+	}
+	return nil
+}
+
+func (x *StoreLoad) GetCellLoad() float64 {
+	if x != nil {
+		return x.CellLoad
 	}
 	return 0
 }
 
-func (x *StoreLoad) GetAppliedWritesPerSecond() float64 {
+func (x *StoreLoad) GetDeclinesLeadership() bool {
 	if x != nil {
-		return x.AppliedWritesPerSecond
+		return x.DeclinesLeadership
 	}
-	return 0
+	return false
 }
 
 func (x *StoreLoad) GetSizeBytes() uint64 {
@@ -1857,13 +1867,17 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04SIZE\x10\x02\x12\f\n" +
 	"\bPRESPLIT\x10\x03\"E\n" +
 	"\fSplitHistory\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xb5\x01\n" +
-	"\tStoreLoad\x121\n" +
-	"\x15led_writes_per_second\x18\x01 \x01(\x01R\x12ledWritesPerSecond\x129\n" +
-	"\x19applied_writes_per_second\x18\x02 \x01(\x01R\x16appliedWritesPerSecond\x12\x1d\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tristore.index.SplitRecordR\arecords\"\xae\x02\n" +
+	"\tStoreLoad\x12U\n" +
+	"\x10led_load_by_cell\x18\x05 \x03(\v2,.tristore.index.StoreLoad.LedLoadByCellEntryR\rledLoadByCell\x12\x1b\n" +
+	"\tcell_load\x18\x06 \x01(\x01R\bcellLoad\x12/\n" +
+	"\x13declines_leadership\x18\a \x01(\bR\x12declinesLeadership\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1b\n" +
-	"\tspace_low\x18\x04 \x01(\bR\bspaceLow*\x81\x02\n" +
+	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x1a@\n" +
+	"\x12LedLoadByCellEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x81\x02\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -1895,7 +1909,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -1920,37 +1934,38 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*SplitRecord)(nil),           // 20: tristore.index.SplitRecord
 	(*SplitHistory)(nil),          // 21: tristore.index.SplitHistory
 	(*StoreLoad)(nil),             // 22: tristore.index.StoreLoad
-	(*clusterpb.Locator)(nil),     // 23: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 24: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 25: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 26: tristore.index.Upload
-	(*Part)(nil),                  // 27: tristore.index.Part
+	nil,                           // 23: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 24: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 25: tristore.index.BucketMarker
+	(*clusterpb.ExtentBytes)(nil), // 26: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 27: tristore.index.Upload
+	(*Part)(nil),                  // 28: tristore.index.Part
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	5,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	6,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	7,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	23, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	23, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	24, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	24, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	24, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	25, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	4,  // 8: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	2,  // 9: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
 	9,  // 10: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 11: tristore.index.Result.status:type_name -> tristore.index.Status
-	25, // 12: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	26, // 12: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
 	12, // 13: tristore.index.Result.details:type_name -> tristore.index.Details
-	24, // 14: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	23, // 15: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	26, // 16: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	27, // 17: tristore.index.Details.parts:type_name -> tristore.index.Part
+	25, // 14: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	24, // 15: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	27, // 16: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	28, // 17: tristore.index.Details.parts:type_name -> tristore.index.Part
 	13, // 18: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
 	14, // 19: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
 	16, // 20: tristore.index.Details.route:type_name -> tristore.index.Route
-	26, // 21: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	23, // 22: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	26, // 23: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	27, // 21: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	24, // 22: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	27, // 23: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
 	11, // 24: tristore.index.Response.results:type_name -> tristore.index.Result
 	16, // 25: tristore.index.Response.routes:type_name -> tristore.index.Route
 	19, // 26: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
@@ -1958,11 +1973,12 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	20, // 28: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
 	3,  // 29: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
 	20, // 30: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 31: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -1977,7 +1993,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

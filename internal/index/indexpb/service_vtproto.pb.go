@@ -62,8 +62,6 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfMatch = m.IfMatch.CloneVT()
 	r.PartNumber = m.PartNumber
 	r.VersionId = m.VersionId
-	r.OldLocator = m.OldLocator.CloneVT()
-	r.NewLocator = m.NewLocator.CloneVT()
 	r.Marker = m.Marker.CloneVT()
 	r.SplitReason = m.SplitReason
 	r.CellId = m.CellId
@@ -78,6 +76,20 @@ func (m *Arguments) CloneVT() *Arguments {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parts = tmpContainer
+	}
+	if rhs := m.OldLocator; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
+			r.OldLocator = vtpb.CloneVT()
+		} else {
+			r.OldLocator = proto.Clone(rhs).(*clusterpb.Locator)
+		}
+	}
+	if rhs := m.NewLocator; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
+			r.NewLocator = vtpb.CloneVT()
+		} else {
+			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
+		}
 	}
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -241,7 +253,11 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
+			}
 		}
 		r.Released = tmpContainer
 	}
@@ -274,7 +290,11 @@ func (m *Details) CloneVT() *Details {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
+			}
 		}
 		r.Locators = tmpContainer
 	}
@@ -338,7 +358,11 @@ func (m *KeyReferences) CloneVT() *KeyReferences {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
+			}
 		}
 		r.Locators = tmpContainer
 	}
@@ -559,10 +583,17 @@ func (m *StoreLoad) CloneVT() *StoreLoad {
 		return (*StoreLoad)(nil)
 	}
 	r := new(StoreLoad)
-	r.LedWritesPerSecond = m.LedWritesPerSecond
-	r.AppliedWritesPerSecond = m.AppliedWritesPerSecond
+	r.CellLoad = m.CellLoad
+	r.DeclinesLeadership = m.DeclinesLeadership
 	r.SizeBytes = m.SizeBytes
 	r.SpaceLow = m.SpaceLow
+	if rhs := m.LedLoadByCell; rhs != nil {
+		tmpContainer := make(map[uint32]float64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.LedLoadByCell = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -649,10 +680,18 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	if this.VersionId != that.VersionId {
 		return false
 	}
-	if !this.OldLocator.EqualVT(that.OldLocator) {
+	if equal, ok := interface{}(this.OldLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
+		if !equal.EqualVT(that.OldLocator) {
+			return false
+		}
+	} else if !proto.Equal(this.OldLocator, that.OldLocator) {
 		return false
 	}
-	if !this.NewLocator.EqualVT(that.NewLocator) {
+	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
+		if !equal.EqualVT(that.NewLocator) {
+			return false
+		}
+	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
 		return false
 	}
 	if !this.Marker.EqualVT(that.Marker) {
@@ -860,7 +899,13 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.ExtentBytes) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -908,7 +953,11 @@ func (this *Details) EqualVT(that *Details) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1026,7 +1075,11 @@ func (this *KeyReferences) EqualVT(that *KeyReferences) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1348,16 +1401,28 @@ func (this *StoreLoad) EqualVT(that *StoreLoad) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.LedWritesPerSecond != that.LedWritesPerSecond {
-		return false
-	}
-	if this.AppliedWritesPerSecond != that.AppliedWritesPerSecond {
-		return false
-	}
 	if this.SizeBytes != that.SizeBytes {
 		return false
 	}
 	if this.SpaceLow != that.SpaceLow {
+		return false
+	}
+	if len(this.LedLoadByCell) != len(that.LedLoadByCell) {
+		return false
+	}
+	for i, vx := range this.LedLoadByCell {
+		vy, ok := that.LedLoadByCell[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CellLoad != that.CellLoad {
+		return false
+	}
+	if this.DeclinesLeadership != that.DeclinesLeadership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1512,22 +1577,46 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 	}
 	if m.NewLocator != nil {
-		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.NewLocator).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.NewLocator)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
 	if m.OldLocator != nil {
-		size, err := m.OldLocator.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.OldLocator).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.OldLocator)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1892,12 +1981,24 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Released) > 0 {
 		for iNdEx := len(m.Released) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Released[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Released[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Released[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -2005,12 +2106,24 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Locators[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -2144,12 +2257,24 @@ func (m *KeyReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Locators[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -2658,6 +2783,38 @@ func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclinesLeadership {
+		i--
+		if m.DeclinesLeadership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CellLoad != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CellLoad))))
+		i--
+		dAtA[i] = 0x31
+	}
+	if len(m.LedLoadByCell) > 0 {
+		for k := range m.LedLoadByCell {
+			v := m.LedLoadByCell[k]
+			baseI := i
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(v))))
+			i--
+			dAtA[i] = 0x11
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.SpaceLow {
 		i--
 		if m.SpaceLow {
@@ -2672,18 +2829,6 @@ func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.AppliedWritesPerSecond != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.AppliedWritesPerSecond))))
-		i--
-		dAtA[i] = 0x11
-	}
-	if m.LedWritesPerSecond != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LedWritesPerSecond))))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -2752,11 +2897,23 @@ func (m *Arguments) SizeVT() (n int) {
 		n += 9
 	}
 	if m.OldLocator != nil {
-		l = m.OldLocator.SizeVT()
+		if size, ok := interface{}(m.OldLocator).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.OldLocator)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewLocator != nil {
-		l = m.NewLocator.SizeVT()
+		if size, ok := interface{}(m.NewLocator).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.NewLocator)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Marker != nil {
@@ -2900,7 +3057,13 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Released) > 0 {
 		for _, e := range m.Released {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2934,7 +3097,13 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3001,7 +3170,13 @@ func (m *KeyReferences) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3205,16 +3380,24 @@ func (m *StoreLoad) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.LedWritesPerSecond != 0 {
-		n += 9
-	}
-	if m.AppliedWritesPerSecond != 0 {
-		n += 9
-	}
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
 	if m.SpaceLow {
+		n += 2
+	}
+	if len(m.LedLoadByCell) > 0 {
+		for k, v := range m.LedLoadByCell {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if m.CellLoad != 0 {
+		n += 9
+	}
+	if m.DeclinesLeadership {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3667,8 +3850,16 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.OldLocator == nil {
 				m.OldLocator = &clusterpb.Locator{}
 			}
-			if err := m.OldLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.OldLocator).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocator); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -3703,8 +3894,16 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.NewLocator).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 9:
@@ -4574,8 +4773,16 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Released = append(m.Released, &clusterpb.ExtentBytes{})
-			if err := m.Released[len(m.Released)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Released[len(m.Released)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Released[len(m.Released)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -4804,8 +5011,16 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -5233,8 +5448,16 @@ func (m *KeyReferences) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -6423,28 +6646,6 @@ func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: StoreLoad: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedWritesPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.LedWritesPerSecond = float64(math.Float64frombits(v))
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedWritesPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.AppliedWritesPerSecond = float64(math.Float64frombits(v))
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
@@ -6484,6 +6685,129 @@ func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SpaceLow = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedLoadByCell", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LedLoadByCell == nil {
+				m.LedLoadByCell = make(map[uint32]float64)
+			}
+			var mapkey uint32
+			var mapvalue float64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					var mapvaluetemp uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapvaluetemp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					mapvalue = math.Float64frombits(mapvaluetemp)
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.LedLoadByCell[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellLoad", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CellLoad = float64(math.Float64frombits(v))
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclinesLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,6 @@
 package indexserver
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 const (
@@ -21,11 +21,14 @@ const (
 
 // activeRange is the leader's volatile state of a range that has recently had requests.
 type activeRange struct {
-	id           uint64
-	pendingCount atomic.Int64
-	readCount    atomic.Uint64 // Since the last measurement.
-	writtenBytes atomic.Uint64 // Since the last size check.
-	isSplitting  atomic.Bool
+	targetRequestRate float64
+
+	id             uint64
+	pendingCount   atomic.Int64
+	readCount      atomic.Uint64 // Since the last measurement.
+	writtenBytes   atomic.Uint64 // Since the last size check.
+	isSplitting    atomic.Bool
+	isPresplitting atomic.Bool
 
 	mutex         sync.Mutex
 	tokens        float64
@@ -36,17 +39,17 @@ type activeRange struct {
 	lastKey       []byte
 	rates         rangeRates
 	obstacle      string // Of the last split by size, or the error of the last split.
-	presplitKey   []byte // The boundary for tomorrow that exists or is being created.
+	requestCount  float64
 
 	// These belong to the maintenance goroutine.
+	cellID        uint32
+	ledTickCount  int
 	idleTickCount int
 	busyTickCount int
 }
 
-// rangeRates are per second.
-type rangeRates struct{ offered, admitted, reads float64 }
-
-func (s *Server) findActiveRange(rangeID uint64) *activeRange {
+func (s *Server) findActiveRange(descriptor *replication.Descriptor) *activeRange {
+	rangeID := descriptor.GroupId
 	s.mutex.RLock()
 	active := s.activeRanges[rangeID]
 	s.mutex.RUnlock()
@@ -56,7 +59,7 @@ func (s *Server) findActiveRange(rangeID uint64) *activeRange {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if active = s.activeRanges[rangeID]; active == nil {
-		active = &activeRange{id: rangeID}
+		active = &activeRange{id: rangeID, cellID: descriptor.CellId, targetRequestRate: s.config.TargetRequestRate}
 		s.activeRanges[rangeID] = active
 	}
 	return active
@@ -68,14 +71,6 @@ func (s *Server) listActiveRanges() []*activeRange {
 	return slices.Collect(maps.Values(s.activeRanges))
 }
 
-// getCapacity returns the writes per second that one range is planned for.
-func getCapacity(writeLimit uint32) float64 {
-	if writeLimit == 0 {
-		return splitpolicy.DefaultCapacity
-	}
-	return min(float64(writeLimit), splitpolicy.DefaultCapacity)
-}
-
 // admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the
 // offered load calls for a split.
 func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, isSpaceLow bool) ([]int, *splitpolicy.Plan) {
@@ -85,7 +80,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	limit := float64(writeLimit)
 	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*limit, max(1, writeLimitBurst.Seconds()*limit))
 	r.lastRefill = now
-	plan := r.detector.Evaluate(now, getCapacity(writeLimit))
+	plan := r.detector.Evaluate(now, r.rates.computeCapacity(writeLimit, r.targetRequestRate))
 
 	admitted := indexes[:0]
 	for _, i := range indexes {
@@ -118,8 +113,8 @@ func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	seconds := elapsed.Seconds()
-	r.rates = rangeRates{float64(r.offeredCount) / seconds, float64(r.admittedCount) / seconds, float64(r.readCount.Swap(0)) / seconds}
-	r.offeredCount, r.admittedCount = 0, 0
+	r.rates = rangeRates{float64(r.offeredCount) / seconds, float64(r.admittedCount) / seconds, float64(r.readCount.Swap(0)) / seconds, r.requestCount / seconds}
+	r.offeredCount, r.admittedCount, r.requestCount = 0, 0, 0
 	return r.rates
 }
 
@@ -152,11 +147,8 @@ func (r *activeRange) getLastKey() []byte {
 	return r.lastKey
 }
 
-// swapPresplitKey stores key, and reports whether it differs from the stored one.
-func (r *activeRange) swapPresplitKey(key []byte) bool {
+func (r *activeRange) addRequests(count float64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous := r.presplitKey
-	r.presplitKey = key
-	return !bytes.Equal(previous, key)
+	r.requestCount += count
 }

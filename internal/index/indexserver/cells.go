@@ -18,13 +18,13 @@ const (
 	// sampledCellCount other cells are compared with this one in each round.
 	sampledCellCount = 3
 	// A cell gives ranges to one that has less than this share of its load, or of its size.
-	loadImbalance = 0.7
+	loadImbalance = 0.8
 	sizeImbalance = 0.9
 )
 
-// cellLoad is the load of one store of a cell, all of whose stores hold the same ranges.
+// cellLoad is the report of one store of a cell, all of whose stores hold the same ranges.
 type cellLoad struct {
-	cellID uint32
+	cell *clusterpb.Cell
 	*indexpb.StoreLoad
 }
 
@@ -41,32 +41,39 @@ func (s *Server) move(ctx context.Context, descriptor *replication.Descriptor, c
 }
 
 // balanceCells starts moves of ranges that this store leads to cells with less load or size.
-// Leaders decide independently, so each takes its share of the difference at random, and none
-// starts a move while the loads are changing because of an earlier one.
-func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, capacity float64) error {
-	clusterMap := s.config.Source.Map()
-	var ownCell *clusterpb.Cell
+// Leaders decide independently, so each takes its share of the difference at random.
+func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, includeSize bool) error {
+	clusterMap, ownCell := s.config.Source.Map(), s.findOwnCell()
+	if ownCell == nil || len(clusterMap.Cells) < 2 {
+		return nil
+	}
+	loads := s.listLoads()
+	ledInside, ledOutside := sumCellLoad(loads, ownCell)
+	// A cell is busy at the load of one full range, or when it needs more than the fewest leaders.
+	isBusy := len(ranges) > 0 && ledInside+ledOutside >= min(s.computeFullRangeLoad(), minLeaderCount)
+	if !isBusy && !includeSize {
+		return nil
+	}
 	var otherCells []*clusterpb.Cell
 	for _, cell := range clusterMap.Cells {
-		if slices.Contains(cell.NodeIds, s.config.Transport.NodeID()) {
-			ownCell = cell
-		} else if len(cell.NodeIds) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() }) {
+		if cell.Id != ownCell.Id && len(cell.NodeIds) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() }) {
 			otherCells = append(otherCells, cell)
 		}
-	}
-	if ownCell == nil || len(otherCells) == 0 {
-		return nil
-	}
-	replicas := s.host.ListReplicas()
-	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell) }) {
-		return nil
 	}
 	targets := s.sampleCells(ctx, otherCells)
 	if len(targets) == 0 {
 		return nil
 	}
-	if movedCount, err := s.moveByLoad(ctx, ranges, targets, capacity); movedCount > 0 || err != nil {
-		return err
+	if isBusy {
+		s.moveByLoad(ranges, ownCell, ledInside+ledOutside, targets, loads)
+	}
+	if !includeSize {
+		return nil
+	}
+	// Sizes lag behind moves, so none starts while another is in progress.
+	replicas := s.host.ListReplicas()
+	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell) }) {
+		return nil
 	}
 	return s.moveBySize(ctx, replicas, ranges, targets)
 }
@@ -88,45 +95,46 @@ func (s *Server) sampleCells(ctx context.Context, cells []*clusterpb.Cell) []cel
 	for _, i := range rand.Perm(len(cells))[:min(len(cells), sampledCellCount)] {
 		nodeID := cells[i].NodeIds[rand.IntN(len(cells[i].NodeIds))]
 		if load, err := indexpb.GetLoadMethod.Call(ctx, s.config.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}); err == nil && !load.SpaceLow {
-			loads = append(loads, cellLoad{cells[i].Id, load})
+			loads = append(loads, cellLoad{cells[i], load})
 		}
 	}
 	return loads
 }
 
-func (s *Server) moveByLoad(ctx context.Context, ranges []measuredRange, targets []cellLoad, capacity float64) (movedCount int, err error) {
-	ownRate := s.load.Load().AppliedWritesPerSecond
-	if ownRate < capacity {
-		return 0, nil
-	}
+// moveByLoad counts a range for the cell that it is assigned to, so it need not wait for earlier
+// moves to finish.
+func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, ownLoad float64, targets []cellLoad, loads map[uint32]*indexpb.StoreLoad) {
+	const minLoadShare = 1.0 / 256
 	for _, candidate := range ranges {
-		target, rate := targets[rand.IntN(len(targets))], candidate.rates.admitted
-		difference := ownRate - target.AppliedWritesPerSecond
-		if rate < capacity/64 || target.AppliedWritesPerSecond > loadImbalance*ownRate || difference < 1.9*rate {
+		target, load := targets[rand.IntN(len(targets))], s.computeLoad(candidate.rates)
+		_, incomingLoad := sumCellLoad(loads, target.cell)
+		targetLoad := target.CellLoad + incomingLoad
+		if !isSettledIn(candidate.descriptor, ownCell) || load < minLoadShare*ownLoad || targetLoad > loadImbalance*ownLoad || ownLoad-targetLoad < 1.9*load {
 			continue
 		}
-		// In expectation, this cell keeps as much load as each target receives.
-		if rand.Float64() < difference/ownRate*float64(len(targets))/float64(len(targets)+1) {
-			if err := s.move(ctx, candidate.descriptor, target.cellID); err != nil {
-				return movedCount, err
-			}
-			movedCount++
+		// In expectation, this cell keeps as much load as each target then has.
+		if rand.Float64() >= (1-targetLoad/ownLoad)*float64(len(targets))/float64(len(targets)+1) {
+			continue
 		}
+		s.startTask(func(ctx context.Context) {
+			if err := s.move(ctx, candidate.descriptor, target.cell.Id); err != nil {
+				s.config.Logger.Debug("index range did not move", "error", err)
+			}
+		})
 	}
-	return movedCount, nil
 }
 
-// moveBySize moves at most one range that takes no writes, so that it does not undo moveByLoad.
+// moveBySize moves at most one range that is not busy, so that it does not undo moveByLoad.
 func (s *Server) moveBySize(ctx context.Context, replicas []replication.ReplicaStatus, ranges []measuredRange, targets []cellLoad) error {
 	const maxCandidateCount = 16
 	ownSize, target := s.load.Load().SizeBytes, targets[rand.IntN(len(targets))]
 	if float64(target.SizeBytes) > sizeImbalance*float64(ownSize) {
 		return nil
 	}
-	const busyRate = 100
+	busyLoad := s.computeBusyLoad()
 	replicas = slices.DeleteFunc(replicas, func(status replication.ReplicaStatus) bool {
 		return !status.IsLeader || slices.ContainsFunc(ranges, func(r measuredRange) bool {
-			return r.descriptor.GroupId == status.Descriptor.GroupId && r.rates.admitted > busyRate
+			return r.descriptor.GroupId == status.Descriptor.GroupId && s.computeLoad(r.rates) >= busyLoad
 		})
 	})
 	maxBytes := s.config.Source.Map().Settings().RangeMaxBytes
@@ -141,7 +149,7 @@ func (s *Server) moveBySize(ctx context.Context, replicas []replication.ReplicaS
 		// The cell's leaders together move about half of the difference at most.
 		moveCount := (ownSize - target.SizeBytes) / 2 / max(size, maxBytes/2)
 		if rand.Uint64N(uint64(len(replicas[i].Descriptor.Replicas))) < moveCount {
-			return s.move(ctx, replicas[i].Descriptor, target.cellID)
+			return s.move(ctx, replicas[i].Descriptor, target.cell.Id)
 		}
 		break
 	}

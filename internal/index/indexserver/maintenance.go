@@ -13,16 +13,15 @@ import (
 const (
 	tickInterval = time.Second
 	// The other intervals are in ticks.
-	idleRangeTicks     = 30
-	sizeCheckTicks     = 10
-	leaderBalanceTicks = 3
-	cellBalanceTicks   = 5
-	// A range is pre-split after this many ticks above busyShare of its capacity.
-	presplitTicks = 2
-	busyShare     = 1.0 / 8
+	idleRangeTicks = 30
+	sizeCheckTicks = 10
+	// Balancing needs two ticks to see the effect of its last round.
+	balanceTicks     = 2
+	sizeBalanceTicks = 3 * balanceTicks
+	presplitTicks    = 2
 )
 
-// measuredRange is an active range that this store leads.
+// measuredRange is an active range that this store has led for long enough to know its load.
 type measuredRange struct {
 	descriptor *replication.Descriptor
 	rates      rangeRates
@@ -34,7 +33,7 @@ func (s *Server) runMaintenance() {
 	defer ticker.Stop()
 	var isBalancingCells atomic.Bool
 	// The random phase keeps the stores of a cell from acting on the same stale loads.
-	for tick, lastTime := rand.IntN(leaderBalanceTicks*cellBalanceTicks), time.Now(); ; tick++ {
+	for tick, lastTime := rand.IntN(sizeBalanceTicks), time.Now(); ; tick++ {
 		select {
 		case <-ticker.C:
 		case <-s.ctx.Done():
@@ -43,16 +42,16 @@ func (s *Server) runMaintenance() {
 		now := time.Now()
 		elapsed := max(now.Sub(lastTime), tickInterval)
 		lastTime = now
-		capacity := getCapacity(s.config.Source.Map().Settings().RangeWriteLimit)
-		ranges := s.maintainRanges(tick, elapsed, capacity)
-		s.publishLoad(ranges, elapsed, tick%cellBalanceTicks == 0)
-		if tick%leaderBalanceTicks == 0 {
-			s.balanceLeaders(ranges, busyShare*capacity)
+		ranges, loadByCell := s.maintainRanges(tick, elapsed)
+		s.publishLoad(loadByCell, tick%sizeBalanceTicks == 0)
+		if tick%balanceTicks != 0 {
+			continue
 		}
-		if tick%cellBalanceTicks == 0 && !isBalancingCells.Swap(true) {
+		s.balanceLeaders(ranges, s.computeBusyLoad())
+		if includeSize := tick%sizeBalanceTicks == 0; !isBalancingCells.Swap(true) {
 			s.startTask(func(ctx context.Context) {
 				defer isBalancingCells.Store(false)
-				if err := s.balanceCells(ctx, ranges, capacity); err != nil {
+				if err := s.balanceCells(ctx, ranges, includeSize); err != nil {
 					s.config.Logger.Debug("index cells were not balanced", "error", err)
 				}
 			})
@@ -60,12 +59,27 @@ func (s *Server) runMaintenance() {
 	}
 }
 
-func (s *Server) maintainRanges(tick int, elapsed time.Duration, capacity float64) []measuredRange {
-	var ranges []measuredRange
+// computeFullRangeLoad returns the load of a range at its capacity in writes.
+func (s *Server) computeFullRangeLoad() float64 {
+	return s.computeLoad(rangeRates{offered: rangeRates{}.computeCapacity(s.config.Source.Map().Settings().RangeWriteLimit, s.config.TargetRequestRate)})
+}
+
+// computeBusyLoad returns the load from which a range is worth a leader transfer or a pre-split.
+func (s *Server) computeBusyLoad() float64 {
+	return min(s.computeFullRangeLoad(), 1) / 8
+}
+
+// maintainRanges also returns the load that this store led during the tick, by assigned cell.
+func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measuredRange, loadByCell map[uint32]float64) {
+	loadByCell, busyLoad := make(map[uint32]float64), s.computeBusyLoad()
 	settings, obstructedCount := s.config.Source.Map().Settings(), 0
 	for _, active := range s.listActiveRanges() {
 		rates := active.measureRates(elapsed)
-		status, _ := s.host.Status(active.id)
+		status, found := s.host.Status(active.id)
+		if found {
+			active.cellID = status.Descriptor.CellId
+		}
+		loadByCell[active.cellID] += s.computeLoad(rates)
 		if active.idleTickCount++; rates != (rangeRates{}) {
 			active.idleTickCount = 0
 		}
@@ -75,15 +89,17 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration, capacity float6
 			s.mutex.Unlock()
 			continue
 		}
-		ranges = append(ranges, measuredRange{status.Descriptor, rates})
+		if active.ledTickCount++; active.ledTickCount > balanceTicks {
+			ranges = append(ranges, measuredRange{status.Descriptor, rates})
+		}
 		if _, obstacle := active.describe(); obstacle != "" {
 			obstructedCount++
 		}
 
-		if active.busyTickCount++; rates.offered < busyShare*capacity {
+		if active.busyTickCount++; s.computeLoad(rates) < busyLoad || rates.offered < rates.reads/4 {
 			active.busyTickCount = 0
 		}
-		if active.busyTickCount >= presplitTicks && !settings.DisablePresplit {
+		if active.busyTickCount > 0 && active.busyTickCount%presplitTicks == 0 && !settings.DisablePresplit {
 			s.startPresplit(active, status.Descriptor)
 		}
 		if maxBytes, written := settings.RangeMaxBytes, active.writtenBytes.Load(); maxBytes > 0 && written > 0 && (written > maxBytes/8 || tick%sizeCheckTicks == 0) {
@@ -94,18 +110,11 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration, capacity float6
 		}
 	}
 	s.metrics.obstructedRanges.Set(float64(obstructedCount))
-	return ranges
+	return ranges, loadByCell
 }
 
-func (s *Server) publishLoad(ranges []measuredRange, elapsed time.Duration, measureSize bool) {
-	load := &indexpb.StoreLoad{
-		AppliedWritesPerSecond: float64(s.appliedCount.Swap(0)) / elapsed.Seconds(),
-		SizeBytes:              s.load.Load().SizeBytes,
-		SpaceLow:               s.host.IsSpaceLow(),
-	}
-	for _, measured := range ranges {
-		load.LedWritesPerSecond += measured.rates.admitted
-	}
+func (s *Server) publishLoad(loadByCell map[uint32]float64, measureSize bool) {
+	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SizeBytes: s.load.Load().SizeBytes, SpaceLow: s.host.IsSpaceLow()}
 	if measureSize {
 		if size, err := s.host.EstimateDiskUsage(&replication.Descriptor{}); err == nil {
 			load.SizeBytes = size

@@ -24,6 +24,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		return response, nil
 	}
 
+	s.countRequest(ctx, shares)
 	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {
 		if s.propose(request, share, response, done) {
@@ -54,7 +55,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 // propose proposes the mutations of share that the range admits, and reports whether there are any.
 func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- commandOutcome) bool {
 	setStatus(response, share.indexes, indexpb.Status_OVERLOADED)
-	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor.GroupId)
+	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor)
 	admitted, plan := active.admit(request.Mutations, share.indexes, s.config.Source.Map().Settings().RangeWriteLimit, s.host.IsSpaceLow())
 	if plan != nil {
 		s.startTask(func(ctx context.Context) { s.splitByLoad(ctx, active, plan) })

@@ -19,6 +19,7 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 	}
 	response := newResponse(len(request.Reads))
 	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
+	s.countRequest(ctx, shares)
 	confirmations := make(chan confirmation, len(shares))
 	for _, share := range shares {
 		setStatus(response, share.indexes, indexpb.Status_UNKNOWN)
@@ -58,7 +59,7 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 		return nil
 	}
 	defer view.Close()
-	s.findActiveRange(rangeID).readCount.Add(uint64(len(share.indexes)))
+	s.findActiveRange(share.descriptor).readCount.Add(uint64(len(share.indexes)))
 	s.metrics.reads.Add(float64(len(share.indexes)))
 	reader := rangestate.NewReader(view)
 	for _, i := range share.indexes {

@@ -9,6 +9,7 @@
 package indexserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -58,6 +59,9 @@ type Config struct {
 	CacheBytes    int64
 	MemTableBytes uint64
 	MaxLogBytes   int
+	// TargetRequestRate is the request messages per second that one store should serve as a leader
+	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
+	TargetRequestRate float64
 	// Now is the wall clock of the split history. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -73,8 +77,8 @@ type Server struct {
 	presplitter *splitpolicy.Presplitter
 	metrics     *metrics
 
-	appliedCount atomic.Uint64
-	load         atomic.Pointer[indexpb.StoreLoad]
+	requests requestFilter
+	load     atomic.Pointer[indexpb.StoreLoad]
 
 	mutex        sync.RWMutex // Also orders the start of tasks with Close.
 	activeRanges map[uint64]*activeRange
@@ -86,6 +90,7 @@ type Server struct {
 
 // Open opens the store and starts serving. The map need not be known yet.
 func Open(config Config) (*Server, error) {
+	config.TargetRequestRate = cmp.Or(config.TargetRequestRate, defaultTargetRequestRate)
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -93,6 +98,7 @@ func Open(config Config) (*Server, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{config: config, presplitter: splitpolicy.NewPresplitter(), activeRanges: make(map[uint64]*activeRange)}
+	s.requests.lastTimes = make(map[uint32]time.Time)
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory,
@@ -111,7 +117,7 @@ func Open(config Config) (*Server, error) {
 	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
 	indexpb.ListRangesMethod.Handle(config.Transport, s.handleListRanges)
-	indexpb.GetLoadMethod.Handle(config.Transport, func(context.Context, *rpc.Empty) (*indexpb.StoreLoad, error) { return s.load.Load(), nil })
+	indexpb.GetLoadMethod.Handle(config.Transport, s.handleGetLoad)
 	s.tasks.Go(s.runBootstrap)
 	s.tasks.Go(s.runMaintenance)
 	s.tasks.Go(s.runConsistencyChecks)
@@ -155,8 +161,8 @@ func (s *Server) startTask(task func(ctx context.Context)) {
 // application implements replication.Application.
 type application struct{ server *Server }
 
-func (a application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
-	return rangestate.Load(view, &a.server.appliedCount)
+func (application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
+	return rangestate.Load(view)
 }
 
 func (application) RowSpans(startKey, endKey []byte) []replication.Span {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
@@ -27,8 +26,6 @@ type splitRequest struct {
 	keys        [][]byte // Those that are not strictly inside the range are ignored.
 	reason      indexpb.SplitRecord_Reason
 	offeredRate float64
-	// leaderID leads the children if it is a live voter; otherwise they are spread over the cell.
-	leaderID uint32
 }
 
 // executeRangeChange serves a SPLIT or MOVE request.
@@ -36,14 +33,13 @@ func (s *Server) executeRangeChange(ctx context.Context, descriptor *replication
 	var err error
 	switch arguments := mutation.Arguments; {
 	case mutation.Kind == indexpb.Mutation_SPLIT && len(arguments.GetSplitKeys()) < splitpolicy.MaxRangeCount:
-		request := splitRequest{keys: arguments.GetSplitKeys(), reason: arguments.GetSplitReason()}
-		if request.reason == indexpb.SplitRecord_PRESPLIT {
-			// Tomorrow's load is then spread like today's.
-			request.leaderID = rpc.PeerFromContext(ctx)
-		}
-		err = s.split(ctx, descriptor, request)
+		err = s.split(ctx, descriptor, splitRequest{keys: arguments.GetSplitKeys(), reason: arguments.GetSplitReason()})
 	case mutation.Kind == indexpb.Mutation_MOVE && s.config.Source.Map().Cells[arguments.GetCellId()] != nil:
-		err = s.move(ctx, descriptor, arguments.GetCellId())
+		if arguments.GetSplitReason() == indexpb.SplitRecord_PRESPLIT {
+			err = s.followPredecessor(ctx, descriptor, arguments.GetCellId(), rpc.PeerFromContext(ctx))
+		} else {
+			err = s.move(ctx, descriptor, arguments.GetCellId())
+		}
 	default:
 		result.Status = indexpb.Status_INVALID
 		return
@@ -64,14 +60,16 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 	if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) == 0 {
 		return nil
 	}
-	active := s.findActiveRange(descriptor.GroupId)
+	active := s.findActiveRange(descriptor)
 	if active.isSplitting.Swap(true) {
 		return errSplitInProgress
 	}
 	defer active.isSplitting.Store(false)
 
 	children := make([]replication.SplitChild, len(keys))
-	for i, leaderID := range s.chooseChildLeaders(descriptor, len(keys), request) {
+	measured, _ := active.describe()
+	currentLoad := max(s.computeLoad(measured), s.computeLoad(rangeRates{offered: request.offeredRate}))
+	for i, leaderID := range s.chooseChildLeaders(descriptor, len(keys), s.computeLoad(measured), currentLoad) {
 		children[i] = replication.SplitChild{GroupID: firstRangeID + 1 + rand.Uint64N(math.MaxInt64), StartKey: keys[i], LeaderNodeID: leaderID}
 	}
 	s.config.FaultHook.Reach(PointSplitBeforePropose)
@@ -147,28 +145,4 @@ func (s *Server) findKeysBySize(descriptor *replication.Descriptor, size, rangeC
 		keys = append(keys, key)
 	}
 	return keys, nil
-}
-
-// startPresplit creates the counterpart of a busy range in tomorrow's date prefix, in the same cell.
-func (s *Server) startPresplit(active *activeRange, descriptor *replication.Descriptor) {
-	lastKey := active.getLastKey()
-	if len(lastKey) < indexkey.BucketIDSize {
-		return
-	}
-	keys := s.presplitter.ChooseKeys(rangestate.GetSpan(descriptor), lastKey)
-	if len(keys) == 0 || !active.swapPresplitKey(keys[0]) {
-		return
-	}
-	s.startTask(func(ctx context.Context) {
-		for _, key := range keys {
-			err := s.client.SplitAtIndexKeys(ctx, [][]byte{key}, indexpb.SplitRecord_PRESPLIT)
-			if err == nil {
-				err = s.client.Move(ctx, index.Key{BucketID: indexkey.BucketID(key), Name: string(indexkey.Name(key))}, descriptor.CellId)
-			}
-			if err != nil {
-				active.swapPresplitKey(nil)
-				s.config.Logger.Debug("pre-split failed", "key", indexkey.Format(key), "error", err)
-			}
-		}
-	})
 }

@@ -15,7 +15,6 @@ package rangestate
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -32,17 +31,15 @@ type Machine struct {
 	mutation        indexpb.Mutation
 	rowKey          []byte
 	discardedResult indexpb.Result
-	// appliedCount counts the mutations of every range of the store.
-	appliedCount *atomic.Uint64
 }
 
-// Load returns the state machine of the replica in view. It adds its mutations to appliedCount.
-func Load(view *replication.View, appliedCount *atomic.Uint64) (*Machine, error) {
+// Load returns the state machine of the replica in view.
+func Load(view *replication.View) (*Machine, error) {
 	floor, err := loadEpochFloor(view)
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker), appliedCount: appliedCount}
+	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker)}
 	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
 		marker := new(indexpb.BucketMarker)
 		m.markers[indexkey.BucketID(rowKey[1:])] = marker
@@ -62,7 +59,6 @@ func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 			return nil, err
 		}
 	}
-	m.appliedCount.Add(uint64(command.mutationCount))
 	var results []indexpb.Result
 	if batch.IsProposer() {
 		results = make([]indexpb.Result, command.mutationCount)

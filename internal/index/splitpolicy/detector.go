@@ -27,8 +27,10 @@ const (
 	// minKeysPerChild sampled keys keep a child's expected load within 25% of the plan.
 	minKeysPerChild = 16
 
-	// Ranges never merge, so a range splits only after its load was hot for this long, or for two
-	// windows if it is more than twice the capacity.
+	// Ranges never merge, so a range splits only after its load was hot for this long, or for
+	// severeWindowCount windows if it is more than twice the capacity. The backlog after a stall
+	// arrives in fewer.
+	severeWindowCount = 3
 	sustainedDuration = 500 * time.Millisecond
 	// After this many hot windows, a key distribution that drifts is judged by the first window.
 	driftWindowCount  = 10
@@ -56,6 +58,7 @@ type Detector struct {
 	reservoir   [][]byte
 
 	hotWindowCount int
+	previousRate   float64
 	hotDuration    time.Duration
 	pool           sample // Of the latest hot windows that have the same distribution.
 	previous       sample // Of the last hot window.
@@ -94,9 +97,10 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	slices.SortFunc(current, bytes.Compare)
 	d.windowStart, d.writeCount, d.reservoir = now, 0, nil
 	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
+	rate, d.previousRate = min(rate, d.previousRate), rate
 
 	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
-	isSustained := rate > 2*capacity || d.hotDuration >= sustainedDuration
+	isSustained := (rate > 2*capacity && d.hotWindowCount >= severeWindowCount) || d.hotDuration >= sustainedDuration
 	isStable := d.addHotWindow(current)
 	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.judgeDrift(current) {
 		return nil

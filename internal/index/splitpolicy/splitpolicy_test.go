@@ -95,7 +95,7 @@ func TestOnlySustainedLoadSplits(t *testing.T) {
 		rate        int
 		duration    time.Duration
 		expectSplit bool
-	}{{3000, 5 * time.Second, false}, {5000, 400 * time.Millisecond, false}, {3500, time.Second, true}} {
+	}{{3000, 5 * time.Second, false}, {5000, 400 * time.Millisecond, false}, {40_000, 250 * time.Millisecond, false}, {3500, time.Second, true}} {
 		if plan, _ := offerLoad(new(Detector), nextKey, test.rate, test.duration); (plan != nil) != test.expectSplit {
 			t.Errorf("%d writes per second for %v gave plan %v", test.rate, test.duration, plan)
 		}
