@@ -93,7 +93,7 @@ func (c *Client) updateHealth(target *endpoint, method string, reply *reply) {
 		if target.failureCount.Load() != 0 {
 			target.failureCount.Store(0)
 		}
-	case reply.Status == 0 || (isRead && (reply.Outcome == history.Unknown || reply.Outcome == history.Refused)):
+	case reply.Status == 0 || (isRead && reply.Outcome != history.Corrupt):
 		if reply.Status == 0 {
 			target.closeIdleConnections()
 		}
