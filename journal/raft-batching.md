@@ -1,0 +1,73 @@
+# Paying for nine voters
+
+## Problem
+
+One command on nine voters is, naively, 8 appends, 8 responses, 8 commit notices with 8 more responses, and
+9 syncs. The budget for a whole PUT is 850 µs of CPU.
+
+## Method
+
+`BenchmarkPropose`: nine hosts in one process, mutual TLS on loopback, 20 ms between sites, one virtual disk,
+200-byte commands in an open loop, 3 to 4 s a run. CPU is the sum over all nine hosts and the generator. The
+32-core machine was shared with other work; its load average is given with each table. Counts are reliable;
+CPU and latency are comparable only inside a table.
+
+## First version
+
+One event loop per store, one envelope per peer and iteration, one sync for all groups, and requests held for
+2 ms while any round is in flight. Load average 25, single runs:
+
+| Groups (leaders) | Commands/s | CPU µs each | Envelopes/s | Syncs/s | p50, p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 (1) | 8,000 | 514 | 7,213 | 3,662 | 24, 34 |
+| 18 (9) | 8,000 | 1,570 | 50,162 | 5,439 | 26, 44 |
+| 1 (1) | 80,000 | 141 | 5,721 | 2,201 | 34, 77 |
+| 18 (9) | 80,000 | 202 | 37,306 | 2,010 | 36, 83 |
+| 18 (9) | 200,000 offered, 115,000 done | 100 | 8,051 | 158 | 370, 1,964 |
+
+The wrong guess was that batching per store suffices. Nine leaders each start 500 rounds a second, and every
+round wakes all nine stores for system calls and a sync: 12 cores for 8,000 commands a second. Spreading
+leaders, which a hot prefix needs, tripled the cost.
+
+## Changes
+
+**A batch interval of a third of the commit latency, at most 10 ms** cut the envelopes from 50,000 to about
+18,000 a second, but hardly the syncs: each follower still synced for each leader's append.
+
+**Followers share their own store's round.** Once the interval is 6 ms or more, a store that leads holds its
+output as a follower until its next round. Below that, as in a cluster without distance, nothing is held.
+18 groups, 8,000 commands/s, three alternating runs, load average 90 to 170:
+
+| Held | CPU µs each | Envelopes/s | Syncs/s | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 900, 859, 913 | 17,900–19,300 | 4,400–5,000 | 28–30 | 47–52 |
+| log writes | 823, 720, 602 | 15,300–17,800 | 920–1,070 | 32–35 | 42–54 |
+| envelopes | 793, 710, 627 | 6,900–8,000 | 3,500–4,600 | 33–39 | 56–60 |
+| **both** | 550, 550, 521 | 6,900–7,100 | 860–930 | 44 | 57–61 |
+
+Both were kept: 39% less CPU and a fifth of the syncs, on a disk that shard writes may share, for 14 ms of a
+250 ms objective. It also delays reads on such a store. Raising `minSharedRoundInterval` above
+`maxBatchInterval` restores the first row.
+
+**No commit-only appends.** Followers serve no reads, so the commit index travels with the next entries or
+tick, except for splits and membership changes. Three alternating runs, load average 170 to 190: 52,000
+messages a second fell to 29,000, but CPU did not measurably change (385, 486, 448 µs against 443, 431, 443),
+because the messages share envelopes anyway. A larger gain was expected.
+
+## Other figures
+
+| Case | Result | Load average |
+| --- | --- | --- |
+| 80,000 commands/s, 18 groups, after the changes | 94 µs each, 411 syncs/s | 240–280 |
+| 100,000 linearizable point reads/s, each with its own goroutine and view, first version | sustained; 48 µs each on one group, 93 µs on 18 | 25 |
+| The same after the changes | 35 and 39 µs each, but only 65,000 and 51,000 a second | 240–280 |
+| 10,000 idle groups | 3.8% of a core per host; 2.6% with less frequent subscription renewal | 25; 280 |
+| Restart of nine hosts with 10,000 groups, until all are confirmed | 11 s; 32 s | 25; 280 |
+| 8,000 commands/s for 20 s | no leadership change | 365 |
+| Ten times more than nine hosts on two threads can apply | 0.66 leadership changes a second, hand-offs included; latency of seconds | 365–490 |
+
+## What remains
+
+At 80,000 commands a second, memtable insertion is 23% of the CPU, flushes and compactions are 22%, and system
+calls 24%. Nine stores must each insert every row; a further gain needs cheaper applies, not fewer messages.
+Not tried: aligning the stores' rounds by the clock, and keeping the log outside Pebble.
