@@ -20,6 +20,7 @@ import (
 const (
 	// ejectionFailureCount is the number of consecutive failures that ejects an endpoint.
 	ejectionFailureCount = 2
+	stallTimeout         = time.Second
 	probeInterval        = 250 * time.Millisecond
 	// probeKey is read to test an ejected endpoint. It need not exist.
 	probeKey = "tristore-bench-probe"
@@ -35,8 +36,10 @@ type endpoint struct {
 	tlsConfig *tls.Config
 
 	outstandingCount atomic.Int32
-	failureCount     atomic.Int32
-	ejected          atomic.Bool
+	// lastProgress is when a request last ended or the endpoint last became busy, in Unix nanoseconds.
+	lastProgress atomic.Int64
+	failureCount atomic.Int32
+	ejected      atomic.Bool
 
 	mutex sync.Mutex
 	// idle is a stack, so that few connections carry the load.
@@ -56,12 +59,44 @@ func newEndpoint(index uint16, rawURL string, tlsConfig *tls.Config) (*endpoint,
 	return result, nil
 }
 
-// chooseEndpoint acts as a load balancer: of two random endpoints that are not ejected, it takes the one
-// with fewer outstanding requests. If all are ejected it uses all.
+// health orders endpoints by preference.
+type health int
+
+const (
+	healthy health = iota
+	// stalled means that requests are outstanding and none has ended for stallTimeout.
+	stalled
+	ejected
+)
+
+func (e *endpoint) assessHealth(now time.Time) health {
+	switch {
+	case e.ejected.Load():
+		return ejected
+	case e.outstandingCount.Load() > 0 && now.UnixNano()-e.lastProgress.Load() > int64(stallTimeout):
+		return stalled
+	}
+	return healthy
+}
+
+func (e *endpoint) beginRequest(now time.Time) {
+	if e.outstandingCount.Add(1) == 1 {
+		e.lastProgress.Store(now.UnixNano())
+	}
+}
+
+func (e *endpoint) endRequest() {
+	e.lastProgress.Store(time.Now().UnixNano())
+	e.outstandingCount.Add(-1)
+}
+
+// chooseEndpoint acts as a load balancer: of two random endpoints with the best health, it takes the one
+// with fewer outstanding requests.
 func (c *Client) chooseEndpoint() *endpoint {
-	first, second := c.sampleEndpoint(), c.sampleEndpoint()
+	now := time.Now()
+	first, second := c.sampleEndpoint(now), c.sampleEndpoint(now)
 	for attempt := 0; second == first && attempt < 3; attempt++ {
-		second = c.sampleEndpoint()
+		second = c.sampleEndpoint(now)
 	}
 	if second.outstandingCount.Load() < first.outstandingCount.Load() {
 		return second
@@ -69,19 +104,20 @@ func (c *Client) chooseEndpoint() *endpoint {
 	return first
 }
 
-func (c *Client) sampleEndpoint() *endpoint {
-	// Random draws keep the choice uniform; the scan only bounds the search when most are ejected.
+func (c *Client) sampleEndpoint(now time.Time) *endpoint {
+	// Random draws keep the choice uniform; the scan only bounds the search when few are healthy.
 	const randomDrawCount = 8
-	index := 0
-	for attempt := range randomDrawCount + len(c.endpoints) {
+	index := rand.IntN(len(c.endpoints))
+	best, bestHealth := c.endpoints[index], c.endpoints[index].assessHealth(now)
+	for attempt := 1; attempt < randomDrawCount+len(c.endpoints) && bestHealth != healthy; attempt++ {
 		if index = (index + 1) % len(c.endpoints); attempt < randomDrawCount {
 			index = rand.IntN(len(c.endpoints))
 		}
-		if !c.endpoints[index].ejected.Load() {
-			break
+		if candidateHealth := c.endpoints[index].assessHealth(now); candidateHealth < bestHealth {
+			best, bestHealth = c.endpoints[index], candidateHealth
 		}
 	}
-	return c.endpoints[index]
+	return best
 }
 
 // updateHealth ejects an endpoint after consecutive transport errors or failed reads. A refused mutation

@@ -48,10 +48,10 @@ type reply struct {
 
 // send performs one HTTP exchange.
 func (c *Client) send(target *endpoint, request *request) reply {
-	target.outstandingCount.Add(1)
-	defer target.outstandingCount.Add(-1)
-	var result reply
 	now := time.Now()
+	target.beginRequest(now)
+	defer target.endRequest()
+	var result reply
 	connection, err := c.acquireConnection(target, now)
 	if err != nil {
 		result.Outcome, result.Err = history.Failed, fmt.Errorf("connect: %w", removeAddresses(err))
