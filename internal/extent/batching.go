@@ -10,6 +10,8 @@ const (
 	// minBulkRecordSize separates the two streams. Stripes are acknowledged in order, so a small
 	// record would otherwise wait for every large one before it.
 	minBulkRecordSize = 1 << 20
+	// With fewer concurrent uploads, each piece is written while the next is received and hashed.
+	minBulkSharingUploads = 5
 	// maxBulkDelay bounds how long a bulk record that nobody awaits yet stays in the queue.
 	maxBulkDelay = 50 * time.Millisecond
 	// A stripe closes at once at MaxRecordSize. maxStripePayload adds room for directory entries and checksums.
@@ -38,7 +40,8 @@ const (
 // on each drive, so stripes are spaced by an interval that grows with congestion. A stripe closes
 // earlier once it holds enough of the uploads that are likely to exist, from half on 6+6 to three
 // quarters on 18+18: a lone upload never waits, and clients that each await their answer are not kept
-// waiting for each other. A bulk stripe closes when it is full or one of its uploads has no more to add.
+// waiting for each other. Under load, a bulk stripe closes
+// when it is full or one of its uploads has no more to add.
 type batchingPolicy struct {
 	isBulk bool
 	width  int // Of the last stripe's group.
@@ -60,7 +63,7 @@ func (p *batchingPolicy) isWindowFull() bool {
 // computeDelay returns how much longer the queued records wait for others.
 func (p *batchingPolicy) computeDelay(now time.Time, queue []*PendingRecord, queuedBytes, peakUploadCount int) time.Duration {
 	switch {
-	case queuedBytes >= MaxRecordSize:
+	case queuedBytes >= MaxRecordSize, p.isBulk && peakUploadCount < minBulkSharingUploads:
 		return 0
 	case p.isBulk && slices.ContainsFunc(queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }):
 		return 0

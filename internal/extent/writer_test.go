@@ -97,9 +97,13 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 	})
 }
 
-func TestPiecesOfLargeObjectShareStripes(t *testing.T) {
+func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		upload, start := f.startWriter(WriterConfig{}).NewUpload(), time.Now()
+		writer := f.startWriter(WriterConfig{})
+		for range minBulkSharingUploads {
+			f.startWrite(writer.NewUpload(), 1)
+		}
+		upload, start := writer.NewUpload(), time.Now()
 		var waits []func() (storedRecord, error)
 		for _, size := range append(slices.Repeat([]int{minBulkRecordSize}, 6), 1000) {
 			waits = append(waits, f.startWrite(upload, size))
