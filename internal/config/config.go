@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -130,14 +131,15 @@ func Parse(contents []byte, baseDirectory string) (*Cluster, error) {
 // Decode returns a cluster file as it is written, without Complete.
 func Decode(contents []byte) (*Cluster, error) {
 	decoded := new(Cluster)
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(contents, []byte("\ufeff"))))
+	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	decoder := toml.NewDecoder(bytes.NewReader(contents))
 	if err := decoder.DisallowUnknownFields().Decode(decoded); err != nil {
-		return nil, describeDecodeError(err)
+		return nil, describeDecodeError(err, contents)
 	}
 	return decoded, nil
 }
 
-func describeDecodeError(err error) error {
+func describeDecodeError(err error, contents []byte) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var unknownKeys []error
 		for _, unknown := range strict.Errors {
@@ -147,7 +149,12 @@ func describeDecodeError(err error) error {
 		return errors.Join(unknownKeys...)
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
+		line, column := syntax.Position()
+		// The decoder would name only the first byte of a character, such as a no-break space.
+		lineText := bytes.Split(contents, []byte("\n"))[line-1]
+		if character, size := utf8.DecodeRune(lineText[min(column-1, len(lineText)):]); size > 1 {
+			return fmt.Errorf("line %d: the character %#U is allowed only in strings and comments", line, character)
+		}
 		return fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
 	}
 	return err

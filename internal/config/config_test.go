@@ -78,6 +78,7 @@ func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
 func TestInvalidFilesAreRefusedByName(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"region", "regoin", `line 1: unknown key "regoin"`},
+		{"region ", "region\u00a0", "line 1: the character U+00A0"},
 		{"drives", "drive", `unknown key "nodes.drive"`},
 		{`"eu"`, "7", "region"},
 		{"range_write_limit", "range_write_limt", `unknown setting "range_write_limt"`},
