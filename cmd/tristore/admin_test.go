@@ -47,6 +47,7 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		{"safe-to-stop a", adminapi.Verdict{Reasons: []string{"no gateway"}}, "no gateway", exitWarning},
 		{"verify photos key", adminapi.ObjectLocation{}, "Object", exitCritical},
 		{"ranges", adminapi.RangeList{Ranges: []adminapi.Range{{Start: adminapi.Boundary{BucketID: 1, Bucket: "b", Key: "\x1b[2J\n"}}}}, `"b/\x1b[2J\n"`, 0},
+		{"trace --for 1ns", adminapi.TraceBatch{Requests: []adminapi.TracedRequest{{Bucket: "b", Key: "\x1b[2J\n"}}}, `"b/\x1b[2J\n"`, 0},
 		{"site-lost a", adminapi.Change{Changed: []string{"node"}}, "", 1},
 		{"keys scope ID", adminapi.AccessKey{}, "", 1},
 		{"settings a=1 A=2", adminapi.Settings{}, "", 1},

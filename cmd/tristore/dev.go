@@ -130,7 +130,8 @@ func printConnectionHelp(output io.Writer, cluster devcluster.Description) {
 
   tristore admin status --config %[8]s
 
+The dashboard is at %[10]s/; sign in with the access key and the secret key.
 Logs are in %[9]s. Press Ctrl-C to stop.
 `, len(cluster.Nodes), cluster.Endpoints[0], cluster.Endpoints[len(cluster.Endpoints)-1], cluster.AccessKey, cluster.SecretKey,
-		cluster.Region, cluster.Bucket, cluster.ConfigPath, filepath.Join(filepath.Dir(cluster.ConfigPath), "logs"))
+		cluster.Region, cluster.Bucket, cluster.ConfigPath, filepath.Join(filepath.Dir(cluster.ConfigPath), "logs"), cluster.Nodes[0].AdminEndpoint)
 }

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ type fixture struct {
 func runCluster(t *testing.T, options testcluster.Options, test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options.Settings, options.Log = map[string]string{"extent_max_age": "2s"}, io.Discard
+		options.Settings, options.Log = map[string]string{"extent_max_age": "2s"}, cmp.Or(options.Log, io.Discard)
 		f := &fixture{Cluster: testcluster.New(t, options), t: t}
 		f.client = f.newClient(f.RootKey.AccessKey, f.RootKey.SecretKey)
 		writer := f.NewS3Client(0, 1, 2)

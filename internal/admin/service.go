@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/trace"
 )
 
 const (
@@ -48,6 +50,8 @@ type Config struct {
 	Reader    *extent.Reader
 	// Gatherer provides the node's S3 metrics.
 	Gatherer prometheus.Gatherer
+	// Recorder provides the node's S3 requests.
+	Recorder *trace.Recorder
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
 	AttestStores func() (int, error)
 	Now          func() time.Time
@@ -61,6 +65,7 @@ type Service struct{ Config }
 func NewService(config Config) *Service {
 	service := &Service{config}
 	getTrafficMethod.Handle(config.Transport, service.measureLocalTraffic)
+	readTraceMethod.Handle(config.Transport, service.readLocalTrace)
 	attestMethod.Handle(config.Transport, service.attestStores)
 	return service
 }
@@ -70,6 +75,7 @@ func (s *Service) Handler() http.Handler {
 	routes := router{http.NewServeMux(), s.Logger}
 	addRoute(routes, adminapi.GetStatus, requestTimeout, s.getStatus)
 	addRoute(routes, adminapi.GetTraffic, requestTimeout, s.getTraffic)
+	addRoute(routes, adminapi.ReadTrace, requestTimeout, s.readTrace)
 	addRoute(routes, adminapi.ListNodes, requestTimeout, s.listNodes)
 	addRoute(routes, adminapi.ListRanges, requestTimeout, s.listRanges)
 	addRoute(routes, adminapi.SplitRanges, time.Minute, s.splitRanges)
@@ -101,7 +107,7 @@ type router struct {
 	logger *slog.Logger
 }
 
-// addRoute serves an endpoint, and writes each POST request to the log.
+// addRoute serves an endpoint.
 func addRoute[Request, Response any](
 	routes router, endpoint adminapi.Endpoint[Request, Response], timeout time.Duration,
 	handler func(context.Context, Request) (Response, error),
@@ -123,9 +129,10 @@ func addRoute[Request, Response any](
 			}
 		}
 		response, err := handler(ctx, request)
-		if endpoint.Method == http.MethodPost {
-			accessKeyID, _, _ := r.BasicAuth()
-			routes.logger.Info("admin request", "path", endpoint.Path, "access_key", accessKeyID, "client", r.RemoteAddr, "request", request, "error", err)
+		if endpoint.IsAudited {
+			requestID := adminapi.FormatID(rand.Uint64())
+			w.Header().Set(adminapi.RequestIDHeader, requestID)
+			writeAuditRecord(routes.logger, r, requestID, request, response, err)
 		}
 		writeResponse(w, response, err)
 	})

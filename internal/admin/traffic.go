@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -16,10 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-const (
-	trafficInterval = 500 * time.Millisecond
-	trafficTimeout  = 2 * time.Second
-)
+const trafficInterval = 500 * time.Millisecond
 
 var getTrafficMethod = rpc.NewMethod[rpc.Empty, adminpb.Traffic](800, "admin.GetTraffic")
 
@@ -63,26 +59,16 @@ func (t *trafficSum) export() *adminpb.Traffic {
 }
 
 func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Traffic, error) {
-	ctx, cancel := context.WithTimeout(ctx, trafficTimeout)
-	defer cancel()
 	traffic := adminapi.Traffic{Operations: []adminapi.OperationTraffic{}}
 	var sum trafficSum
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range s.Control.Map().Nodes {
-		if !node.Roles.GetGateway() || node.Down {
-			continue
+	for _, result := range callGateways(ctx, listLiveGateways(s.Control.Map()), func(ctx context.Context, nodeID uint32) (*adminpb.Traffic, error) {
+		return getTrafficMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
+	}) {
+		if result.err == nil {
+			traffic.GatewayCount++
+			sum.add(result.response, 1)
 		}
-		calls.Go(func() {
-			if response, err := getTrafficMethod.Call(ctx, s.Transport, node.Id, rpc.LaneMetadata, &rpc.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				traffic.GatewayCount++
-				sum.add(response, 1)
-			}
-		})
 	}
-	calls.Wait()
 	traffic.ReceivedBytesPerSecond, traffic.SentBytesPerSecond = sum.receivedBytes, sum.sentBytes
 	for _, operation := range sum.export().Operations {
 		if operation.Requests > 0 {

@@ -19,6 +19,7 @@ type serverMetrics struct {
 	isLeader                               prometheus.Gauge
 	nodesDown, siteDark, drives            *prometheus.GaugeVec
 	minimumMargin, backlog, writableGroups *prometheus.GaugeVec
+	capacityBytes, availableBytes          *prometheus.GaugeVec
 }
 
 func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
@@ -31,6 +32,8 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 		nodesDown:      newVector("nodes_down", "Nodes whose heartbeats are overdue.", "site"),
 		siteDark:       newVector("site_dark", "1 if more than half of the site's nodes are down.", "site"),
 		drives:         newVector("drives", "Drives by state.", "state", "full"),
+		capacityBytes:  newVector("capacity_bytes", "Size of the online drives.", "site"),
+		availableBytes: newVector("available_bytes", "Available space of the online drives.", "site"),
 		minimumMargin:  newVector("minimum_margin", "Further drive losses that the least redundant extent survives."),
 		backlog:        newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
 		writableGroups: newVector("writable_groups", "Placement groups that can take new extents."),
@@ -39,17 +42,23 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 
 func (s *serverMetrics) reset() {
 	s.isLeader.Set(0)
-	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.minimumMargin, s.backlog, s.writableGroups} {
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.minimumMargin, s.backlog, s.writableGroups, s.capacityBytes, s.availableBytes} {
 		vector.Reset()
 	}
 }
 
 func (s *serverMetrics) update(observation *schedule.Observation) {
 	m := observation.Map
-	var downCounts [cluster.SiteCount]float64
+	var downCounts, capacityBytes, availableBytes [cluster.SiteCount]float64
 	for _, node := range m.Nodes {
 		if node.Down && node.State != clusterpb.Node_REMOVED {
 			downCounts[node.Site]++
+		}
+		for _, report := range observation.Nodes[node.Id].Heartbeat.GetDrives() {
+			if m.IsDriveOnline(report.Id) {
+				capacityBytes[node.Site] += float64(report.CapacityBytes)
+				availableBytes[node.Site] += float64(report.AvailableBytes)
+			}
 		}
 	}
 	for site, isDark := range m.FindDarkSites() {
@@ -59,6 +68,8 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 		}
 		s.nodesDown.WithLabelValues(name).Set(downCounts[site])
 		s.siteDark.WithLabelValues(name).Set(darkValue)
+		s.capacityBytes.WithLabelValues(name).Set(capacityBytes[site])
+		s.availableBytes.WithLabelValues(name).Set(availableBytes[site])
 	}
 	type driveClass struct {
 		state  clusterpb.Drive_State

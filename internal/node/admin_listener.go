@@ -18,6 +18,7 @@ import (
 
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/dashboard"
 	"github.com/tristore/tristore/internal/extent"
 )
 
@@ -37,7 +38,7 @@ func (n *Node) startAdmin() {
 	n.adminService = admin.NewService(admin.Config{
 		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
 		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
-		Gatherer: n.registry, AttestStores: n.attestStores, Now: n.environment.Now, Logger: n.logger,
+		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.environment.Now, Logger: n.logger,
 	})
 }
 
@@ -79,6 +80,7 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 func (n *Node) newAdminHandler() http.Handler {
 	private := http.NewServeMux()
 	private.Handle(adminapi.PathPrefix, n.adminService.Handler())
+	dashboard.Register(private)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

@@ -34,6 +34,7 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
+	"github.com/tristore/tristore/internal/trace"
 )
 
 // handOffTimeout bounds the sealing of extents, and then the transfer of leaderships, in a
@@ -66,7 +67,8 @@ type Node struct {
 	controlStore *storeSupervisor[*control.Server]
 	writers      []*extent.Writer
 
-	adminService *admin.Service
+	adminService  *admin.Service
+	traceRecorder trace.Recorder
 
 	isStopping atomic.Bool
 	closers    []func() // run in reverse order

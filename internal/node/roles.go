@@ -131,7 +131,7 @@ func (n *Node) startGateway() error {
 		BufferBytes: n.divideMemory(objectBufferDivisor), Now: n.environment.Now, Hook: n.environment.Hook,
 	})
 	options := s3.Options{
-		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig,
+		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		MaxConnections: int(n.cluster.S3.MaxConnections),
 		Now:            n.environment.Now, Logger: n.logger, Registerer: n.registry,
 	}

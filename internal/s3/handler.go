@@ -17,18 +17,21 @@ import (
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/trace"
+	"github.com/tristore/tristore/internal/trace/tracepb"
 )
 
 // handler holds what all requests of a server share.
 type handler struct {
-	store   *object.Store
-	source  cluster.Source
-	buckets cluster.BucketTable
-	region  string
-	domains []string
-	now     func() time.Time
-	logger  *slog.Logger
-	metrics *metrics
+	store    *object.Store
+	source   cluster.Source
+	buckets  cluster.BucketTable
+	region   string
+	domains  []string
+	now      func() time.Time
+	logger   *slog.Logger
+	metrics  *metrics
+	recorder *trace.Recorder
 
 	verifier      sigv4.Verifier
 	corsCache     corsCache
@@ -46,6 +49,7 @@ func newHandler(options Options) *handler {
 		now:       options.Now,
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		metrics:   newMetrics(options.Registerer),
+		recorder:  options.Recorder,
 		xmlBudget: semaphore.NewWeighted(xmlBudgetBytes),
 	}
 	if h.now == nil {
@@ -131,9 +135,12 @@ func (r *request) checkWithFreshMap(check func() error) error {
 	return check()
 }
 
-// record updates the metrics and logs the request: server faults as warnings, all others at debug level.
+// record updates the metrics and the trace, and logs the request: server faults as warnings, all others at debug level.
 func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	r.metrics.observeRequest(r, isAborted, duration)
+	if r.recorder.IsActive() {
+		r.addTraceRecord(err, duration)
+	}
 	level := slog.LevelDebug
 	if r.status == http.StatusInternalServerError || isAborted && !errors.Is(err, errClientWrite) {
 		level = slog.LevelWarn
@@ -143,4 +150,16 @@ func (r *request) record(err error, isAborted bool, duration time.Duration) {
 			"bucket", r.bucketName, "key", r.key, "access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr,
 			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
 	}
+}
+
+func (r *request) addTraceRecord(err error, duration time.Duration) {
+	record := &tracepb.Record{
+		EndTimeNs: r.now().UnixNano(), DurationNs: int64(duration), RequestId: r.id, Operation: r.operation.name,
+		Bucket: r.bucketName, Key: r.key, AccessKeyId: r.authorization.AccessKeyID, Client: r.http.RemoteAddr,
+		Status: uint32(r.status), ReceivedBytes: r.payload.readBytes, SentBytes: r.sentBytes,
+	}
+	if err != nil {
+		record.Error = err.Error()
+	}
+	r.recorder.Add(record)
 }

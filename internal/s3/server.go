@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/trace"
 )
 
 // Options configures a Server. Store, Source and Buckets are required.
@@ -38,6 +39,8 @@ type Options struct {
 	// MaxConnections is the number of open client connections above which new ones are refused.
 	// The default is 16,384.
 	MaxConnections int
+	// Recorder, if set, receives the completed requests while it is active.
+	Recorder *trace.Recorder
 	// Now is the wall clock for signature expiry. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger

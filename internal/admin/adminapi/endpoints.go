@@ -14,8 +14,17 @@ import (
 // PathPrefix precedes the path of every endpoint.
 const PathPrefix = "/api/v1/"
 
+// RequestIDHeader is the response header with the request_id of an audit record.
+const RequestIDHeader = "X-Request-Id"
+
 // Endpoint describes one operation. The request of a GET endpoint is Empty and is not sent.
-type Endpoint[Request, Response any] struct{ Method, Path string }
+type Endpoint[Request, Response any] struct {
+	Method, Path string
+	// IsAudited is set if the operation changes the cluster. The node logs each such request.
+	IsAudited bool
+}
+
+const audited, notAudited = true, false
 
 // Empty is a request or response without fields.
 type Empty struct{}
@@ -27,34 +36,35 @@ type ErrorResponse struct {
 
 // The endpoints. They are never modified.
 var (
-	GetStatus   = Endpoint[Empty, Status]{http.MethodGet, "status"}
-	GetTraffic  = Endpoint[Empty, Traffic]{http.MethodGet, "traffic"}
-	ListNodes   = Endpoint[Empty, NodeList]{http.MethodGet, "nodes"}
-	ListRanges  = Endpoint[Empty, RangeList]{http.MethodGet, "ranges"}
-	SplitRanges = Endpoint[SplitRequest, Empty]{http.MethodPost, "ranges/split"}
+	GetStatus   = Endpoint[Empty, Status]{http.MethodGet, "status", notAudited}
+	GetTraffic  = Endpoint[Empty, Traffic]{http.MethodGet, "traffic", notAudited}
+	ReadTrace   = Endpoint[TraceRequest, TraceBatch]{http.MethodPost, "trace", notAudited}
+	ListNodes   = Endpoint[Empty, NodeList]{http.MethodGet, "nodes", notAudited}
+	ListRanges  = Endpoint[Empty, RangeList]{http.MethodGet, "ranges", notAudited}
+	SplitRanges = Endpoint[SplitRequest, Empty]{http.MethodPost, "ranges/split", audited}
 
-	GetSettings    = Endpoint[Empty, Settings]{http.MethodGet, "settings"}
-	ChangeSettings = Endpoint[Settings, Settings]{http.MethodPost, "settings"}
+	GetSettings    = Endpoint[Empty, Settings]{http.MethodGet, "settings", notAudited}
+	ChangeSettings = Endpoint[Settings, Settings]{http.MethodPost, "settings", audited}
 
-	CheckStop      = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-stop"}
-	CheckRemove    = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-remove"}
-	SetMaintenance = Endpoint[MaintenanceRequest, Change]{http.MethodPost, "maintenance"}
-	Drain          = Endpoint[DrainRequest, DrainResponse]{http.MethodPost, "drain"}
-	Activate       = Endpoint[TargetRequest, Change]{http.MethodPost, "activate"}
-	Remove         = Endpoint[RemoveRequest, Change]{http.MethodPost, "remove"}
-	DeclareLost    = Endpoint[SiteLostRequest, Change]{http.MethodPost, "site-lost"}
+	CheckStop      = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-stop", notAudited}
+	CheckRemove    = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-remove", notAudited}
+	SetMaintenance = Endpoint[MaintenanceRequest, Change]{http.MethodPost, "maintenance", audited}
+	Drain          = Endpoint[DrainRequest, DrainResponse]{http.MethodPost, "drain", audited}
+	Activate       = Endpoint[TargetRequest, Change]{http.MethodPost, "activate", audited}
+	Remove         = Endpoint[RemoveRequest, Change]{http.MethodPost, "remove", audited}
+	DeclareLost    = Endpoint[SiteLostRequest, Change]{http.MethodPost, "site-lost", audited}
 
-	LocateObject = Endpoint[ObjectRequest, ObjectLocation]{http.MethodPost, "object"}
-	ListDamaged  = Endpoint[Empty, DamageReport]{http.MethodGet, "damaged"}
-	Audit        = Endpoint[Empty, AuditReport]{http.MethodGet, "audit"}
-	StartScrub   = Endpoint[Empty, Empty]{http.MethodPost, "scrub"}
-	CountUploads = Endpoint[Empty, UploadUsage]{http.MethodGet, "uploads"}
+	LocateObject = Endpoint[ObjectRequest, ObjectLocation]{http.MethodPost, "object", notAudited}
+	ListDamaged  = Endpoint[Empty, DamageReport]{http.MethodGet, "damaged", notAudited}
+	Audit        = Endpoint[Empty, AuditReport]{http.MethodGet, "audit", notAudited}
+	StartScrub   = Endpoint[Empty, Empty]{http.MethodPost, "scrub", audited}
+	CountUploads = Endpoint[Empty, UploadUsage]{http.MethodGet, "uploads", notAudited}
 
-	ListKeys  = Endpoint[Empty, KeyList]{http.MethodGet, "keys"}
-	CreateKey = Endpoint[AccessKey, AccessKey]{http.MethodPost, "keys"}
-	RotateKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/rotate"}
-	RevokeKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/revoke"}
-	ScopeKey  = Endpoint[ScopeRequest, AccessKey]{http.MethodPost, "keys/scope"}
+	ListKeys  = Endpoint[Empty, KeyList]{http.MethodGet, "keys", notAudited}
+	CreateKey = Endpoint[AccessKey, AccessKey]{http.MethodPost, "keys", audited}
+	RotateKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/rotate", audited}
+	RevokeKey = Endpoint[KeyRequest, AccessKey]{http.MethodPost, "keys/revoke", audited}
+	ScopeKey  = Endpoint[ScopeRequest, AccessKey]{http.MethodPost, "keys/scope", audited}
 )
 
 // FormatID formats a drive, extent or range ID.

@@ -1,0 +1,131 @@
+// The header, the summary tiles, and the cards that describe stored data.
+
+import { createBar, createElement, createLegendEntry, createTable, findElement, renderIfChanged, setStyle } from "./dom.js";
+import { formatBytes, formatCount, formatInteger, formatSeconds, formatShort, formatTime } from "./format.js";
+import { findOperation, sumOperations } from "./traffic.js";
+
+const VOTER_COUNT = 9;
+const QUORUM_SIZE = 5;
+const HISTOGRAM_HEIGHT_PERCENT = 68;
+const UNKNOWN_TEXT = "Unknown while control is unreachable.";
+
+const createMuted = (text) => createElement("span", "muted", text);
+const createTile = (label, value, detail, color = "") => createElement("div", `tile ${color}`, createMuted(label), createElement("strong", "", value), createMuted(detail));
+
+/** Returns the margin of a complete extent of each code, such as 6 for "6+6". */
+const listFullMargins = ({ codes }) => codes.map((code) => Number(code.split("+")[1]));
+
+function chooseMarginColor(margin, redundancy) {
+  if (margin <= 0) return "critical";
+  return margin < Math.min(...listFullMargins(redundancy)) ? "warning" : "ok";
+}
+
+function createMarginTile({ control, redundancy }) {
+  const { minimum_margin: margin, minimum_site_margin: siteMargin } = redundancy;
+  if (!control.reachable || redundancy.group_count === 0) return createTile("Weakest object survives", "unknown", "");
+  if (margin < 0) return createTile("Weakest object", "unreadable", "too few shards are online", "critical");
+  const detail = siteMargin < 0 ? "but not the loss of a site" : `or a site and ${formatCount(siteMargin, "drive")}`;
+  return createTile("Weakest object survives", `${margin} drive ${margin === 1 ? "loss" : "losses"}`, detail, chooseMarginColor(margin, redundancy));
+}
+
+function createQuorumTile({ control, index }) {
+  const liveCount = Math.min(control.voters_up, index.voters_up);
+  const color = liveCount <= QUORUM_SIZE || !control.reachable ? "critical" : liveCount < VOTER_COUNT ? "warning" : "";
+  const detail = control.reachable ? `control ${control.voters_up}, index ${index.voters_up}` : "no control leader";
+  return createTile("Live voters", `${liveCount} of ${VOTER_COUNT}`, detail, color);
+}
+
+function createTrafficTiles(traffic) {
+  const put = findOperation(traffic, "PutObject");
+  const errorRate = sumOperations(traffic, "errors_per_second");
+  return [
+    createTile("Requests", `${formatInteger(sumOperations(traffic, "requests_per_second"))}/s`, `${formatInteger(errorRate)} server errors/s`, errorRate > 0 ? "warning" : ""),
+    createTile("Ingest", `${formatBytes(traffic.received_bytes_per_second)}/s`, `${formatBytes(traffic.sent_bytes_per_second)}/s sent`),
+    createTile("PUT latency, p99", put ? formatSeconds(put.p99_seconds) : "–", put ? `median ${formatSeconds(put.p50_seconds)}` : "no PUTs"),
+  ];
+}
+
+/** Either argument is undefined until its first response. */
+export function renderSummary(status, traffic) {
+  if (!status) return;
+  const { index } = status;
+  findElement("summary").replaceChildren(
+    createMarginTile(status),
+    ...(traffic ? createTrafficTiles(traffic) : []),
+    createTile("Index", formatCount(index.range_count, "range"), `${formatCount(index.cells.length, "cell")}, ${formatShort(index.writes_per_second)} writes/s`),
+    createQuorumTile(status),
+  );
+}
+
+function createFinding(finding) {
+  const omittedCount = finding.affected_count - finding.affected.length;
+  const affected = finding.affected.join(", ") + (omittedCount > 0 ? `, and ${formatInteger(omittedCount)} more` : "");
+  const summary = finding.summary[0].toUpperCase() + finding.summary.slice(1);
+  return [
+    createElement("span", `badge ${finding.severity}`, finding.id),
+    createElement("div", "", createElement("p", "", `${summary}: ${affected}`), createMuted(`Remedy: ${finding.remedy}`)),
+  ];
+}
+
+function createHistogram({ redundancy }) {
+  const counts = new Map(redundancy.histogram.map((bar) => [bar.margin, bar]));
+  const lowest = Math.min(0, ...counts.keys());
+  const highest = Math.max(0, ...counts.keys(), ...listFullMargins(redundancy));
+  const maxCount = Math.max(1, ...redundancy.histogram.map((bar) => bar.extent_count));
+  return Array.from({ length: highest - lowest + 1 }, (_, index) => {
+    const margin = lowest + index;
+    const { extent_count: count = 0, data_bytes: byteCount = 0 } = counts.get(margin) ?? {};
+    const bar = setStyle(createElement("div", count ? chooseMarginColor(margin, redundancy) : ""), "height", `${(HISTOGRAM_HEIGHT_PERCENT * count) / maxCount}%`);
+    const column = createElement("div", "column", count ? formatShort(count) : "", bar, createMuted(String(margin)));
+    column.title = `Margin ${margin}: ${formatCount(count, "extent")}, ${formatBytes(byteCount)}`;
+    return column;
+  });
+}
+
+const createProgressRow = (name, state, bar, detail) =>
+  createElement("div", "", createElement("div", "title", createElement("span", "", name), state), bar, createMuted(detail));
+
+/** The largest backlog that the page has seen since each backlog was last empty. */
+const peakBacklogs = { Repair: 0, Moves: 0 };
+
+function createBacklogRow(name, progress) {
+  const { backlog_bytes: backlog, bytes_per_second: rate, eta_seconds: eta } = progress;
+  const peak = (peakBacklogs[name] = backlog && Math.max(peakBacklogs[name], backlog));
+  if (backlog === 0) return createProgressRow(name, "no backlog", createBar([["ok", 1]], 1), `${formatBytes(progress.completed_bytes)} completed in total`);
+  const detail = `${formatCount(progress.backlog_extents, "extent")} · ${formatBytes(rate)}/s · ${eta ? `about ${formatSeconds(Math.ceil(eta))} left` : "no progress yet"}`;
+  return createProgressRow(name, `${formatBytes(backlog)} left`, createBar([["warning", peak - backlog]], peak), detail);
+}
+
+function createProgress({ repair, moves, scrub }) {
+  const ageBar = createBar([[scrub.oldest_seconds > scrub.period_seconds ? "warning" : "blue", scrub.oldest_seconds]], scrub.period_seconds);
+  const detail = `oldest unverified extent: ${formatSeconds(Math.ceil(scrub.oldest_seconds))} of ${formatSeconds(scrub.period_seconds)}`;
+  return [createBacklogRow("Repair", repair), createBacklogRow("Moves", moves), createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail)];
+}
+
+function createCapacity({ capacity }) {
+  const parts = [
+    ["blue", capacity.live_bytes, "Live data"],
+    ["purple", capacity.parity_bytes, "Parity"],
+    ["teal", capacity.open_bytes, "Open extents"],
+    ["orange", capacity.garbage_bytes, "Garbage"],
+    ["gray", capacity.quarantined_bytes, "Quarantined"],
+  ];
+  const rows = parts.map(([color, byteCount, label]) => [createLegendEntry(color, label), formatBytes(byteCount)]);
+  return [createBar(parts, capacity.shard_bytes), createTable(null, [...rows, ["Available", `${formatBytes(capacity.available_bytes)} of ${formatBytes(capacity.total_bytes)}`]])];
+}
+
+export function renderHealth(health) {
+  Object.assign(findElement("health"), { className: `badge ${health}`, textContent: health });
+  document.title = `tristore: ${health}`;
+}
+
+export function renderStatus(status) {
+  const sumSites = (field) => status.sites.reduce((sum, site) => sum + site[field], 0);
+  findElement("topology").textContent = [formatCount(sumSites("node_count"), "node"), formatCount(sumSites("drive_count"), "drive"), ...status.redundancy.codes].join(" · ");
+  findElement("updated").textContent = `Updated ${formatTime(Date.now())}`;
+  findElement("findings-card").hidden = status.findings.length === 0;
+  renderIfChanged(findElement("findings"), status.findings, () => status.findings.flatMap(createFinding));
+  for (const [id, createChildren] of Object.entries({ histogram: createHistogram, progress: createProgress, capacity: createCapacity })) {
+    findElement(id).replaceChildren(...(status.control.reachable ? createChildren(status) : [createMuted(UNKNOWN_TEXT)]));
+  }
+}
