@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,11 +42,12 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config    ClientConfig
-	routes    routeCache
-	directory directory
-	sequences sequenceWindow
-	retries   *prometheus.CounterVec
+	config     ClientConfig
+	routes     routeCache
+	directory  directory
+	sequences  sequenceWindow
+	retries    *prometheus.CounterVec
+	fastestGet atomic.Int64 // In nanoseconds; zero before the first Get.
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*batching.Queue[*operation]

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -10,10 +11,12 @@ import (
 
 // Get returns the object of key, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, key Key) (*indexpb.Object, error) {
+	start := time.Now()
 	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()})
 	if err != nil {
 		return nil, err
 	}
+	c.recordGetLatency(time.Since(start))
 	object := new(indexpb.Object)
 	if err := indexpb.DecodeRow(result.Row, object); err != nil {
 		return nil, err

@@ -20,6 +20,8 @@ type Object struct {
 	Info
 	address Address
 	row     *indexpb.Object
+	// prefetchDone, if not nil, is closed when a read of the first record into the cache has ended.
+	prefetchDone <-chan struct{}
 }
 
 // Get returns the current version, linearizably.
@@ -41,6 +43,9 @@ func (s *Store) Get(ctx context.Context, address Address) (*Object, error) {
 func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, offset, length int64) error {
 	if offset < 0 || length < 0 || offset+length > object.Size {
 		return fmt.Errorf("read %d bytes at offset %d of an object of %d bytes", length, offset, object.Size)
+	}
+	if object.prefetchDone != nil {
+		<-object.prefetchDone
 	}
 	for {
 		written, err := s.writeSegments(ctx, w, selectSegments(object.row.Locators, offset, length))

@@ -26,7 +26,7 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	current, isAnswered, err := r.getConditionally()
+	current, isAnswered, err := r.getConditionally(r.store.Get)
 	if err != nil || isAnswered {
 		return err
 	}

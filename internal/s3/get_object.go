@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strconv"
@@ -40,7 +41,11 @@ func (r *request) getObject() error {
 }
 
 func (r *request) sendObject(overrides []object.Header) error {
-	current, isAnswered, err := r.getConditionally()
+	get := r.store.Get
+	if r.expectsWholeBody() {
+		get = r.store.GetForDownload
+	}
+	current, isAnswered, err := r.getConditionally(get)
 	if err != nil || isAnswered {
 		return err
 	}
@@ -55,9 +60,15 @@ func (r *request) sendObject(overrides []object.Header) error {
 	return r.store.WriteRange(r.ctx, response, current, response.selected.offset, response.selected.length)
 }
 
+// expectsWholeBody reports whether the response is likely to be the object from its first byte.
+func (r *request) expectsWholeBody() bool {
+	return r.http.Method == http.MethodGet && !r.query.Has("partNumber") &&
+		r.getHeader("Range") == "" && r.getHeader("If-None-Match") == "" && r.getHeader("If-Modified-Since") == ""
+}
+
 // getConditionally returns the object if the request's preconditions hold. isAnswered means that it sent a 304.
-func (r *request) getConditionally() (current *object.Object, isAnswered bool, err error) {
-	if current, err = r.store.Get(r.ctx, r.address()); err != nil {
+func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, isAnswered bool, err error) {
+	if current, err = get(r.ctx, r.address()); err != nil {
 		return nil, false, err
 	}
 	switch r.getReadConditions().evaluate(&current.Info) {

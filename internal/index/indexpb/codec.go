@@ -22,6 +22,7 @@ var (
 	LookupMethod     = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup")
 	ListRangesMethod = rpc.NewMethod[rpc.Empty, RangeStatusList](303, "index.ListRanges")
 	GetLoadMethod    = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad")
+	PeekMethod       = rpc.NewMethod[Read, Result](305, "index.Peek")
 )
 
 // HasIdentity reports whether mutations of kind k carry a sequence number and an epoch.

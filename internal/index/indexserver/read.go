@@ -80,3 +80,18 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 	}
 	return nil
 }
+
+// handlePeek serves a read from the local replica, however stale it is.
+func (s *Server) handlePeek(_ context.Context, read *indexpb.Read) (*indexpb.Result, error) {
+	result := &indexpb.Result{Status: indexpb.Status_WRONG_OWNER}
+	status, found := s.host.Lookup(read.Key)
+	if !found {
+		return result, nil
+	}
+	view, err := s.host.ReadLocal(status.Descriptor.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return result, rangestate.NewReader(view).Read(read, result)
+}

@@ -4,7 +4,7 @@
 // Invariants:
 //  1. A status other than UNKNOWN is exact: WRONG_OWNER and OVERLOADED mean that the attempt will
 //     never take effect.
-//  2. A read is served from a view taken after a ReadIndex that began after the request arrived (I8).
+//  2. Every read but a peek is served from a view taken after a ReadIndex that began after the request arrived (I8).
 //  3. Only a range that has recently had requests has state or work here.
 package indexserver
 
@@ -115,6 +115,7 @@ func Open(config Config) (*Server, error) {
 
 	indexpb.MutateMethod.Handle(config.Transport, s.handleMutate)
 	indexpb.ReadMethod.Handle(config.Transport, s.handleRead)
+	indexpb.PeekMethod.Handle(config.Transport, s.handlePeek)
 	indexpb.LookupMethod.Handle(config.Transport, s.handleLookup)
 	indexpb.ListRangesMethod.Handle(config.Transport, s.handleListRanges)
 	indexpb.GetLoadMethod.Handle(config.Transport, s.handleGetLoad)
@@ -132,6 +133,7 @@ func (s *Server) Host() *replication.Host { return s.host }
 func (s *Server) Close() error {
 	indexpb.MutateMethod.Unregister(s.config.Transport)
 	indexpb.ReadMethod.Unregister(s.config.Transport)
+	indexpb.PeekMethod.Unregister(s.config.Transport)
 	indexpb.LookupMethod.Unregister(s.config.Transport)
 	indexpb.ListRangesMethod.Unregister(s.config.Transport)
 	indexpb.GetLoadMethod.Unregister(s.config.Transport)

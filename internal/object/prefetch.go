@@ -1,0 +1,48 @@
+package object
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// prefetch is a read of one record into the reader's cache. The cache is keyed by locator, so the
+// bytes reach a client only through a linearizable row that has the same one.
+type prefetch struct {
+	locator *clusterpb.Locator
+	done    chan struct{}
+}
+
+// GetForDownload is Get for a caller that will read the object from its start before ctx ends.
+// Where sites are far apart, it reads the first record while the index confirms the version, at the
+// locator that a replica in this site has. See journal/read-prefetch.md.
+func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, error) {
+	if !s.config.Index.IsPeekUseful() {
+		return s.Get(ctx, address)
+	}
+	var started atomic.Pointer[prefetch]
+	s.config.Index.Peek(address.toKey(), func(row *indexpb.Object) {
+		if len(row.Locators) == 0 || row.Locators[0].Length > smallRecordSize {
+			return
+		}
+		if p := (&prefetch{row.Locators[0], make(chan struct{})}); started.CompareAndSwap(nil, p) {
+			go s.runPrefetch(ctx, p)
+		}
+	})
+	object, err := s.Get(ctx, address)
+	// The swap also keeps a late answer from starting a read.
+	if p := started.Swap(new(prefetch)); p != nil && err == nil && len(object.row.Locators) > 0 && p.locator.EqualVT(object.row.Locators[0]) {
+		object.prefetchDone = p.done
+	}
+	return object, err
+}
+
+// runPrefetch ignores errors: the read that needs the bytes meets and reports them.
+func (s *Store) runPrefetch(ctx context.Context, p *prefetch) {
+	defer close(p.done)
+	if memory, ok := s.downloadMemory.tryReserveLookahead(int(p.locator.Length)); ok {
+		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length)}, memory).release()
+	}
+}
