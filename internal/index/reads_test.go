@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/index/rangestate"
 )
 
 // makeRandomName draws from an alphabet that has the delimiter and the bytes that need escaping.
@@ -168,13 +170,35 @@ func TestScansFailWhenARangeIsUnreachable(t *testing.T) {
 func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		f.put("a", 1)
-		leaderID := f.locate("a").LeaderNodeId
+		time.Sleep(time.Second)
+		route := f.locate("a")
+		others := slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == route.LeaderNodeId })
+		// The transfer deposes the leader long before it could notice the partition.
+		f.Network.PartitionOneWay(others, []uint32{route.LeaderNodeId})
+		f.Server(route.LeaderNodeId).Host().TransferLeadership(route.RangeId, others[0])
+		time.Sleep(50 * time.Millisecond)
 		writer, writerID := f.NewClient(nil)
-		others := slices.DeleteFunc(f.ListNodeIDs(), func(nodeID uint32) bool { return nodeID == leaderID })
-		f.Network.Partition([]uint32{leaderID}, append(others, writerID))
+		f.Network.Partition([]uint32{writerID}, []uint32{route.LeaderNodeId})
 		_, err := writer.Put(f.ctx, makeKey("a"), epoch, makeObject(2), index.Conditions{})
 		f.expectSuccess(err)
 		f.expectVersion("a", 2)
+	})
+}
+
+// I6: the read was routed before the split, and its view is taken after it.
+func TestParentServesNoReadOfKeysThatItNoLongerOwns(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.put("m", 1)
+		f.split("k")
+		parent := f.locate("a")
+		view, err := f.Server(parent.LeaderNodeId).Host().Read(f.ctx, parent.RangeId)
+		f.expectSuccess(err)
+		defer view.Close()
+		var result indexpb.Result
+		f.expectSuccess(rangestate.NewReader(view).Read(&indexpb.Read{Kind: indexpb.Read_GET, Key: indexkey.Encode(bucketID, "m")}, &result))
+		if result.Status != indexpb.Status_WRONG_OWNER {
+			t.Fatalf("status is %v, expected WRONG_OWNER", result.Status)
+		}
 	})
 }
 

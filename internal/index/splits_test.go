@@ -182,18 +182,42 @@ func TestRangesMoveToAnEmptyCellBySize(t *testing.T) {
 	})
 }
 
+func (f *fixture) gatherLeaderships(nodeID uint32) {
+	f.WaitUntil("one store leads all ranges", func() bool {
+		isGathered := true
+		for _, status := range f.listRanges() {
+			if leaderID := getLeaderID(status); leaderID != 0 {
+				f.Server(leaderID).Host().TransferLeadership(status.Route.RangeId, nodeID)
+			}
+			isGathered = isGathered && getLeaderID(status) == nodeID
+		}
+		return isGathered
+	})
+}
+
+// A store that returns leads nothing, so the balancer prefers it. A transfer to it would hold the
+// range's writes until it has caught up.
+func TestReturningSiteDoesNotStallWrites(t *testing.T) {
+	runFixture(t, limitWrites(150, true), func(f *fixture) {
+		f.split("album/u4", "album/u8", "album/uc")
+		f.gatherLeaderships(2)
+		site, others := []uint32{1, 4, 7}, []uint32{2, 3, 5, 6, 8, 9}
+		f.Network.Partition(site, others)
+		nextName := makePhotoNames(1, "album")
+		f.runLoad(nextName, 200, 1500*time.Millisecond)
+		// The site's heartbeats arrive before the connections to it work again.
+		f.Network.Heal()
+		f.Network.PartitionOneWay(others, site)
+		if slowest := slices.Max(f.runLoad(nextName, 200, 4*time.Second).latencies); slowest > 2*latencyObjective {
+			t.Errorf("the slowest PUT took %v, expected at most %v", slowest, 2*latencyObjective)
+		}
+	})
+}
+
 func TestLeadersOfBusyRangesSpread(t *testing.T) {
 	runFixture(t, limitWrites(150, true), func(f *fixture) {
 		f.split("album/u4", "album/u8", "album/uc")
-		f.WaitUntil("one store leads all ranges", func() bool {
-			ranges := f.listRanges()
-			for _, status := range ranges {
-				if leaderID := getLeaderID(status); leaderID != 0 {
-					f.Server(leaderID).Host().TransferLeadership(status.Route.RangeId, 1)
-				}
-			}
-			return countDistinct(ranges, getLeaderID) == 1
-		})
+		f.gatherLeaderships(1)
 		stopLoad := f.runBackgroundLoad()
 		f.WaitUntil("three stores lead ranges", func() bool { return countDistinct(f.listRanges(), getLeaderID) >= 3 })
 		f.expectListed("", stopLoad())

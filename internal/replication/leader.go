@@ -208,14 +208,15 @@ func (r *replica) startTransfer(successor *pb.Replica) {
 }
 
 // TransferLeadership asks the voter on nodeID to lead the group. It is best-effort, returns at
-// once, and does nothing unless this node leads and nodeID is live and not far behind.
+// once, and does nothing unless this node leads and nodeID is live and caught up: proposals wait
+// for the transfer.
 func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 	h.inbox.postTask(func() {
 		r := h.directory.byGroupID[groupID]
 		if r == nil || r.leader == nil {
 			return
 		}
-		if member := r.findSuccessorOnNode(nodeID); member != nil {
+		if member := r.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
 			r.startTransfer(member)
 		}
 	})

@@ -12,6 +12,8 @@ const (
 	// subscriptionTicks is how long liveness heartbeats continue after either store last needed them.
 	subscriptionTicks        = 2 * subscriptionRenewalTicks
 	subscriptionRenewalTicks = 5 * sweepIntervalTicks
+	// returnTicks is how long a peer that was dead may still be applying its backlog or reconnecting.
+	returnTicks = 100
 	// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
 	maxEnvelopeBytes = 4 << 20
 )
@@ -22,6 +24,8 @@ type PeerStatus struct {
 	IsLive bool
 	// DeclinesLeadership is set while the peer is shutting down or slow; transfers to it are ignored.
 	DeclinesLeadership bool
+	// HasJustReturned is set for ten seconds after a peer that was dead is heard from again.
+	HasJustReturned bool
 	// Payload is the peer's latest SetLivenessPayload value.
 	Payload []byte
 }
@@ -47,6 +51,7 @@ type peer struct {
 	peerLatency
 	declinesLeadership bool
 	lastSequence       uint64
+	returnEndTick      uint64
 	// lastHeardTick is when the last envelope arrived.
 	lastHeardTick uint64
 	// This store needs the peer's heartbeats until localSubscriptionEnd, and the peer needs this
@@ -106,6 +111,9 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 		h.markPeerDead(p)
 	}
 	if !p.isLive {
+		if p.incarnation != 0 {
+			p.returnEndTick = h.tickCount + returnTicks
+		}
 		p.isLive, p.storeID, p.incarnation = true, sender.StoreId, sender.Incarnation
 		p.declinesLeadership, p.peerLatency = false, peerLatency{}
 		h.queueLivenessHeartbeat(p)
@@ -155,7 +163,9 @@ func (h *Host) sendLivenessHeartbeats() {
 	for _, p := range h.peers {
 		if h.tickCount < max(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
 			h.queueLivenessHeartbeat(p)
-			statuses = append(statuses, PeerStatus{NodeID: p.nodeID, IsLive: p.isLive, DeclinesLeadership: p.declinesLeadership, Payload: p.payload})
+			statuses = append(statuses, PeerStatus{
+				NodeID: p.nodeID, IsLive: p.isLive, DeclinesLeadership: p.declinesLeadership, HasJustReturned: h.tickCount < p.returnEndTick, Payload: p.payload,
+			})
 		}
 	}
 	slices.SortFunc(statuses, func(a, b PeerStatus) int { return cmp.Compare(a.NodeID, b.NodeID) })

@@ -52,7 +52,8 @@ func selectLeaders(voters []voterLoad, addedLoad float64) []voterLoad {
 	return voters[:leaderCount]
 }
 
-// chooseChildLeaders gives each child to the selected voter that leads the least by then. The
+// chooseChildLeaders gives each child to a random one of the selected voters that are below their
+// mean by then; the least loaded one would get the children of all concurrent splits. The
 // parent's load was measuredLoad at the last tick, and is now currentLoad.
 func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCount int, measuredLoad, currentLoad float64) []uint32 {
 	const idleRangeLoad = 1e-6
@@ -67,10 +68,19 @@ func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCou
 		}
 	}
 	voters = selectLeaders(voters, currentLoad-childLoad)
+	totalLoad := currentLoad - childLoad
+	for _, voter := range voters {
+		totalLoad += voter.load
+	}
+	meanLoad := totalLoad / float64(len(voters))
 	for i := range leaderIDs {
 		slices.SortStableFunc(voters, func(a, b voterLoad) int { return cmp.Compare(a.load, b.load) })
-		leaderIDs[i] = voters[0].nodeID
-		voters[0].load += childLoad
+		candidateCount := 1
+		for candidateCount < len(voters) && voters[candidateCount].load+childLoad/2 <= meanLoad {
+			candidateCount++
+		}
+		chosen := &voters[rand.IntN(candidateCount)]
+		leaderIDs[i], chosen.load = chosen.nodeID, chosen.load+childLoad
 	}
 	return leaderIDs
 }

@@ -78,7 +78,7 @@ func (s *Server) listLoads() map[uint32]*indexpb.StoreLoad {
 	loads := map[uint32]*indexpb.StoreLoad{s.config.Transport.NodeID(): s.load.Load()}
 	for _, peer := range s.host.ListPeers() {
 		if load := new(indexpb.StoreLoad); peer.IsLive && load.UnmarshalVT(peer.Payload) == nil {
-			load.DeclinesLeadership = peer.DeclinesLeadership
+			load.DeclinesLeadership = peer.DeclinesLeadership || peer.HasJustReturned
 			loads[peer.NodeID] = load
 		}
 	}

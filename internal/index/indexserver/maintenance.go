@@ -89,7 +89,7 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 			s.mutex.Unlock()
 			continue
 		}
-		if active.ledTickCount++; active.ledTickCount > balanceTicks {
+		if active.ledTickCount++; active.ledTickCount >= balanceTicks {
 			ranges = append(ranges, measuredRange{status.Descriptor, rates})
 		}
 		if _, obstacle := active.describe(); obstacle != "" {

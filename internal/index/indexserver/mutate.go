@@ -2,6 +2,7 @@ package indexserver
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -24,7 +25,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		return response, nil
 	}
 
-	s.countRequest(ctx, shares)
+	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
+		s.countRequest(ctx, shares)
+	}
 	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {
 		if s.propose(request, share, response, done) {

@@ -35,7 +35,7 @@ func (s *Server) followPredecessor(ctx context.Context, descriptor *replication.
 	if rates, _ := s.findActiveRange(descriptor).describe(); s.computeLoad(rates) >= s.computeBusyLoad() {
 		return nil
 	}
-	if descriptor.CellId == cellID && leaderID != s.config.Transport.NodeID() {
+	if load := s.listLoads()[leaderID]; descriptor.CellId == cellID && load != nil && !load.DeclinesLeadership {
 		s.host.TransferLeadership(descriptor.GroupId, leaderID)
 	}
 	return s.move(ctx, descriptor, cellID)
