@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -172,13 +173,9 @@ func (r *replica) canLead(member *pb.Replica) bool {
 // chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
 // the group, to spread a store's leaderships, and avoids replicas that failed to take over.
 func (r *replica) chooseSuccessor() (successor *pb.Replica) {
-	members := r.descriptor.Replicas
-	first := int(r.groupID % uint64(len(members)))
+	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !r.canLead(member) })
 	for i := range members {
-		member := members[(first+i)%len(members)]
-		if !r.canLead(member) {
-			continue
-		}
+		member := members[(r.groupID+uint64(i))%uint64(len(members))]
 		follower := r.leader.getFollower(member.ReplicaId)
 		if follower.isCaughtUp && !follower.hasFailedTransfer {
 			return member
