@@ -18,6 +18,7 @@ import (
 var (
 	isLong          = flag.Bool("long", false, "run TestLongRun")
 	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
+	scheduleTimeout = flag.Duration("schedule-timeout", 2*time.Minute, "real time after which TestLongRun fails a schedule, with its goroutines' stacks")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of failed schedules")
 )
 
@@ -37,10 +38,11 @@ func TestLongRun(t *testing.T) {
 	workers.SetLimit(*workerCount)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", "-test.timeout=5m",
+			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", fmt.Sprint("-test.timeout=", *scheduleTimeout),
 				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug))
 			// One thread is cheapest. Every fourth schedule has two, for other interleavings.
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=400")
+			start := time.Now()
 			output, err := command.CombinedOutput()
 			if command.ProcessState == nil {
 				return err
@@ -55,6 +57,7 @@ func TestLongRun(t *testing.T) {
 				errorCounts[string(match[1])]++
 			}
 			if err == nil {
+				t.Logf("passed seed %d in %v", seed, time.Since(start).Round(time.Millisecond))
 				return nil
 			}
 			failureCount++
