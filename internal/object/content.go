@@ -194,7 +194,7 @@ func (w *contentWriter) reserveMemory(ctx context.Context, size int) (reservatio
 			return reservation{}, err
 		}
 	}
-	return w.store.uploadMemory.reserve(ctx, size)
+	return w.store.uploadMemory.reserve(ctx, size, len(w.locators) == 0)
 }
 
 func (w *contentWriter) waitForOldestRecord(ctx context.Context) error {

@@ -160,7 +160,7 @@ func (s *Store) reserveFirstSegment(ctx context.Context, segments []segment, wri
 		segments = slices.Replace(segments, 0, 1, segment{first.locator, first.offset, shortSegmentSize},
 			segment{first.locator, first.offset + shortSegmentSize, first.length - shortSegmentSize})
 	}
-	memory, err := s.downloadMemory.reserve(ctx, segments[0].length)
+	memory, err := s.downloadMemory.reserve(ctx, segments[0].length, writtenBytes == 0)
 	return segments, memory, err
 }
 
