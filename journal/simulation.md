@@ -1,0 +1,67 @@
+# The whole-cluster simulation
+
+## Problem
+
+Each package tests its own invariants against fakes of its neighbors. Defects that need three
+packages and two overlapping faults were tested nowhere. `test/simulation` runs real nodes under
+`testing/synctest`, over a simulated network and crashable in-memory disks.
+
+## Design
+
+- **Requests are S3 over the simulated network.** A direct call into a crashed node's object store
+  could still return success after its disks were copied. A connection is cut before the copy, so
+  that cannot happen.
+- **Transient faults are unlimited, and destructive faults have a budget:** one site plus one drive,
+  and one rollback. Any loss of an acknowledged object is then a defect. The only operator action is
+  the attestation of I10, in schedules that destroy four voters' disks.
+- **Each schedule uses a few kinds of fault,** so that some repeat one kind many times. One in five
+  has only a site outage and one damaged drive, and is checked against P4.
+- **Convergence does not trust control.** Every block of every slot is verified on its drive. Then
+  all keys are deleted and the drives must become empty, which finds every orphan.
+- **The log is checked too.** The cluster heals a failed Raft assertion or a diverged replica, which
+  would hide the defect.
+- **The long mode runs one process per schedule,** so that a panic or a hang names its seed.
+
+A seed does not fix the order of goroutines. Seed 619 failed once and then passed eight times, so a
+failure prints the map, the extent rows and the replicas, and the log matters more than the seed.
+
+## Cost
+
+The target was 2 s of CPU per schedule, and it was missed.
+
+| Version | CPU per schedule |
+| --- | --- |
+| First: memtables of 4 and 8 MiB, extents sealed after 2 or 6 s, 16 schedules, 3 of which waited 4 virtual minutes to fail | 64 s |
+| Memtables of 256 KiB, extents sealed after 6 or 12 s, 400 schedules on an overloaded machine | 14 s |
+| The same on separate machines, 1,920 schedules | 8.4 s |
+
+Pebble's crashable filesystem copies a whole file at each sync, and the write-ahead log grows to the
+size of a memtable: that was 37% of the first profile and 6% of the second. The changes were not
+timed separately. The remaining profile is flat; the Raft event loops are the largest item, at 15%.
+
+## Defects found
+
+About 3% of the first 200 schedules failed. After these fixes, 1,920 passed. One machine's 40 others
+did not finish within 280 s and passed when they were repeated; the cause is unknown, and the long
+mode has since had a real-time limit for each schedule that prints every stack.
+
+| Faults | Defect | Fix |
+| --- | --- | --- |
+| A partition outlasts `rebuild_delay`, then a site is wiped | Five slots of a group were replaced while their drives were merely cut off. Their shards were kept and never read again, and an acknowledged object was unreadable. | A former drive copies its blocks to the slot's current drive while the extent cannot be decoded or is still open. |
+| A stripe reaches 6 to 8 of 12 slots and is never acknowledged, then a site is wiped | Recovery had kept the stripe because it was decodable. Afterwards its directory was unreadable, so the extent could never be collected. | The collector raises every epoch floor, scans the whole index for the extent's locators, and moves those records out. |
+| The same | Control would not replace the group's emptied drives, in case they returned to save that stripe, so every other extent of the group stayed degraded. | A drive whose directory holds another drive is replaced. It is not removed while any extent is undecodable. |
+| A site, one drive and one replaced slot, on an unwritten extent | The seal waited forever although no drive was unreachable, which blocked the group's moves. | The sealer decides when nothing is unreachable. |
+| A clock jumps 400 days ahead for 3 s | Shard files were never deleted. The inferred cause was a quarantine time in the future; the times of judgment and scrubbing had the same weakness. | A time more than its period ahead is due, and a quarantine starts again. |
+| A site outage under `range_write_limit` | A refused commit was retried until its deadline. The attempt in flight then turned `SlowDown` into a 500, against P4. | No retry of a refused mutation starts in the last 1.3 s. |
+| An open shard file is deleted from outside | Deleting the same file later failed the whole drive. | A missing file is deleted already. |
+| A busy collector | A stray shard file outlived the check once. Sweeps were counted in rounds, which long rounds postpone; that cause is inferred and was not reproduced. | Sweeps follow the elapsed time. |
+
+One failure was the test's own: it deleted all keys at once and repeated all of them after any
+refusal, which cannot succeed at 10 writes per second. It now repeats only the refused ones.
+
+## Mutations
+
+`scripts/check-mutations` removes the shard sync, the Raft log sync, the `+ 1` of the durability
+rule, the epoch floor and each of the two descriptor checks, and requires a test to fail. The
+descriptor check of a read survived at first: it matters only if a split applies between the choice
+of a range and its snapshot, and no test forced that. It has a direct test now.
