@@ -21,7 +21,6 @@ const (
 type inboundConnection struct {
 	transport    *Transport
 	peerID       uint32
-	lane         Lane
 	queue        *sendQueue
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
@@ -38,14 +37,9 @@ func PeerFromContext(ctx context.Context) uint32 {
 	return ctx.Value(connectionKey{}).(*inboundConnection).peerID
 }
 
-// LaneFromContext returns the lane of the request, given the context of a handler.
-func LaneFromContext(ctx context.Context) Lane {
-	return ctx.Value(connectionKey{}).(*inboundConnection).lane
-}
-
-func newInboundConnection(ctx context.Context, cancel context.CancelCauseFunc, t *Transport, peerID uint32, lane Lane) *inboundConnection {
+func newInboundConnection(ctx context.Context, cancel context.CancelCauseFunc, t *Transport, peerID uint32) *inboundConnection {
 	c := &inboundConnection{
-		transport: t, peerID: peerID, lane: lane, cancel: cancel,
+		transport: t, peerID: peerID, cancel: cancel,
 		queue: newSendQueue(t.config.Links[peerID]), lastProgressTime: time.Now(),
 	}
 	c.ctx = context.WithValue(ctx, connectionKey{}, c)
@@ -77,9 +71,9 @@ func (t *Transport) serveConnection(conn net.Conn) {
 	handshakeTimer.Stop()
 	t.findPeer(request.source).recordContact()
 
-	c := newInboundConnection(ctx, cancel, t, request.source, request.lane)
+	c := newInboundConnection(ctx, cancel, t, request.source)
 	s.socket.onReceive = c.reportProgress
-	s.run(ctx, c.queue, t.metrics.countReceivedBytes(c.lane, c.handleFrame), cancel)
+	s.run(ctx, c.queue, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
 	c.queue.close(net.ErrClosed)
 }
 

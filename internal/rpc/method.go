@@ -171,12 +171,10 @@ func (m Method[Request, Response]) annotateError(node uint32, err error) error {
 type ServerCall[Response Message] struct {
 	// Peer is the authenticated caller.
 	Peer uint32
-	Lane Lane
 	// Payload belongs to the handler, which must release it.
 	Payload Payload
-	// Timeout is the time that the caller had left when it sent the request, or zero.
-	Timeout time.Duration
 
+	timeout    time.Duration // that the caller had left when it sent the request, or zero
 	connection *inboundConnection
 	callID     uint64
 }
@@ -211,9 +209,8 @@ func (m Method[Request, Response]) HandleInline(t *Transport, handler func(reque
 		received.message.Release()
 		handler(request, ServerCall[Response]{
 			Peer:       connection.peerID,
-			Lane:       connection.lane,
 			Payload:    received.payload,
-			Timeout:    time.Duration(received.argument) * time.Millisecond,
+			timeout:    time.Duration(received.argument) * time.Millisecond,
 			connection: connection,
 			callID:     received.callID,
 		})
@@ -222,8 +219,7 @@ func (m Method[Request, Response]) HandleInline(t *Transport, handler func(reque
 }
 
 // Handle registers handler, replacing any earlier one. Each request runs on its own goroutine. Its
-// context ends at the caller's deadline or when the connection closes, and serves PeerFromContext
-// and LaneFromContext.
+// context ends at the caller's deadline or when the connection closes, and serves PeerFromContext.
 func (m Method[Request, Response]) Handle(t *Transport, handler func(ctx context.Context, request Request) (Response, error)) {
 	m.HandleWithPayload(t, func(ctx context.Context, request Request, _ Payload) (Response, Payload, error) {
 		response, err := handler(ctx, request)
@@ -237,7 +233,7 @@ func (m Method[Request, Response]) HandleWithPayload(
 	t *Transport, handler func(ctx context.Context, request Request, payload Payload) (Response, Payload, error),
 ) {
 	m.HandleInline(t, func(request Request, call ServerCall[Response]) {
-		started := call.connection.startHandler(call.callID, call.Timeout, func(ctx context.Context) {
+		started := call.connection.startHandler(call.callID, call.timeout, func(ctx context.Context) {
 			response, payload, err := handler(ctx, request, call.Payload)
 			if err != nil {
 				call.Fail(err)

@@ -105,11 +105,11 @@ func TestPayloadsRoundTripRemotelyAndLocally(t *testing.T) {
 func TestErrorCodeSurvivesAndNestedNotSentDoesNot(t *testing.T) {
 	runWithPair(t, func(t *testing.T, _ *simnet.Network, client, server *rpc.Transport) {
 		echoMethod.Handle(server, func(ctx context.Context, _ *textMessage) (*textMessage, error) {
-			return nil, fmt.Errorf("peer %d on %v: %w: %w", rpc.PeerFromContext(ctx), rpc.LaneFromContext(ctx), errTest, rpc.ErrNotSent)
+			return nil, fmt.Errorf("peer %d: %w: %w", rpc.PeerFromContext(ctx), errTest, rpc.ErrNotSent)
 		})
 		err := callEcho(t.Context(), client, 2)
 		requireErrors(t, err, rpc.ErrRemote, errTest)
-		expected := "test.Echo on node 2: remote error: peer 1 on metadata: test failure: request not delivered"
+		expected := "test.Echo on node 2: remote error: peer 1: test failure: request not delivered"
 		if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || err.Error() != expected {
 			t.Fatalf("error %q, expected only a remote error %q", err, expected)
 		}
