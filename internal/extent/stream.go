@@ -35,6 +35,12 @@ func (s *stream) requeueLocked(records []*PendingRecord) {
 	for _, pending := range records {
 		s.queuedBytes += pending.payloadShare
 	}
+	s.failReleasedLocked()
+}
+
+// failReleasedLocked removes the queued records that no commit will refer to.
+func (s *stream) failReleasedLocked() {
+	s.failQueuedLocked(func(pending *PendingRecord) bool { return pending.upload.isReleased }, ErrClosed)
 }
 
 // dispatchLocked closes and sends as many stripes as the batching policy and the drives allow.

@@ -15,12 +15,13 @@ type Upload struct {
 	writer *Writer
 
 	// Guarded by writer.mutex.
-	stripes    []*stripe // Those that hold its acknowledged records.
-	epoch      uint64    // The minimum of their extents.
-	isStarted  bool      // It has appended a record.
-	isBulk     bool      // It has appended a large record. The rest of the object follows that one.
-	isAwaited  bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
-	isReleased bool
+	stripes      []*stripe // Those that hold its acknowledged records.
+	epoch        uint64    // The minimum of their extents.
+	isStarted    bool      // It has appended a record.
+	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
+	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
+	isReleased   bool
+	pendingCount int // Records that are queued or in flight.
 }
 
 // PendingRecord is a record that was appended to an Upload.
@@ -52,6 +53,7 @@ func (u *Upload) Append(record Record) *PendingRecord {
 	w := u.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	u.pendingCount++
 	if w.isClosed || u.isReleased {
 		pending.complete(nil, ErrClosed)
 		return pending
@@ -87,6 +89,7 @@ func (p *PendingRecord) Wait(ctx context.Context) (*clusterpb.Locator, error) {
 }
 
 func (p *PendingRecord) complete(locator *clusterpb.Locator, err error) {
+	p.upload.pendingCount--
 	p.record.Data.Release()
 	p.record, p.locator, p.err = Record{}, locator, err
 	close(p.done)
@@ -114,7 +117,8 @@ func (u *Upload) dropLeaseLocked() {
 	}
 }
 
-// Release ends the lease, once the commit has an outcome or is abandoned. It is idempotent.
+// Release ends the lease, once the commit has an outcome or is abandoned. Records that are still
+// queued fail with ErrClosed, because the caller no longer accounts for their memory. It is idempotent.
 func (u *Upload) Release() {
 	u.writer.mutex.Lock()
 	defer u.writer.mutex.Unlock()
@@ -123,6 +127,11 @@ func (u *Upload) Release() {
 		u.writer.concurrency.removeUpload()
 	}
 	u.stripes, u.isReleased = nil, true
+	if u.pendingCount > 0 {
+		for _, stream := range u.writer.listStreams() {
+			stream.failReleasedLocked()
+		}
+	}
 }
 
 // PrepareCommit evaluates the durability rule against the current map for every acknowledged record,

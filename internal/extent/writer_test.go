@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -490,6 +491,43 @@ func TestCloseFailsUnacknowledgedRecords(t *testing.T) {
 		_, err := wait()
 		requireError(t, err, ErrClosed)
 		_, err = f.startWrite(writer.NewUpload(), 1000)()
+		requireError(t, err, ErrClosed)
+	})
+}
+
+// A request that fails releases its memory reservation, so its records must not stay in memory.
+func TestRecordsOfReleasedUploadsAreNotWritten(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		const uploadCount, recordSize = 200, minBulkRecordSize / 2
+		writer := f.startWriter(WriterConfig{})
+		for range uploadCount {
+			upload := writer.NewUpload()
+			f.startWrite(upload, recordSize)
+			upload.Release()
+		}
+		writer.mutex.Lock()
+		queuedBytes := writer.small.queuedBytes
+		writer.mutex.Unlock()
+		requireEqual(t, "queued bytes", queuedBytes, 0)
+
+		record := f.writeRecords(writer, 1000)[0]
+		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		if precedingBytes := int(record.Locator.StripeBlock) * drive.BlockPayloadSize * 6; precedingBytes > smallWindowBytes+maxStripePayload {
+			t.Fatalf("%d bytes of released uploads were written, expected at most one window", precedingBytes)
+		}
+	})
+}
+
+func TestRecordOfReleasedUploadIsNotWrittenAgainAfterFailover(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		upload := writer.NewUpload()
+		wait := f.startWrite(upload, 1000)
+		upload.Release()
+		writer.mutex.Lock()
+		writer.small.extent.abortLocked()
+		writer.mutex.Unlock()
+		_, err := wait()
 		requireError(t, err, ErrClosed)
 	})
 }
