@@ -14,7 +14,7 @@ var (
 	ErrNoWritableGroup  = errors.New("no placement group can accept writes")
 	ErrBucketExists     = errors.New("bucket name is in use")
 	ErrBucketNotFound   = errors.New("bucket does not exist")
-	ErrTooManyBuckets   = errors.New("bucket count limit reached")
+	ErrTooManyBuckets   = errors.New("limit on the count or total size of buckets reached")
 )
 
 // Source provides a node's cached cluster map.

@@ -72,7 +72,7 @@ var (
 	errClockSkew              = &apiError{403, "RequestTimeTooSkewed", ""}
 	errSignatureMismatch      = &apiError{403, "SignatureDoesNotMatch", ""}
 	errSlowDown               = &apiError{503, "SlowDown", "The cluster is overloaded, full or partly unreachable. Send the request again later."}
-	errTooManyBuckets         = &apiError{400, "TooManyBuckets", "The cluster has reached its bucket count limit."}
+	errTooManyBuckets         = &apiError{400, "TooManyBuckets", "The cluster has reached its limit on the number of buckets or on the total size of their configurations."}
 	errPayloadHashMismatch    = &apiError{400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256."}
 )
 

@@ -15,6 +15,10 @@ import (
 // MaxBucketCount limits the undeleted buckets, because every node caches all of them.
 const MaxBucketCount = 10_000
 
+// maxBucketBytes limits the encoded size of all buckets, with their CORS documents and the entries of
+// deleted ones. A starting node receives the whole map in one message of at most rpc.MaxMessageSize.
+const maxBucketBytes = 32 << 20
+
 type entity[Key comparable] interface {
 	GetId() Key
 	GetModifiedVersion() uint64
@@ -33,6 +37,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkHeader(current.Header, change.Header),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),
+		checkBucketBytes(current, change.Buckets),
 	)
 	if rejection != nil {
 		return rejection, nil
@@ -120,6 +125,27 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 		case current.CountBuckets() >= MaxBucketCount:
 			return reject(controlpb.Result_TOO_MANY_BUCKETS, "the limit is %d", MaxBucketCount)
 		}
+	}
+	return nil
+}
+
+// checkBucketBytes never refuses a deletion, or a change that adds no bytes.
+func checkBucketBytes(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.Result {
+	addedBytes := 0
+	for _, next := range changed {
+		if next.State != clusterpb.Bucket_DELETED {
+			addedBytes += next.SizeVT() - current.Buckets[next.Id].SizeVT()
+		}
+	}
+	if addedBytes <= 0 {
+		return nil
+	}
+	totalBytes := addedBytes
+	for _, bucket := range current.Buckets {
+		totalBytes += bucket.SizeVT()
+	}
+	if totalBytes > maxBucketBytes {
+		return reject(controlpb.Result_TOO_MANY_BUCKETS, "the buckets would have %d bytes, and the limit is %d", totalBytes, maxBucketBytes)
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // testStore is a Machine on Pebble, without replication.
@@ -248,6 +249,31 @@ func TestBucketLimit(t *testing.T) {
 	}
 	s.check(s.storeMapChange(s, change))
 	s.expectCode(controlpb.Result_TOO_MANY_BUCKETS, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: "more"}}}))
+}
+
+// Every node loads the whole map from one message, so a larger map would keep all of them from starting.
+func TestCORSDocumentsCannotMakeTheMapExceedOneMessage(t *testing.T) {
+	s := newSmallStore(t)
+	corsXML := make([]byte, 1<<20)
+	changeBucket := func(bucket *clusterpb.Bucket) *controlpb.Command {
+		return buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
+	}
+	var refused *clusterpb.Bucket
+	for index := range rpc.MaxMessageSize/len(corsXML) + 1 {
+		bucketID := s.expectCode(controlpb.Result_OK, changeBucket(&clusterpb.Bucket{Name: fmt.Sprint(index)})).CreatedBucketId
+		bucket := s.workingMap.Buckets[bucketID].CloneVT()
+		bucket.CorsXml = corsXML
+		if s.execute(changeBucket(bucket)).Code == controlpb.Result_TOO_MANY_BUCKETS {
+			refused = bucket
+		}
+	}
+	if size := s.workingMap.BuildUpdate(0).SizeVT(); size > rpc.MaxMessageSize*3/4 {
+		t.Fatalf("the map has %d bytes, expected at most %d", size, rpc.MaxMessageSize*3/4)
+	}
+	deleted := s.workingMap.Buckets[1].CloneVT()
+	deleted.State, deleted.CorsXml = clusterpb.Bucket_DELETED, nil
+	s.expectCode(controlpb.Result_OK, changeBucket(deleted))
+	s.expectCode(controlpb.Result_OK, changeBucket(refused))
 }
 
 func collectIDs(rows []*clusterpb.Extent) (ids []uint64) {
