@@ -15,6 +15,7 @@ const (
 	maxCORSRules         = 100
 
 	maxXMLBytes           = 4 << 20
+	maxXMLDepth           = 32
 	maxConfigurationBytes = 64 << 10
 	// XML bodies above unmeteredXMLBytes share xmlBudgetBytes, and wait for it for at most xmlBudgetTimeout.
 	unmeteredXMLBytes = 16 << 10

@@ -147,3 +147,12 @@ func BenchmarkListingPage(b *testing.B) {
 		}
 	})
 }
+
+func TestDeeplyNestedXMLIsRefused(t *testing.T) {
+	for depth, isValid := range map[int]bool{maxXMLDepth - 1: true, maxXMLDepth: false, 500_000: false} {
+		document := "<Delete><Object><Key>a</Key></Object>" + strings.Repeat("<a>", depth) + strings.Repeat("</a>", depth) + "</Delete>"
+		if _, _, err := parseDeleteRequest([]byte(document)); (err == nil) != isValid || err != nil && translateError(err).code != "MalformedXML" {
+			t.Errorf("depth %d below the root gave error %v, expected valid = %t", depth, err, isValid)
+		}
+	}
+}

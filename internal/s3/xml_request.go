@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/tristore/tristore/internal/checksum"
@@ -60,7 +61,7 @@ func (r *request) readCheckedXML(maxBytes int64, parse func(document []byte) err
 // visitXMLChildren calls visit for each child of the root element, so that a caller can stop at
 // its limit on their number. decode reads the child's content; a child that is not decoded is skipped.
 func visitXMLChildren(document []byte, root string, visit func(name string, decode func(target any) error) error) error {
-	decoder := xml.NewDecoder(bytes.NewReader(document))
+	decoder := xml.NewTokenDecoder(&depthLimiter{source: xml.NewDecoder(bytes.NewReader(document))})
 	isInRoot := false
 	for {
 		token, err := decoder.Token()
@@ -93,6 +94,26 @@ func visitXMLChildren(document []byte, root string, visit func(name string, deco
 			}
 		}
 	}
+}
+
+// depthLimiter enforces maxXMLDepth. xml.Decoder.Skip has no limit, and holds memory for each open element.
+type depthLimiter struct {
+	source *xml.Decoder
+	depth  int
+}
+
+// Token implements xml.TokenReader.
+func (l *depthLimiter) Token() (xml.Token, error) {
+	token, err := l.source.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		if l.depth++; l.depth > maxXMLDepth {
+			return nil, fmt.Errorf("elements are nested more than %d deep", maxXMLDepth)
+		}
+	case xml.EndElement:
+		l.depth--
+	}
+	return token, err
 }
 
 func newMalformedXMLError(cause error) error {
