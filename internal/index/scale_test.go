@@ -15,7 +15,38 @@ import (
 	"github.com/tristore/tristore/internal/index/indextest"
 )
 
-var runsSpreadTest = flag.Bool("spread", false, "run TestManyGatewaysSpreadOverAllCells, which takes minutes")
+var runsLongTests = flag.Bool("long", false, "run the simulations that take minutes")
+
+func skipUnlessLong(t *testing.T) {
+	if !*runsLongTests {
+		t.Skip("set -long")
+	}
+}
+
+// S1 at its full rates. Computation takes no virtual time, so this measures the protocol alone.
+func TestHotPrefixAtFullRate(t *testing.T) {
+	skipUnlessLong(t)
+	for _, presplit := range []bool{false, true} {
+		t.Run(fmt.Sprint("presplit=", presplit), func(t *testing.T) {
+			runFixture(t, limitWrites(4000, !presplit), func(f *fixture) {
+				clients := []*index.Client{f.client, nil, nil}
+				clients[1], _ = f.NewClient(nil)
+				clients[2], _ = f.NewClient(nil)
+				for i, date := range []string{"2027/01/08", "2027/01/09"} {
+					duration, maxRecoveryTime := 2500*time.Millisecond, 2*time.Second
+					if presplit {
+						duration, maxRecoveryTime = []time.Duration{5 * time.Second, time.Second}[i], []time.Duration{maxRecoveryTime, 0}[i]
+					}
+					report := runOpenLoop(f.ctx, clients, makePhotoNames(uint64(i), date), 40_000, duration, 5*time.Millisecond)
+					t.Log(date, "recovery", report.measureRecoveryTime(), "slowest", slices.Max(report.latencies), "ranges", len(f.listRanges()))
+					if report.errorCount.Load() > 0 || report.measureRecoveryTime() > maxRecoveryTime {
+						t.Errorf("%d PUTs failed on %s, expected none and a recovery within %v", report.errorCount.Load(), date, maxRecoveryTime)
+					}
+				}
+			})
+		})
+	}
+}
 
 // describeSpread returns the offered writes per second of each store, by cell.
 func (f *fixture) describeSpread() (ratesByCell [][]int, rangeCount int) {
@@ -35,9 +66,7 @@ func (f *fixture) describeSpread() (ratesByCell [][]int, rangeCount int) {
 // The main job at a fortieth of its rates. Each gateway sends too little to batch, so the leaders'
 // load is in messages. PUTs stand in for the reads.
 func TestManyGatewaysSpreadOverAllCells(t *testing.T) {
-	if !*runsSpreadTest {
-		t.Skip("set -spread")
-	}
+	skipUnlessLong(t)
 	const divisor = 40
 	const rate = 113_000 / divisor
 	options := indextest.Options{

@@ -34,13 +34,17 @@ func listVoters(descriptor *replication.Descriptor, loads map[uint32]*indexpb.St
 	return voters
 }
 
+func sumVoterLoad(voters []voterLoad) (sum float64) {
+	for _, voter := range voters {
+		sum += voter.load
+	}
+	return sum
+}
+
 // selectLeaders returns as many voters as their load and addedLoad need. It prefers those that lead
 // the most already, and then those in other sites.
 func selectLeaders(voters []voterLoad, addedLoad float64) []voterLoad {
-	totalLoad := addedLoad
-	for _, voter := range voters {
-		totalLoad += voter.load
-	}
+	totalLoad := sumVoterLoad(voters) + addedLoad
 	leaderCount := min(max(int(math.Ceil(totalLoad)), minLeaderCount), len(voters))
 	countsBySite := make(map[uint32]int)
 	for i := range leaderCount {
@@ -68,11 +72,7 @@ func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCou
 		}
 	}
 	voters = selectLeaders(voters, currentLoad-childLoad)
-	totalLoad := currentLoad - childLoad
-	for _, voter := range voters {
-		totalLoad += voter.load
-	}
-	meanLoad := totalLoad / float64(len(voters))
+	meanLoad := (sumVoterLoad(voters) + currentLoad - childLoad) / float64(len(voters))
 	for i := range leaderIDs {
 		slices.SortStableFunc(voters, func(a, b voterLoad) int { return cmp.Compare(a.load, b.load) })
 		candidateCount := 1
@@ -85,25 +85,38 @@ func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCou
 	return leaderIDs
 }
 
-// balanceLeaders transfers ranges to stores that afterwards still lead clearly less than this one
-// did; that margin prevents a transfer back. Other stores decide at the same time on the same
-// loads, so each target is random and gets one range at most.
+// balanceLeaders gives away this store's load above the mean. Other stores decide at the same time
+// on the same loads, so each target is drawn in proportion to what it lacks. A target must
+// afterwards still lead clearly less than this store did, which prevents a transfer back.
 func (s *Server) balanceLeaders(ranges []measuredRange, minLoad float64) {
-	const margin = 1.4
+	const tolerance, margin = 1.2, 1.4
 	loads := s.listLoads()
-	ownLoad, isTargeted := sumLedLoad(s.load.Load()), make(map[uint32]bool)
+	ownLoad, givenLoads := sumLedLoad(s.load.Load()), make(map[uint32]float64)
 	for _, candidate := range ranges {
 		load := s.computeLoad(candidate.rates)
 		if load < minLoad || candidate.descriptor.IsChangingMembership() {
 			continue
 		}
-		targets := selectLeaders(listVoters(candidate.descriptor, loads), 0)
-		for _, i := range rand.Perm(len(targets)) {
-			if target := targets[i]; !isTargeted[target.nodeID] && ownLoad-target.load > max(margin*load, ownLoad/4) {
-				s.host.TransferLeadership(candidate.descriptor.GroupId, target.nodeID)
-				ownLoad, isTargeted[target.nodeID] = ownLoad-load, true
-				break
+		voters := listVoters(candidate.descriptor, loads)
+		totalLoad := sumVoterLoad(voters)
+		targets := selectLeaders(voters, 0)
+		meanLoad := totalLoad / float64(len(targets))
+		if ownLoad <= tolerance*meanLoad || ownLoad-load/2 <= meanLoad {
+			continue
+		}
+		var targetID uint32
+		totalDeficit := 0.0
+		for _, target := range targets {
+			targetLoad := target.load + givenLoads[target.nodeID]
+			if deficit := meanLoad - targetLoad; deficit > 0 && ownLoad-targetLoad > margin*load {
+				if totalDeficit += deficit; rand.Float64()*totalDeficit < deficit {
+					targetID = target.nodeID
+				}
 			}
+		}
+		if targetID != 0 {
+			s.host.TransferLeadership(candidate.descriptor.GroupId, targetID)
+			ownLoad, givenLoads[targetID] = ownLoad-load, givenLoads[targetID]+load
 		}
 	}
 }
