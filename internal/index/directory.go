@@ -50,30 +50,27 @@ func (c *Client) startLookup() {
 		return
 	}
 	request, nodeIDs := c.buildLookup(operations)
-	var isFinished atomic.Bool
-	finish := func() {
-		if !isFinished.Swap(true) {
-			c.finishLookup(operations)
-		}
-	}
 	if len(nodeIDs) == 0 {
-		finish()
+		c.finishLookup(operations, false)
 		return
 	}
+	var isFinished atomic.Bool
 	var replyCount atomic.Int32
 	isResolved := make([]atomic.Bool, len(request.Keys))
 	handleResponse := func(response *indexpb.Response, _ rpc.Payload, _ error) {
 		routes := response.GetRoutes()
 		c.routes.update(routes)
-		resolvedCount := 0
 		for i, key := range request.Keys {
-			if isResolved[i].Load() || containsRoute(routes, key) {
+			if containsRoute(routes, key) {
 				isResolved[i].Store(true)
-				resolvedCount++
 			}
 		}
-		if int(replyCount.Add(1)) == len(nodeIDs) || resolvedCount == len(request.Keys) {
-			finish()
+		isLastReply, isComplete := int(replyCount.Add(1)) == len(nodeIDs), true
+		for i := range isResolved {
+			isComplete = isComplete && isResolved[i].Load()
+		}
+		if (isLastReply || isComplete) && !isFinished.Swap(true) {
+			c.finishLookup(operations, isComplete)
 		}
 	}
 	for _, nodeID := range nodeIDs {
@@ -88,13 +85,14 @@ func (c *Client) buildLookup(operations []*operation) (request *indexpb.LookupRe
 	for _, i := range rand.Perm(len(operations))[:min(len(operations), maxLookupKeys)] {
 		op := operations[i]
 		request.Keys = append(request.Keys, op.key)
-		if route := c.routes.find(op.key); route == nil || op.needsAllCells || op.backoffCount%allCellsInterval == allCellsInterval-1 {
+		if route := c.routes.find(op.key); route == nil || !getRouteSpan(route).Contains(op.key) || op.needsAllCells || op.backoffCount%allCellsInterval == allCellsInterval-1 {
 			needsAllCells, op.needsAllCells = true, false
 		} else {
 			nodeIDs = c.addLookupNodes(nodeIDs, route.NodeIds)
 		}
 	}
 	if needsAllCells {
+		request.IncludeFollowing = true
 		for _, cell := range c.config.Source.Map().Cells {
 			nodeIDs = c.addLookupNodes(nodeIDs, cell.NodeIds)
 		}
@@ -126,7 +124,12 @@ func (c *Client) addLookupNodes(chosen, candidates []uint32) []uint32 {
 	return chosen
 }
 
-func (c *Client) finishLookup(operations []*operation) {
-	c.retryAfterBackoff(slices.DeleteFunc(operations, c.sendToLeader))
+// finishLookup widens the next lookup unless the stores that were asked knew every key.
+func (c *Client) finishLookup(operations []*operation, isComplete bool) {
+	operations = slices.DeleteFunc(operations, c.sendToLeader)
+	for _, op := range operations {
+		op.needsAllCells = op.needsAllCells || !isComplete
+	}
+	c.retryAfterBackoff(operations)
 	c.startLookup()
 }

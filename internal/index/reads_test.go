@@ -231,3 +231,26 @@ func TestScansOfSparseRangesTakeFewRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+// After midnight, every gateway needs the routes of ranges in cells that it did not ask before.
+func TestRangesInOtherCellsAreFoundInFewRoundTrips(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	runFixture(t, indextest.Options{CellCount: 2, SiteRoundTrip: roundTrip}, func(f *fixture) {
+		client, _ := f.NewClient(nil)
+		_, err := client.Get(f.ctx, makeKey("a"))
+		f.expectError(err, index.ErrNotFound)
+		f.split("b", "c", "d", "e")
+		for _, name := range []string{"b", "d", "e"} {
+			f.moveToCell(name, 2)
+		}
+		time.Sleep(time.Second)
+		for _, name := range []string{"e", "a", "d", "c", "b"} {
+			start := time.Now()
+			_, err := client.Get(f.ctx, makeKey(name))
+			f.expectError(err, index.ErrNotFound)
+			if elapsed := time.Since(start); elapsed > 10*roundTrip {
+				t.Errorf("the first read of %q took %v, expected at most %v", name, elapsed, 10*roundTrip)
+			}
+		}
+	})
+}

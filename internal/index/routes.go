@@ -88,7 +88,7 @@ func copyRoute(route *indexpb.Route, leaderID uint32, term uint64) *indexpb.Rout
 func (c *routeCache) forgetLeader(key []byte, nodeID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if i := c.search(key); i >= 0 && c.routes[i].LeaderNodeId == nodeID {
+	if i := c.search(key); i >= 0 && c.routes[i].LeaderNodeId == nodeID && getRouteSpan(c.routes[i]).Contains(key) {
 		c.routes[i] = copyRoute(c.routes[i], 0, c.routes[i].Term)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
@@ -23,12 +25,19 @@ func skipUnlessLong(t *testing.T) {
 	}
 }
 
+// useFastStore replaces the crashable filesystem, which is slow under this much data.
+func useFastStore(_ uint32, config *indexserver.Config) {
+	config.FS, config.MemTableBytes, config.CacheBytes = vfs.NewMem(), 32<<20, 128<<20
+}
+
 // S1 at its full rates. Computation takes no virtual time, so this measures the protocol alone.
 func TestHotPrefixAtFullRate(t *testing.T) {
 	skipUnlessLong(t)
 	for _, presplit := range []bool{false, true} {
 		t.Run(fmt.Sprint("presplit=", presplit), func(t *testing.T) {
-			runFixture(t, limitWrites(4000, !presplit), func(f *fixture) {
+			options := limitWrites(4000, !presplit)
+			options.Configure = useFastStore
+			runFixture(t, options, func(f *fixture) {
 				clients := []*index.Client{f.client, nil, nil}
 				clients[1], _ = f.NewClient(nil)
 				clients[2], _ = f.NewClient(nil)
@@ -71,8 +80,11 @@ func TestManyGatewaysSpreadOverAllCells(t *testing.T) {
 	const rate = 113_000 / divisor
 	options := indextest.Options{
 		CellCount: 4, SiteRoundTrip: 20 * time.Millisecond,
-		Settings:  func(settings *clusterpb.Settings) { settings.RangeWriteLimit = 5600 / divisor },
-		Configure: func(_ uint32, config *indexserver.Config) { config.TargetRequestRate = 2500.0 / divisor },
+		Settings: func(settings *clusterpb.Settings) { settings.RangeWriteLimit = 5600 / divisor },
+		Configure: func(nodeID uint32, config *indexserver.Config) {
+			useFastStore(nodeID, config)
+			config.TargetRequestRate = 2500.0 / divisor
+		},
 	}
 	runFixture(t, options, func(f *fixture) {
 		clients := make([]*index.Client, 150)
@@ -86,7 +98,7 @@ func TestManyGatewaysSpreadOverAllCells(t *testing.T) {
 			var load sync.WaitGroup
 			load.Go(func() {
 				report := runOpenLoop(f.ctx, clients, makePhotoNames(1, phase.date), rate, time.Duration(phase.seconds)*time.Second, burstInterval)
-				t.Log(phase.date, "recovery", report.measureRecoveryTime(), "slowest", slices.Max(report.latencies), "errors", report.errorCount.Load())
+				t.Log(phase.date, "recovery", report.measureRecoveryTime(), "p99", slices.Sorted(slices.Values(report.latencies))[len(report.latencies)*99/100], "errors", report.errorCount.Load())
 			})
 			var ratesByCell [][]int
 			for second := range phase.seconds {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 )
@@ -36,11 +37,17 @@ func (h *Host) Lookup(key []byte) (status ReplicaStatus, found bool) {
 }
 
 // ListReplicas returns the state of all local replicas in key order.
-func (h *Host) ListReplicas() []ReplicaStatus {
+func (h *Host) ListReplicas() []ReplicaStatus { return h.ListReplicasFrom(nil, math.MaxInt) }
+
+// ListReplicasFrom is ListReplicas for the first maxCount replicas that start at or after key.
+func (h *Host) ListReplicasFrom(key []byte, maxCount int) []ReplicaStatus {
 	h.directory.mutex.RLock()
 	defer h.directory.mutex.RUnlock()
-	statuses := make([]ReplicaStatus, 0, len(h.directory.ordered))
-	for _, r := range h.directory.ordered {
+	position, _ := h.directory.search(key)
+	replicas := h.directory.ordered[position:]
+	replicas = replicas[:min(len(replicas), maxCount)]
+	statuses := make([]ReplicaStatus, 0, len(replicas))
+	for _, r := range replicas {
 		if status, found := r.getStatus(); found {
 			statuses = append(statuses, status)
 		}

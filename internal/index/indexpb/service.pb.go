@@ -1300,10 +1300,11 @@ func (x *Route) GetTerm() uint64 {
 
 // LookupRequest asks a store for the routes of its replicas that contain keys.
 type LookupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Keys             [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	IncludeFollowing bool                   `protobuf:"varint,2,opt,name=include_following,json=includeFollowing,proto3" json:"include_following,omitempty"` // Also a few ranges after the first key, which the client may need next.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -1341,6 +1342,13 @@ func (x *LookupRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetIncludeFollowing() bool {
+	if x != nil {
+		return x.IncludeFollowing
+	}
+	return false
 }
 
 type RangeStatusList struct {
@@ -1835,9 +1843,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12$\n" +
 	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"#\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"P\n" +
 	"\rLookupRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"F\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
+	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\xc0\x03\n" +
 	"\vRangeStatus\x12+\n" +

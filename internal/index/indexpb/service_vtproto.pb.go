@@ -454,6 +454,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 		return (*LookupRequest)(nil)
 	}
 	r := new(LookupRequest)
+	r.IncludeFollowing = m.IncludeFollowing
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1218,6 +1219,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IncludeFollowing != that.IncludeFollowing {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2469,6 +2473,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeFollowing {
+		i--
+		if m.IncludeFollowing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -3260,6 +3274,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IncludeFollowing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5958,6 +5975,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 			m.Keys = append(m.Keys, make([]byte, postIndex-iNdEx))
 			copy(m.Keys[len(m.Keys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeFollowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeFollowing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,9 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
+// maxFollowingRoutes bounds the routes that a store volunteers.
+const maxFollowingRoutes = 32
+
 // keyed is a mutation or a read.
 type keyed interface{ GetKey() []byte }
 
@@ -70,13 +73,17 @@ func addRoutes[Item keyed](host *replication.Host, items []Item, response *index
 // addFollowingRoutes adds the routes of the ranges in which a scan of span continues after result,
 // if it has left the range of span.Start, so that the client can address them concurrently.
 func addFollowingRoutes(host *replication.Host, span indexkey.Span, result *indexpb.Result, response *indexpb.Response) {
-	const maxRouteCount = 32
-	for key := result.Details.GetNextKey(); len(key) > 0 && span.Contains(key) && len(response.Routes) < maxRouteCount; {
-		status, found := host.Lookup(key)
-		if !found || status.Descriptor.ContainsKey(span.Start) {
-			return
+	nextKey := result.Details.GetNextKey()
+	if len(nextKey) == 0 || !span.Contains(nextKey) {
+		return
+	}
+	if status, found := host.Lookup(nextKey); found && status.Descriptor.ContainsKey(span.Start) {
+		return
+	}
+	for _, status := range host.ListReplicasFrom(nextKey, maxFollowingRoutes) {
+		if span.Contains(status.Descriptor.StartKey) {
+			response.Routes = append(response.Routes, buildRoute(status))
 		}
-		response.Routes, key = append(response.Routes, buildRoute(status)), status.Descriptor.EndKey
 	}
 }
 
@@ -109,7 +116,13 @@ func buildRoute(status replication.ReplicaStatus) *indexpb.Route {
 }
 
 func (s *Server) handleLookup(_ context.Context, request *indexpb.LookupRequest) (*indexpb.Response, error) {
-	return &indexpb.Response{Routes: findRoutes(s.host, request.Keys)}, nil
+	response := &indexpb.Response{Routes: findRoutes(s.host, request.Keys)}
+	if request.IncludeFollowing && len(request.Keys) > 0 {
+		for _, status := range s.host.ListReplicasFrom(request.Keys[0], maxFollowingRoutes) {
+			response.Routes = append(response.Routes, buildRoute(status))
+		}
+	}
+	return response, nil
 }
 
 // startReplyTimer returns a timer that fires shortly before the client's timeout, so that a range
