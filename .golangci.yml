@@ -1,7 +1,51 @@
 version: "2"
 linters:
   default: standard
-  enable: [errorlint, misspell, unconvert]
+  enable: [depguard, errorlint, misspell, unconvert]
+  settings:
+    depguard:
+      # One rule for each layer of docs/architecture.md: the layers below it may not import it.
+      rules:
+        processes:
+          list-mode: lax
+          files: ["!$test", "**/internal/{s3,http1,bench,history,object,gc,repair,scrub,control,index,extent,replication,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,timing,trace}/**"]
+          deny:
+            - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/testcluster, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/config, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/admin, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
+        interfaces:
+          list-mode: lax
+          files: ["!$test", "**/internal/{object,gc,repair,scrub,control,index,extent,replication,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,timing,trace}/**"]
+          deny:
+            - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/http1, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/bench, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/history, desc: it is in a higher layer}
+        objects:
+          list-mode: lax
+          files: ["!$test", "**/internal/{index,extent,replication,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,timing,trace}/**"]
+          deny:
+            - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/gc, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/repair, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/scrub, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}
+        tiers:
+          list-mode: lax
+          files: ["!$test", "**/internal/{replication,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,timing,trace}/**"]
+          deny:
+            - {pkg: github.com/tristore/tristore/internal/index, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/extent, desc: it is in a higher layer}
+        mechanisms:
+          list-mode: lax
+          files: ["!$test", "**/internal/{rpc,pki,cluster,erasure,buffer,checksum,fault,timing,trace}/**"]
+          deny:
+            - {pkg: github.com/tristore/tristore/internal/replication, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/drive, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/placement, desc: it is in a higher layer}
   exclusions:
     generated: lax
     presets: [std-error-handling]
