@@ -46,7 +46,7 @@ func (s *snapshot) describeRedundancy() adminapi.Redundancy {
 	}
 	histogram := map[int]adminapi.MarginCount{}
 	for _, group := range s.Groups {
-		summary, online := s.summaries[group.Id], cluster.SelectSlots(group, s.IsDriveOnline)
+		summary, online := s.summaries[group.Id], s.FindOnlineSlots(group)
 		if code := erasure.DefaultGeometry(len(group.DriveIds)).String(); !slices.Contains(redundancy.Codes, code) {
 			redundancy.Codes = append(redundancy.Codes, code)
 		}

@@ -143,7 +143,7 @@ func (s *snapshot) addVoterFindings(findings *findingList) {
 func (s *snapshot) addGroupFindings(findings *findingList) {
 	for _, groupID := range s.ListGroupIDs() {
 		group, summary := s.Groups[groupID], s.summaries[groupID]
-		margin := cluster.ComputeGroupMargin(group, summary, cluster.SelectSlots(group, s.IsDriveOnline))
+		margin := cluster.ComputeGroupMargin(group, summary, s.FindOnlineSlots(group))
 		hasUnrecoverable := slices.ContainsFunc(summary.GetClasses(), func(class *clusterpb.ExtentClass) bool {
 			return cluster.IsSealedData(class) && class.Unrecoverable
 		})

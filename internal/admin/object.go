@@ -85,7 +85,7 @@ func (s *Service) describeExtent(ctx context.Context, locators []*clusterpb.Loca
 	}
 	m := s.Control.Map()
 	group := m.Groups[cluster.ExtentGroupID(extentID)]
-	online, missing := cluster.SelectSlots(group, m.IsDriveOnline), erasure.SlotSet(row.MissingSlots)
+	online, missing := m.FindOnlineSlots(group), erasure.SlotSet(row.MissingSlots)
 	described := adminapi.ObjectExtent{
 		ID: adminapi.FormatID(extentID), Group: group.Id, State: strings.ToLower(row.State.String()), Code: geometry.String(),
 		RecordCount: len(locators), Margin: geometry.Margin(online &^ missing),

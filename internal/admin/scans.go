@@ -96,14 +96,14 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	var query cluster.ExtentQuery
 	for group, class := range current.iterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		if stored != 0 && (class.Unrecoverable || geometry.Margin(stored&cluster.SelectSlots(group, current.IsDriveOnline)) < 0) {
+		if stored != 0 && (class.Unrecoverable || geometry.Margin(stored&current.FindOnlineSlots(group)) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)
 		}
 	}
 	damaged := map[uint64]bool{}
 	return damaged, cluster.VisitExtents(ctx, s.Control, query, func(row *clusterpb.Extent) error {
 		group := current.Groups[cluster.ExtentGroupID(row.Id)]
-		online := cluster.SelectSlots(group, current.IsDriveOnline)
+		online := current.FindOnlineSlots(group)
 		switch geometry := erasure.Geometry(row.Geometry); {
 		case row.State == clusterpb.Extent_OPEN:
 			damaged[row.Id] = false

@@ -8,12 +8,17 @@ import (
 // SelectSlots returns the slots of group whose drives satisfy isSelected.
 func SelectSlots(group *clusterpb.Group, isSelected func(driveID uint64) bool) erasure.SlotSet {
 	var slots erasure.SlotSet
-	for slot, driveID := range group.DriveIds {
+	for slot, driveID := range group.GetDriveIds() {
 		if isSelected(driveID) {
 			slots = slots.With(slot)
 		}
 	}
 	return slots
+}
+
+// FindOnlineSlots returns the slots of group whose drives are online.
+func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
+	return SelectSlots(group, m.IsDriveOnline)
 }
 
 // FindDarkSites reports, for each site, whether more than half of its nodes are down.

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // ClientConfig configures a Client.
@@ -145,7 +146,7 @@ func (c *Client) Start(transport *rpc.Transport) {
 // SetReporter sets the function that each later heartbeat calls. It must not block.
 func (c *Client) SetReporter(report func() Report) {
 	c.report.Store(&report)
-	signal(c.heartbeatWake)
+	timing.Notify(c.heartbeatWake)
 }
 
 // Close stops the client and fails its pending calls with ErrClosed.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -58,7 +59,7 @@ func (c *Client) getLeader(ctx context.Context) (*leaderHandle, error) {
 		}
 		c.leader = &leaderHandle{nodeID: nodeID}
 		c.leader.ctx, c.leader.cancel = context.WithCancel(c.lifetime)
-		signal(c.heartbeatWake)
+		timing.Notify(c.heartbeatWake)
 	}
 	c.leader.isSuspect = false
 	return c.leader, nil
@@ -181,7 +182,7 @@ func callLeader[Request, Response rpc.Message](
 		if err == nil || errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrForeignCluster) {
 			return response, err
 		}
-		if !waitForTimeout(ctx, retryInterval, nil) {
+		if !timing.Sleep(ctx, retryInterval) {
 			return response, fmt.Errorf("call the control leader: %w (last attempt: %s)", context.Cause(ctx), err.Error())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -43,7 +44,7 @@ func (c *Client) runHeartbeats() {
 			interval = min(interval, time.Duration(failureCount)*retryInterval)
 		}
 		// The jitter spreads the heartbeats of nodes that reconnected at the same time.
-		if !waitForTimeout(c.lifetime, interval-rand.N(interval/4+1), wake) {
+		if !timing.WaitForWakeup(c.lifetime, interval-rand.N(interval/4+1), wake) {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -37,7 +38,7 @@ func (c *Client) ReportGarbage(released []*clusterpb.ExtentBytes) {
 }
 
 func (c *Client) runHintFlushes() {
-	for waitForTimeout(c.lifetime, hintFlushInterval, nil) {
+	for timing.Sleep(c.lifetime, hintFlushInterval) {
 		hints := c.takeHints()
 		if len(hints.Garbage)+len(hints.Damage) == 0 {
 			continue

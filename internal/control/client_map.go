@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -43,7 +44,7 @@ func (c *Client) RefreshMap(ctx context.Context) (*cluster.Map, error) {
 	}
 	refresh := c.pendingRefresh
 	c.mutex.Unlock()
-	signal(c.refreshWake)
+	timing.Notify(c.refreshWake)
 	select {
 	case <-refresh.done:
 		if refresh.err != nil {
@@ -152,7 +153,7 @@ func (c *Client) readCommittedMap() error {
 			return err
 		}
 		if c.Map().Version < version {
-			waitForTimeout(c.lifetime, withheldUpdateInterval, changed)
+			timing.WaitForWakeup(c.lifetime, withheldUpdateInterval, changed)
 		}
 		if c.Map().Version >= version {
 			return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // allocatorLifetime is how long an allocator's view of open extents and drive usage is reused.
@@ -49,7 +50,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 	goroutines.Go(func() {
 		// The read returns once every command of earlier terms is applied.
 		for l.confirmLeadership(ctx) != nil {
-			if !waitForTimeout(ctx, retryInterval, nil) {
+			if !timing.Sleep(ctx, retryInterval) {
 				return
 			}
 		}

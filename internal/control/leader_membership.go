@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // pass form one map version, so the loss or return of a site costs each node one or two updates.
 func (l *leader) runMembership(ctx context.Context) {
 	epochStart := time.Now()
-	for waitForTimeout(ctx, minimumMembershipInterval, nil) {
+	for timing.Sleep(ctx, minimumMembershipInterval) {
 		observation := l.observe()
 		current := observation.Map.Header
 		header := current.CloneVT()
@@ -38,12 +39,12 @@ func (l *leader) runMembership(ctx context.Context) {
 				epochStart = time.Now()
 			}
 			if len(change.Drives) > 0 {
-				signal(l.placementWake)
-				signal(l.growthWake)
+				timing.Notify(l.placementWake)
+				timing.Notify(l.growthWake)
 			}
 		}
 		l.progress.addSample(observation.Summaries)
-		waitForTimeout(ctx, membershipInterval, l.membershipWake)
+		timing.WaitForWakeup(ctx, membershipInterval, l.membershipWake)
 	}
 }
 

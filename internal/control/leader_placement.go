@@ -7,6 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -27,10 +28,10 @@ func (l *leader) runGrowth(ctx context.Context) {
 	for {
 		observation := l.observe()
 		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)}) {
-			signal(l.placementWake)
+			timing.Notify(l.placementWake)
 		}
 		l.metrics.update(observation)
-		if !waitForTimeout(ctx, growthInterval, l.growthWake) {
+		if !timing.WaitForWakeup(ctx, growthInterval, l.growthWake) {
 			return
 		}
 	}
@@ -62,11 +63,11 @@ func (l *leader) runSlotChanges(ctx context.Context) {
 			if l.commitSlotChanges(ctx, observation, schedule.PlanSlotChanges(observation, func(group *clusterpb.Group) bool {
 				return group.State == clusterpb.Group_FENCING && fencedGenerations[group.Id] == group.Generation
 			}, random)) {
-				signal(l.placementWake)
-				signal(l.growthWake)
+				timing.Notify(l.placementWake)
+				timing.Notify(l.growthWake)
 			}
 		}
-		if !waitForTimeout(ctx, slotChangeInterval, l.placementWake) {
+		if !timing.WaitForWakeup(ctx, slotChangeInterval, l.placementWake) {
 			return
 		}
 	}

@@ -87,7 +87,7 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 	minimumMargin, backlogBlocks, writableCount := erasure.MaxWidth, uint64(0), 0
 	for _, group := range m.Groups {
 		summary := observation.Summaries[group.Id]
-		minimumMargin = min(minimumMargin, cluster.ComputeGroupMargin(group, summary, cluster.SelectSlots(group, m.IsDriveOnline)))
+		minimumMargin = min(minimumMargin, cluster.ComputeGroupMargin(group, summary, m.FindOnlineSlots(group)))
 		backlogBlocks += cluster.CountMissingBlocks(summary)
 		if schedule.IsGroupWritable(m, group) {
 			writableCount++

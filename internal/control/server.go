@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -136,8 +137,8 @@ func (s *Server) openHost(registerer prometheus.Registerer) error {
 	host, err := replication.Open(replication.Config{
 		Name: "control", FS: s.config.FS, Directory: s.config.Directory,
 		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
-		OnReplicaChange:  func(replication.ReplicaStatus) { signal(s.replicaChange) },
-		OnReplicaRemoved: func(uint64) { signal(s.replicaChange) },
+		OnReplicaChange:  func(replication.ReplicaStatus) { timing.Notify(s.replicaChange) },
+		OnReplicaRemoved: func(uint64) { timing.Notify(s.replicaChange) },
 		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
@@ -168,7 +169,7 @@ func (s *Server) run(ctx context.Context) {
 		for err := s.openHost(nil); err != nil; err = s.openHost(nil) {
 			s.failure.Store(&cause)
 			s.logger.Error("reopen the control store", "error", err)
-			if !waitForTimeout(ctx, reopenInterval, nil) {
+			if !timing.Sleep(ctx, reopenInterval) {
 				return
 			}
 		}

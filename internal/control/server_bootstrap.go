@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // bootstrapGroup creates the control group if this node is its first voter and no configured
@@ -72,7 +73,7 @@ func (s *Server) findExistingCluster(ctx context.Context, controlNodes, voters [
 		if exists.Load() || !isVoterMissing.Load() {
 			return exists.Load()
 		}
-		if !waitForTimeout(ctx, retryInterval, nil) {
+		if !timing.Sleep(ctx, retryInterval) {
 			return true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // leaderRequest is a request that only the leader of the sender's incarnation may serve.
@@ -70,7 +71,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	}
 	l.liveness.recordHeartbeat(nodeID, request)
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
-		signal(l.membershipWake)
+		timing.Notify(l.membershipWake)
 	}
 	return l.offerUpdate(m, nodeID, request.MapVersion)
 }

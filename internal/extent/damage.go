@@ -8,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -50,7 +51,7 @@ func (d *damageReporter) reportReadError(shard drive.Shard, blocks blockRange, e
 func (d *damageReporter) confirmAbsence(shard drive.Shard, blocks blockRange) {
 	ctx, cancel := context.WithTimeout(d.reader.ctx, absenceConfirmationDelay+readTimeout)
 	defer cancel()
-	if sleepContext(ctx, absenceConfirmationDelay) {
+	if timing.Sleep(ctx, absenceConfirmationDelay) {
 		states, err := d.reader.config.Drives.Verify(ctx, drive.ClassRepair, shard, blocks.start, blocks.count())
 		if err == nil && !states.AllValid() {
 			d.report(shard.ExtentID, erasure.SlotSetOf(shard.Slot))

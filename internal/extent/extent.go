@@ -12,7 +12,6 @@
 package extent
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -100,25 +99,6 @@ func runForSlots(slots erasure.SlotSet, function func(slot int)) {
 		calls.Go(func() { function(slot) })
 	}
 	calls.Wait()
-}
-
-// sleepContext waits for duration and reports whether ctx is still active.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
-// notify makes a wakeup channel of capacity one readable.
-func notify(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
 }
 
 // updateAverage returns an exponentially weighted moving average after one more sample.

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -187,6 +188,6 @@ func (w *Writer) recordSealUntilClosed(seal cluster.Seal, shards []drive.Shard) 
 			return
 		}
 		w.config.Logger.Warn("seal was not recorded", "extent", seal.ExtentID, "error", err)
-		sleepContext(w.sealContext, sealRetryInterval)
+		timing.Sleep(w.sealContext, sealRetryInterval)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -81,7 +82,7 @@ func (p *extentPool) offerLocked(clusterMap *cluster.Map, limit int) (index int,
 	if penalty >= limit || penalty > 0 {
 		if time.Since(p.demandTime) >= allocationRetryInterval {
 			p.demandTime = time.Now()
-			notify(p.wakeup)
+			timing.Notify(p.wakeup)
 		}
 	}
 	return index, geometry, penalty < limit
@@ -105,7 +106,7 @@ func (p *extentPool) take(clusterMap *cluster.Map) (allocation, erasure.Geometry
 	}
 	taken := p.spares[index]
 	p.spares = slices.Delete(p.spares, index, index+1)
-	notify(p.wakeup)
+	timing.Notify(p.wakeup)
 	return taken, geometry, true
 }
 
@@ -118,7 +119,7 @@ func (p *extentPool) discard(matches func(allocation) bool) {
 			return false
 		}
 		p.onDiscard(spare)
-		notify(p.wakeup)
+		timing.Notify(p.wakeup)
 		return true
 	})
 }
@@ -151,7 +152,7 @@ func (p *extentPool) run(ctx context.Context) {
 		if request != nil {
 			if err := p.allocate(ctx, clusterMap, *request); err != nil {
 				p.config.Logger.Debug("extent allocation failed", "error", err)
-				sleepContext(ctx, allocationRetryInterval)
+				timing.Sleep(ctx, allocationRetryInterval)
 			}
 			continue
 		}

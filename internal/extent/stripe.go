@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // appendTimeout ends an append to a drive that never answers. Failover does not wait for it.
@@ -172,7 +173,7 @@ func (s *stripe) finishStragglerLocked(slot int) {
 	if s.pending == 0 {
 		delete(e.stragglers, s)
 		if len(e.stragglers) == 0 {
-			notify(e.stragglersFinished)
+			timing.Notify(e.stragglersFinished)
 		}
 	}
 }

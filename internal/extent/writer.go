@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -76,7 +77,7 @@ func NewWriter(config WriterConfig) *Writer {
 	w.pool = &extentPool{
 		config:    config,
 		selector:  w.selector,
-		onChange:  func() { notify(w.wakeup) },
+		onChange:  func() { timing.Notify(w.wakeup) },
 		onDiscard: w.sealUnusedExtent,
 		wakeup:    make(chan struct{}, 1),
 	}
@@ -141,7 +142,7 @@ func (w *Writer) listStreams() [2]*stream { return [2]*stream{&w.small, &w.bulk}
 func (w *Writer) activateLocked() {
 	if !w.isActive {
 		w.isActive = true
-		notify(w.wakeup)
+		timing.Notify(w.wakeup)
 	}
 }
 

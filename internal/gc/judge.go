@@ -57,12 +57,7 @@ func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (
 // hasWritableGroup reports whether some group can store stripes in all three sites.
 func hasWritableGroup(clusterMap *cluster.Map) bool {
 	for _, group := range clusterMap.Groups {
-		var online erasure.SlotSet
-		for slot, driveID := range group.DriveIds {
-			if clusterMap.IsDriveOnline(driveID) {
-				online = online.With(slot)
-			}
-		}
+		online := clusterMap.FindOnlineSlots(group)
 		if group.State == clusterpb.Group_ACTIVE && erasure.DefaultGeometry(len(group.DriveIds)).IsDurable(online) {
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // The steps of DeleteBucket.
@@ -119,7 +120,10 @@ func (c *Client) changeMarker(ctx context.Context, step indexpb.Mutation_Kind, k
 // waitForBucket delays a mutation that found the closing marker for the waitCount-th time.
 func (c *Client) waitForBucket(ctx context.Context, bucketID uint64, closing *indexpb.BucketMarker, waitCount int) error {
 	if waitCount%maxClosingPolls != 0 {
-		return sleep(ctx, closingPollInterval)
+		if !timing.Sleep(ctx, closingPollInterval) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+		return nil
 	}
 	_, _, err := c.decideBucketDeletion(ctx, bucketID, &indexpb.BucketMarker{State: indexpb.BucketMarker_OPEN, Attempt: closing.GetAttempt()})
 	return err

@@ -159,14 +159,3 @@ func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *in
 	}
 	return nil, err
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-	}
-}

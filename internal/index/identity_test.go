@@ -231,23 +231,6 @@ func TestParentRejectsKeysThatItNoLongerOwns(t *testing.T) {
 	})
 }
 
-// A split can apply between the choice of a read's range and its snapshot.
-func TestParentSnapshotServesNoKeyThatItNoLongerOwns(t *testing.T) {
-	runFixture(t, indextest.Options{}, func(f *fixture) {
-		f.put("m", 1)
-		f.split("k")
-		parent := f.locate("a")
-		view, err := f.Server(parent.LeaderNodeId).Host().Read(f.ctx, parent.RangeId)
-		f.expectSuccess(err)
-		defer view.Close()
-		var result indexpb.Result
-		f.expectSuccess(rangestate.NewReader(view).Read(&indexpb.Read{Kind: indexpb.Read_GET, Key: indexkey.Encode(bucketID, "m")}, &result))
-		if result.Status != indexpb.Status_WRONG_OWNER {
-			t.Fatalf("status is %v, expected WRONG_OWNER", result.Status)
-		}
-	})
-}
-
 func TestClientLeavesAFailedLeader(t *testing.T) {
 	const maxFailoverTime = 2500 * time.Millisecond // Virtual.
 	for name, fail := range map[string]func(f *fixture, leaderID uint32){

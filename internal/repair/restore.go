@@ -17,7 +17,7 @@ func needsFormerDrives(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
 	if row.State != clusterpb.Extent_SEALED {
 		return row.State == clusterpb.Extent_OPEN
 	}
-	online := cluster.SelectSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)], clusterMap.IsDriveOnline)
+	online := clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
 	return row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0
 }
 

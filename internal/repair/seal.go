@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 func (s *Service) runSeals(ctx context.Context) {
 	var running sync.Map
 	tokens := make(chan struct{}, maxConcurrentSeals)
-	for sleep(ctx, pollInterval) {
+	for timing.Sleep(ctx, pollInterval) {
 		rows, err := s.listExtents(ctx, s.config.Source.Map().ListMaintainedGroups(s.config.Transport.NodeID()), cluster.AbandonedExtents)
 		s.logFailure(ctx, "abandoned extents could not be listed", err)
 		for _, row := range rows {
@@ -31,7 +32,7 @@ func (s *Service) runSeals(ctx context.Context) {
 				<-tokens
 				if err != nil {
 					s.logFailure(ctx, "abandoned extent could not be sealed", err, "extent_id", row.Id)
-					sleep(ctx, 2*pollInterval)
+					timing.Sleep(ctx, 2*pollInterval)
 				}
 				running.Delete(row.Id)
 			})

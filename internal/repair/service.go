@@ -124,13 +124,3 @@ func (s *Service) logFailure(ctx context.Context, message string, err error, att
 		s.config.Logger.Warn(message, append(attributes, "error", err)...)
 	}
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -30,7 +31,7 @@ type membership struct {
 func (s *Service) runSweeps(ctx context.Context) {
 	// Listing a group that the drive belongs to is expensive, so that is done once per generation.
 	var cleanMemberships map[membership]bool
-	for sleep(ctx, sweepInterval) {
+	for timing.Sleep(ctx, sweepInterval) {
 		clusterMap, previous := s.config.Source.Map(), cleanMemberships
 		cleanMemberships = map[membership]bool{}
 		for _, local := range clusterMap.Drives {

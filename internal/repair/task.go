@@ -35,15 +35,6 @@ type task struct {
 	class       drive.Class
 }
 
-func findOnlineSlots(clusterMap *cluster.Map, group *clusterpb.Group) (online erasure.SlotSet) {
-	for slot, driveID := range group.GetDriveIds() {
-		if clusterMap.IsDriveOnline(driveID) {
-			online = online.With(slot)
-		}
-	}
-	return online
-}
-
 // planTask returns nil if nothing can be done for row. After failures, failureCount selects another
 // step, so that one bad destination does not block the others.
 func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) *task {
@@ -51,7 +42,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	if row.State != clusterpb.Extent_SEALED || row.BlockCount == 0 || group == nil {
 		return nil
 	}
-	t := &task{row: row, group: group, online: findOnlineSlots(clusterMap, group), class: drive.ClassRepair}
+	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
 	missing := erasure.SlotSet(row.MissingSlots) & geometry.Slots()
 	slots := slices.Collect((missing & t.online).All())
 	stepCount := len(slots)
@@ -88,7 +79,7 @@ func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive
 
 // buildRequest takes the sources and the urgency from the current map, and not from the time of planning.
 func (t *task) buildRequest(clusterMap *cluster.Map, firstBlock uint32) *repairpb.RebuildRequest {
-	online, priority, class := findOnlineSlots(clusterMap, t.group), t.priority, t.class
+	online, priority, class := clusterMap.FindOnlineSlots(t.group), t.priority, t.class
 	if !t.isCopy {
 		priority, class = computeUrgency(t.row, online)
 	}

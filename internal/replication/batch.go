@@ -51,9 +51,6 @@ func (b *Batch) DeleteSpan(span Span) { b.recordError(b.writes.DeleteRange(span.
 // SetLocal writes a group-local row.
 func (b *Batch) SetLocal(key, value []byte) { b.Set(makeLocalRowKey(b.descriptor.GroupId, key), value) }
 
-// DeleteLocal removes a group-local row.
-func (b *Batch) DeleteLocal(key []byte) { b.Delete(makeLocalRowKey(b.descriptor.GroupId, key)) }
-
 // Get returns a copy of the row at key.
 func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
 	b.buildIndex()
@@ -96,11 +93,6 @@ func (b *Batch) NewIterator(span Span) (*pebble.Iterator, error) {
 // Scan is View.Scan over the batch; visit may write to the batch.
 func (b *Batch) Scan(span Span, visit func(key, value []byte) error) error {
 	return scanSpan(b.NewIterator, span, visit)
-}
-
-// ScanLocal is View.ScanLocal over the batch; visit may write to the batch.
-func (b *Batch) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
-	return scanLocalRows(b.NewIterator, b.descriptor.GroupId, prefix, visit)
 }
 
 // buildIndex makes the batch readable. A batch that is only written never pays for the index.

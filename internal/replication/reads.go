@@ -54,7 +54,6 @@ func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 			return nil, err
 		}
 		if r.published.Load() == status {
-			view.stateMachine = status.StateMachine
 			return view, nil
 		}
 		view.Close()

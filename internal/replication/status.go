@@ -9,8 +9,7 @@ import (
 
 // ReplicaStatus is the state of a local replica.
 type ReplicaStatus struct {
-	Descriptor   *Descriptor
-	StateMachine StateMachine
+	Descriptor *Descriptor
 	// IsLeader can be stale, and a new leader may still be applying old commands; Read confirms it.
 	IsLeader bool
 	// LeaderNodeID is 0 when no leader is known.
@@ -75,7 +74,7 @@ func (r *replica) storeStatus() {
 		r.appliedIndex.Store(r.applied.index)
 	}
 	r.published.Store(&ReplicaStatus{
-		Descriptor: r.descriptor, StateMachine: r.stateMachine, IsLeader: r.leader != nil,
+		Descriptor: r.descriptor, IsLeader: r.leader != nil,
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.isConfirmed,
 	})
 }

@@ -10,8 +10,7 @@ import (
 // descriptor. Only rows inside the descriptor's span may be read. A View is not safe for concurrent
 // use, and must be closed promptly, because it pins memtables and delays Host.Close.
 type View struct {
-	descriptor   *Descriptor
-	stateMachine StateMachine
+	descriptor *Descriptor
 	// iterator pins the state. Unlike a Pebble snapshot, it takes no store-wide mutex.
 	iterator *pebble.Iterator
 	users    *usageCounter
@@ -19,10 +18,6 @@ type View struct {
 
 // Descriptor returns the descriptor that was current when the view was created.
 func (v *View) Descriptor() *Descriptor { return v.descriptor }
-
-// StateMachine returns the replica's state machine, which continues to apply commands concurrently.
-// It is nil inside Application.NewStateMachine.
-func (v *View) StateMachine() StateMachine { return v.stateMachine }
 
 // Get returns the row at key. The value is valid until the next Get, GetLocal or Close.
 func (v *View) Get(key []byte) (value []byte, found bool, err error) {

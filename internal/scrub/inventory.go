@@ -66,7 +66,7 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 // may have returned with an old or a damaged filesystem.
 func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
 	previous := i.online
-	if i.online = cluster.SelectSlots(clusterMap.Groups[groupID], clusterMap.IsDriveOnline); i.online&^previous == 0 {
+	if i.online = clusterMap.FindOnlineSlots(clusterMap.Groups[groupID]); i.online&^previous == 0 {
 		return false
 	}
 	i.dueTime, i.returned = time.Time{}, i.returned|i.online&^previous
@@ -130,7 +130,7 @@ func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[u
 	group := clusterMap.Groups[groupID]
 	fileLengths, failures := make([]map[uint64]uint32, len(group.DriveIds)), make([]error, len(group.DriveIds))
 	var listings sync.WaitGroup
-	for slot := range cluster.SelectSlots(group, clusterMap.IsDriveOnline).All() {
+	for slot := range clusterMap.FindOnlineSlots(group).All() {
 		listings.Go(func() {
 			var files []drive.ShardFile
 			if files, failures[slot] = s.config.Drives.ListShardFiles(ctx, drive.LocateDrive(clusterMap, group.DriveIds[slot]), groupID); failures[slot] != nil {

@@ -75,7 +75,7 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 // only for half a period and not at an operator's request: they
 // must not keep the other drives from being scrubbed.
 func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
-	slots, online := findCompleteSlots(row), cluster.SelectSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)], clusterMap.IsDriveOnline)
+	slots, online := findCompleteSlots(row), clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
 	verifiedMs, requestedMs := max(row.SealedMs, row.ScrubbedMs), clusterMap.Header.ScrubRequestedMs
 	isOverdue := s.config.Now().UnixMilli()-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs
 	if slots&^online != 0 && !isOverdue {

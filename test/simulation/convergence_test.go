@@ -241,7 +241,6 @@ func (s *simulation) logClusterState() {
 		hosts, _ := s.listHosts(role)
 		for nodeID, host := range hosts {
 			for _, status := range host.ListReplicas() {
-				status.StateMachine = nil
 				logState("%s replica on node %d with store %d: %+v", role, nodeID, host.StoreID(), status)
 			}
 		}

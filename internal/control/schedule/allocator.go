@@ -124,7 +124,7 @@ func hasFullDrive(m *cluster.Map, group *clusterpb.Group) bool {
 // canWriteDurably reports whether group accepts extents and has the online drives for a write in a
 // three-site or a two-site geometry.
 func canWriteDurably(m *cluster.Map, group *clusterpb.Group) bool {
-	online := cluster.SelectSlots(group, m.IsDriveOnline)
+	online := m.FindOnlineSlots(group)
 	return cluster.AcceptsExtents(group) && slices.ContainsFunc(erasure.GroupGeometries(len(group.DriveIds)), func(geometry erasure.Geometry) bool {
 		for site := range erasure.SiteCount {
 			if (geometry.Slots() &^ online).InSite(site).Count() > maxSkippedPerSite {

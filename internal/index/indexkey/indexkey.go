@@ -71,9 +71,6 @@ func (s Span) Contains(key []byte) bool {
 	return bytes.Compare(key, s.Start) >= 0 && (len(s.End) == 0 || bytes.Compare(key, s.End) < 0)
 }
 
-// IsEmpty reports whether s has no keys.
-func (s Span) IsEmpty() bool { return !s.Contains(s.Start) }
-
 // Intersect returns the keys that are in both s and other.
 func (s Span) Intersect(other Span) Span {
 	if bytes.Compare(other.Start, s.Start) > 0 {
