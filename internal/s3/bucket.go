@@ -65,7 +65,8 @@ func (r *request) validateBucketConfiguration(document []byte) error {
 		if err := decode(&location); err != nil {
 			return err
 		}
-		if location != "" && location != r.region {
+		// The AWS CLI sends "aws-global" when no region is configured.
+		if location != "" && location != "aws-global" && location != r.region {
 			return errInvalidLocation.withMessage("The location constraint is %.64q; this cluster's region is %q.", location, r.region)
 		}
 		return nil

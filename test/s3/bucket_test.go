@@ -28,6 +28,17 @@ func TestRecreatedBucketIsCurrentOnEveryGateway(t *testing.T) {
 	expectEqual(t, c.list("uploads").UploadIDs)
 }
 
+func TestLocationConstraint(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	c.bucket += "-located"
+	formatBody := func(location string) []byte {
+		return []byte("<CreateBucketConfiguration><LocationConstraint>" + location + "</LocationConstraint></CreateBucketConfiguration>")
+	}
+	c.send("PUT", "", "", formatBody("eu-west-9")).expectError(400, "InvalidLocationConstraint")
+	c.send("PUT", "", "", formatBody("aws-global")).expectStatus(200)
+}
+
 func TestBucketNames(t *testing.T) {
 	t.Parallel()
 	c := newBucket(t)
