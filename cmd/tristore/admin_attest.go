@@ -28,6 +28,7 @@ five surviving voters. Do not attest a node whose index directory was restored f
 backup: that can lose acknowledged writes.
 
 It uses the admin certificate in the security directory, and works without a control quorum.`,
+		ValidArgsFunction: flags.completeNames(listNodeNames),
 		RunE: func(command *cobra.Command, names []string) error {
 			if !isConfirmed {
 				return errors.New("a false attestation can lose acknowledged writes; read 'tristore admin attest --help', then repeat it with --confirm")

@@ -65,6 +65,15 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 	}
 }
 
+func TestCompletionOffersNamesFromTheClusterFile(t *testing.T) {
+	t.Setenv("TRISTORE_CONFIG", "../../deploy/cluster.toml")
+	for command, expected := range map[string]string{"drain": "\nwest4:/mnt/drive3\n", "site-lost": "east\nnorth\nwest\n:", "attest": "\nwest3\nwest4\n:", "settings": "\nscrub_period=\n"} {
+		if output, _, err := executeCommand("__complete", "admin", command, ""); err != nil || !strings.Contains(output, expected) {
+			t.Errorf("%s: completions are %q (%v), expected %q among them", command, output, err, expected)
+		}
+	}
+}
+
 func TestParseScopes(t *testing.T) {
 	expected := []adminapi.Scope{{Bucket: "photos", Prefix: "2027/a:b", Read: true, Write: true}, {Read: true}}
 	if actual, err := parseScopes([]string{"RW:photos/2027/a:b", "r:*"}); err != nil || !slices.Equal(actual, expected) {

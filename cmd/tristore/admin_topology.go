@@ -17,21 +17,8 @@ import (
 func newTargetCommand(flags *adminFlags, name, summary, details string) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " TARGET...", Short: summary, Args: cobra.MinimumNArgs(1),
-		Long: summary + ".\n\n" + details + "\n\nA TARGET is a site, a node, NODE:PATH of a drive, or a drive ID.",
-		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-			cluster, err := config.Load(flags.configPath)
-			if err != nil {
-				return nil, cobra.ShellCompDirectiveNoFileComp
-			}
-			names := cluster.SiteNames()
-			for _, node := range cluster.Nodes {
-				names = append(names, node.Name)
-				for _, path := range node.Drives {
-					names = append(names, node.Name+":"+path)
-				}
-			}
-			return names, cobra.ShellCompDirectiveNoFileComp
-		},
+		Long:              summary + ".\n\n" + details + "\n\nA TARGET is a site, a node, NODE:PATH of a drive, or a drive ID.",
+		ValidArgsFunction: flags.completeNames(listTargetNames),
 	}
 }
 
@@ -149,7 +136,8 @@ func newSiteLostCommand(flags *adminFlags) *cobra.Command {
 		print: newChangePrinter("removed"),
 	}.attach(flags, &cobra.Command{
 		Use: "site-lost SITE", Short: "Remove every node of a site that is down, and rebuild it on the site's other nodes", Args: cobra.ExactArgs(1),
-		Long: "Remove every node of a site that is down, and rebuild it on the site's other nodes.\n\nStart the replacement nodes first, with new names and the same site name.",
+		Long:              "Remove every node of a site that is down, and rebuild it on the site's other nodes.\n\nStart the replacement nodes first, with new names and the same site name.",
+		ValidArgsFunction: flags.completeNames((*config.Cluster).SiteNames),
 	})
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the nodes will not return")
 	registerDataLossFlag(command, &acceptDataLoss)
