@@ -59,7 +59,8 @@ func TestLiveCluster(t *testing.T) {
 	b.waitForText("#findings", "DRIVE_FAILED")
 	b.waitUntil(`document.title`, "tristore: warning")
 	b.waitUntil(`$$(".drive.critical").map((drive) => drive.closest(".node").value).join()`, failedNode)
-	b.waitUntil(`$(".node.warning").click(), $("#node-details tr:has(.critical) .badge")?.textContent`, "failed")
+	b.evaluate(`$(".drive.critical").click()`)
+	b.waitForText("#node-details tr:has(.critical)", "failed")
 	b.waitForText("#node-details tr:has(.critical)", failedDrive.Path())
 	b.waitUntil(`$$("#injected").length + $("#errors").textContent`, "0")
 
@@ -137,7 +138,7 @@ func TestHeatMapKeepsHistoryAcrossASplit(t *testing.T) {
 	hasSplit.Store(true)
 	b.waitForText("#heat-labels", `b/t\u{202e}`)
 	// For each of the three rows, whether its oldest and its newest pixel are opaque.
-	b.waitUntil(`[50, 200, 350].map((y) => {
+	b.waitUntil(`[25, 100, 175].map((y) => {
 		const alphas = $("canvas").getContext("2d").getImageData(0, y, 900, 1).data.filter((alpha, index) => index % 4 === 3 && alpha > 0);
 		return [alphas[0], alphas.at(-1)].map((alpha) => Number(alpha === 255)).join("");
 	}).join()`, "00,10,11")

@@ -8,7 +8,8 @@ import { MAX_GAP_MS, SampleHistory } from "./history.js";
 const MAX_LABELS = 12;
 const BUSIEST_RANGE_COUNT = 8;
 const CANVAS_WIDTH = 900;
-const CANVAS_HEIGHT = 400;
+/** The displayed height: scaling down would drop pixel rows, and with them a single hot range. */
+const CANVAS_HEIGHT = 200;
 const FIRST_SAMPLE_MS = 2000;
 const COLORS = ["#4c7df0", "#9a5cf0", "#e8488a", "#ff8a3d", "#ffd84d"];
 
