@@ -20,7 +20,8 @@ const (
 	// inventoryIntervalPerExtent spaces the inventories of a large group, so that control serves four
 	// rows per second and group however much is stored.
 	inventoryIntervalPerExtent = 250 * time.Millisecond
-	// trimGracePeriod leaves the trimming of a new seal to its sealer.
+	// trimGracePeriod leaves the trimming of a new seal to its sealer. A seal that is further than that
+	// in the future was stamped by a wrong clock.
 	trimGracePeriod = 10 * time.Second
 	// newestFileCount exceeds the number of extents that are written in one group at the same time.
 	newestFileCount = 16
@@ -183,7 +184,7 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		case fileLengths[slot] == nil:
 		case length < row.BlockCount:
 			damaged = damaged.With(slot)
-		case length > row.BlockCount && s.config.Now().Sub(time.UnixMilli(row.SealedMs)) > trimGracePeriod:
+		case length > row.BlockCount && s.config.Now().Sub(time.UnixMilli(row.SealedMs)).Abs() > trimGracePeriod:
 			untrimmed = untrimmed.With(slot)
 		}
 	}

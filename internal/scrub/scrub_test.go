@@ -228,18 +228,26 @@ func TestReturningDriveIsListedAtOnce(t *testing.T) {
 }
 
 func TestUntrimmedFileIsTrimmedAndNotRepaired(t *testing.T) {
-	runWithExtent(t, func(t *testing.T, f *fixture) {
-		blockCount, block := f.getRow().BlockCount, buffer.Get(drive.BlockSize)
-		drive.WriteTrailers(block.Bytes, f.extentID, 3, blockCount+5)
-		f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), blockCount+5, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
-		f.startScrubber()
-		time.Sleep(90 * time.Second)
-		f.requireState(false)
-		files, err := f.Client.ListShardFiles(t.Context(), f.Nodes[3].Address(), 1)
-		if err != nil || len(files) != 1 || files[0].BlockCount != blockCount {
-			t.Fatalf("listing is %v, %v, expected one file of %d blocks", files, err, blockCount)
-		}
-	})
+	for _, sealClockOffset := range []time.Duration{0, 400 * 24 * time.Hour} {
+		t.Run(fmt.Sprint("offset of the clock at the seal: ", sealClockOffset), func(t *testing.T) {
+			runWithExtent(t, func(t *testing.T, f *fixture) {
+				row := f.getRow().CloneVT()
+				row.SealedMs += sealClockOffset.Milliseconds()
+				_, err := f.table.UpdateExtent(t.Context(), row)
+				f.requireNoError(err)
+				blockCount, block := f.getRow().BlockCount, buffer.Get(drive.BlockSize)
+				drive.WriteTrailers(block.Bytes, f.extentID, 3, blockCount+5)
+				f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), blockCount+5, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
+				f.startScrubber()
+				time.Sleep(90 * time.Second)
+				f.requireState(false)
+				files, err := f.Client.ListShardFiles(t.Context(), f.Nodes[3].Address(), 1)
+				if err != nil || len(files) != 1 || files[0].BlockCount != blockCount {
+					t.Fatalf("listing is %v, %v, expected one file of %d blocks", files, err, blockCount)
+				}
+			})
+		})
+	}
 }
 
 func TestUnansweringDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
