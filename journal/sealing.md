@@ -75,7 +75,8 @@ The first design had only the first two rows and "wait". Working through cases s
 The cluster simulation then found a fourth: an unwritten extent with 6 of 12 slots replaced was never sealed. A two-site stripe could
 have been acknowledged on the replaced drives and one rolled-back one, so the verdict was "keep", but no header gave a length to
 keep. Nothing was unreachable, so waiting could not help. Now the walk continues at the next header that any drive has, and
-the extent ends there if there is none.
+the extent ends there if there is none. That is the one case in which a seal ends without proof, so it counts failed drives
+that still hold their slots as unreachable (`code-review.md`).
 
 The durability proof could replace the third row too, and sealing would then never wait for a partly written tail. That was
 rejected: there the stripe becomes readable when the site returns, so waiting protects against more than one rollback at no

@@ -63,6 +63,9 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	for slot, shard := range shards {
 		if replaced.Contains(slot) || survey.unreachable.Contains(slot) && !clusterMap.IsDriveUsable(shard.DriveID) {
 			survey.lost, survey.unreachable = survey.lost.With(slot), survey.unreachable.Without(slot)
+			if !replaced.Contains(slot) && clusterMap.Drives[shard.DriveID].GetState() == clusterpb.Drive_FAILED {
+				survey.failed = survey.failed.With(slot)
+			}
 		}
 	}
 	finder := headerFinder{drives: s.dependencies.Drives, shards: shards, survey: survey}

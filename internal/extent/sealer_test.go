@@ -149,6 +149,33 @@ func TestRecoverySealKeepsStripesAfterLostHeader(t *testing.T) {
 	})
 }
 
+// A drive is also failed while its filesystem is not mounted, and then returns with its shards.
+func TestRecoverySealWaitsForFailedDrivesThatHoldTheOnlyHeaders(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+		extentID, unitBlocks := f.abandonExtent(twoSites, twoSites.Slots())
+		f.replaceSlot(1, 0) // The generation is fenced, so the seal needs no fence of its own.
+		setState := func(state clusterpb.Drive_State) {
+			for slot := range twoSites.Slots().All() {
+				f.updateDrive(f.locateShard(extentID, slot).DriveID, func(entity *clusterpb.Drive) { entity.State = state })
+			}
+		}
+		setState(clusterpb.Drive_FAILED)
+		f.Network.Isolate(append(f.listSiteNodes(1), f.listSiteNodes(2)...)...)
+		sealer := NewSealer(f.dependencies)
+		if row, err := sealer.Seal(t.Context(), extentID); !errors.Is(err, ErrSealUndecided) {
+			t.Fatalf("the seal has %d blocks and error %v, expected %v", row.GetBlockCount(), err, ErrSealUndecided)
+		}
+
+		setState(clusterpb.Drive_ACTIVE)
+		f.Network.Heal()
+		time.Sleep(5 * time.Second)
+		row, err := sealer.Seal(t.Context(), extentID)
+		requireNoError(t, err)
+		requireEqual(t, "block count", row.BlockCount, unitBlocks)
+	})
+}
+
 func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.AllSlots(6))

@@ -13,7 +13,8 @@ import (
 type blockSurvey struct {
 	states      []drive.BlockStates // By slot. Blocks beyond the end are absent.
 	unreachable erasure.SlotSet     // They may hold any block, and may return.
-	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and will not return.
+	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and are not awaited.
+	failed      erasure.SlotSet     // The lost slots that still have their drive, which may yet return.
 }
 
 // blockEvidence classifies the slots of one block index. The remaining slots never synced that block.
@@ -138,6 +139,8 @@ func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry
 	if first.valid != 0 {
 		return readHeader(start)
 	}
+	// Without a header the seal would end here, so even a failed drive is worth waiting for.
+	first.unreachable |= s.failed
 	mayBeLost := false
 	for _, geometry := range geometries {
 		switch first.judge(geometry) {
