@@ -107,7 +107,7 @@ func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // Preallocate does nothing. Pebble would reserve 110% of the largest memtable for every WAL file, also
-// while the store is nearly empty. That keeps the file size, so it spares an append no metadata sync.
+// while the store is nearly empty. See journal/code-review.md.
 func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
 
 func (f *failStopFile) Sync() error {

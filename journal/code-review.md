@@ -1,0 +1,77 @@
+# Review of the safety-critical code
+
+A reader who wrote none of it compared the code with the promises and invariants, and with the source of its
+libraries. It covered `extent`, `erasure`, `drive`, `gc`, `repair`, `scrub`, `control`, `index` (without `splitpolicy`),
+`replication`, `object`, `rpc`, `s3` and `http1`, but not `admin`, `node`, `pki` or `placement`. It was a reading, not a
+proof. Each defect below has a test that failed before its fix.
+
+## Defects
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| A recovery seal took a failed drive for one that never returns, but a drive is also failed while it is unmounted. If the group's generation was already fenced and no answering drive had a stripe's header, the seal ended before acknowledged stripes, and trimming or collection would then delete them. It needs far more than a site plus a drive to fail. | A two-site extent with its 8 drives failed was sealed at 0 blocks. | Without a header, the seal waits until those drives return, are replaced or are removed. |
+| A PUT that failed after its body arrived (wrong checksum, timeout) returned its memory reservation, while its records stayed in the writer's queue. The queue had no bound, and delayed live requests with bytes that nothing would refer to. | 200 abandoned records of 512 KiB left 88 MB queued. | Releasing an upload removes its queued records, and a failover does not queue them again. |
+| CORS documents are in the cluster map, and a starting node receives the map in one message of at most 64 MiB. One owner with about 1,000 documents of 64 KiB would keep every restarted node from loading it. Entries of deleted buckets accumulate too. | The state machine accepted a map of 68 MB. | All buckets together are limited to 32 MiB. A deletion is never refused. |
+| `xml.Decoder.Skip` has no depth limit, and holds memory for every open element. A gateway admits 16 bodies of 4 MiB at once. | One body of opening tags allocated 256 MiB, with 118 MiB in the heap. | Nesting is limited to 32. |
+
+Nothing was found that returns wrong bytes, breaks linearizability or a listing, lets one owner reach another's data, or
+reuses a pooled buffer early.
+
+## The sealer's second proof
+
+`sealing.md` also drops a stripe when the slots that may have held one of its blocks, plus any one more, fail the
+durability rule. The proof holds:
+
+1. An acknowledged stripe was synced in a slot set that satisfies the rule.
+2. After the fence, each of those slots is valid, corrupt, unreachable or replaced, or is absent because its drive was
+   rolled back. A slot that is not fenced counts as unreachable, so later appends to it are covered.
+3. With at most one rollback, the set is within the possible slots plus one, and the rule is monotonic.
+
+A drive that lost a shard file counts as the rollback. Two rollbacks still cannot drop a block that `k` answering drives
+hold, because that case is decided first.
+
+## Disk use of the index and control stores
+
+Pebble reserves 110% of `MemTableSize` for each WAL file, and keeps up to five for reuse. Its first memtables are small,
+so a young store soon has several. The store's filesystem wrapper now ignores that hint. Index directories of a 12-node
+development cluster on ext4, one run each:
+
+| | Preallocated | Not preallocated |
+| --- | --- | --- |
+| Empty | 925 MiB | 2 MiB |
+| After 10,000 PUTs | 1,876 MiB | 35 MiB |
+| Median of an 8 KiB append and `fdatasync` on a new file, three runs | 0.53–0.68 ms | 0.70–0.73 ms |
+
+The reservation uses `FALLOC_FL_KEEP_SIZE`, so an append changes the file size in either case. The cost of up to 0.2 ms
+applies only until the WAL files are reused. The machine was too busy to compare PUT latency. After sustained load the
+reusable files are still about as large as a memtable each.
+
+## Library assumptions that were checked in the source
+
+| Library | Assumption |
+| --- | --- |
+| raft 3.7.0 | With `AsyncStorageWrites`, only entries that are stable locally are given out to apply, so an applied index never exceeds the synced log. |
+| | `ReadIndex` waits for the leader's first commit in its term, and takes a quorum of heartbeat responses. |
+| | With `CheckQuorum`, a follower that is never ticked ignores vote requests, except a transfer's, until `ForgetLeader`. |
+| | A transfer to the leader itself aborts the transfer in progress. |
+| | `MaxUncommittedEntriesSize` admits an entry of any size into an empty tail, so a large command cannot starve. |
+| Pebble 2.1.7 | `Open` syncs the parents of the directories that it creates. |
+| | A cloned iterator sees the same state as its source, which makes a `View` a snapshot. |
+| | `Ingest` needs synced input files that do not overlap. The snapshot stager writes one per span. |
+| | Preallocation is a hint whose error is ignored. |
+| reedsolomon 1.14.2 | `DecodeIdx` accumulates into its outputs, and `GalMulSliceXor` processes the length of its input. |
+
+The drive follows the Linux rules: `fdatasync` covers the file size but not the directory entry, so the group and shard
+directories are synced separately; and an error is reported once, so a failed sync fails the drive.
+
+## Known and left as it is
+
+- A sync that fails with `ENOSPC` does not fail the drive (I12), and its writes are not acknowledged. On a filesystem
+  without `O_DIRECT` their pages can stay readable in the cache, so repair may take such a shard for complete until a
+  later scrub reads the medium.
+- The parts of an upload are limited only at its completion. At about two million records, which is terabytes, the
+  locators of one key exceed a message, and their extents are not collected until the upload is aborted.
+- Every range keeps the marker of each bucket that was deleted in it or in its ancestors, about 30 bytes each.
+- The 32 MiB for buckets and the limit of 10,000 are shared by all owners, and deleted buckets' names are never freed.
+- `deadcode -test` reports nothing, but it treats exported methods as reachable. A search by name found four unused
+  ones, which were removed.
