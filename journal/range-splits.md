@@ -1,0 +1,92 @@
+# Splitting and spreading index ranges
+
+## Problem
+
+A range that admits 4,000 writes/s gets a step to 40,000, and the latency objective must hold again
+within 2 s. While it is unsplit, the backlog grows by 36,000 writes/s, so each 100 ms of detection
+costs about as much again in draining. Ranges never merge, so a needless split is permanent.
+
+Unless stated otherwise, figures are from simulations in virtual time with 20 ms between sites. They
+measure the protocol; computation takes no time in them.
+
+## The detector
+
+It runs on the request path, without a timer, in windows of 100 ms that each keep up to 1,024 keys.
+It counts first attempts only, so it sees offered load and not retries. One split creates enough
+children to run at half of their capacity; the other half drains the backlog. Quantiles of sampled
+keys, and not of users, are what keeps a Zipf user from defeating it: a busy user is itself divided.
+
+| `TestHotPrefixAtFullRate`, three runs | Objective holds again after | Slowest PUT | Ranges |
+| --- | --- | --- | --- |
+| Step to 40,000/s | 0.3 s | 0.65–0.78 s | about 20 |
+| Date change, no pre-split | 0.3 s | 0.74–0.77 s | 39–41 |
+| Date change, pre-split | never missed | 0.11 s | 38–42 |
+
+"After" is in scheduled send time: the last 100 ms in which more than 1% of PUTs took over 250 ms.
+
+With real sockets and one disk for nine stores this is **not** shown. On an idle 32-core machine, at
+40,000 commits/s, the objective held from 2 s after the step in one of three runs; see
+[index-commit-path.md](index-commit-path.md).
+
+### What went wrong
+
+- **Quantiles from one window.** At a fortieth of the rates a window has 100 keys for 20 children,
+  some children started overloaded, and recovery took 2.1 s. Windows with the same distribution are
+  now pooled until there are 16 keys per child, and "sustained" is a duration, not a window count.
+- **A backlog looked like load.** Three minutes of faults at 470 writes/s with a limit of 150 left 107
+  to 324 ranges. Writes that had waited for a leader had never been counted, and arrived at once. A
+  write that has backed off twice is now marked as a retry, a severe overload must last three windows,
+  and the split is sized from the lower of the last two. That fault run was not repeated here.
+- **Concurrent splits chose the same leader.** Each gave its children to the least loaded store, which
+  then led 1,230 of 2,825 writes/s. A child now goes to a random store below the mean; the busiest
+  store led about 400 at the same stage.
+
+## Increasing keys
+
+"Are all new keys above the old ones?" is true of a date change, and false of timestamps that
+gateways reorder. So adjacent windows are compared by their Kolmogorov-Smirnov distance. A date change
+fails that once, and costs one window. A distribution that keeps drifting is judged after ten windows
+against the first: if 90% of the writes lie beyond all of its keys, the range reports monotonic keys,
+and otherwise it splits, because part of its load is divisible. Tests cover reordering by 200 ms.
+
+## Pre-splitting
+
+A central planner would need everyone's samples and a time zone. Instead each busy range asks for its
+own start key with the date advanced by one day, and for that range to have its own cell and leader.
+The date comes from the keys being written. Only ranges that take writes ask, so it cannot run ahead.
+
+## How many leaders
+
+| Rule | Outcome |
+| --- | --- |
+| Spread over all nine stores | Every leading store runs its own Raft rounds and gets its own batch from each gateway. |
+| One leader per 8,000 writes/s, at least three | Wrong on separate machines. With 36 gateways at 8,000 PUT/s and 4,000 reads/s, each of three leaders used half of its cores. A leader saturates near 6,000 request messages/s, and with hundreds of gateways nearly every operation is a message. |
+| The larger of messages / 2,500 and writes / 8,000 | Chosen. It also splits ranges, so it works without a write limit. |
+
+A gateway counts for at most 200 messages/s. A few busy gateways send more than that, but their
+batches grow under load, and more leaders would not reduce the messages per store.
+
+## Balancing without a coordinator
+
+Leaders act alone on loads that are a second old, so every rule has to survive nine stores applying it
+at once. `TestManyGatewaysSpreadOverAllCells` is the main job at a fortieth of its rates, with four
+cells and 150 clients.
+
+- The first version started no move while one was in progress in the cell, so one leader's move would
+  block the other eight. Load is now counted for the cell that a range is assigned to.
+- After a move, most leaders landed on the first store of the new cell (200 to 320 writes/s against a
+  mean of 78): the choice of a successor rotated over the outgoing voters too.
+- A store that returned from a pause led nothing, so it was the balancer's first choice, and each
+  transfer held a range's writes until it timed out. Separate machines showed a second stall of up to
+  1.9 s; the simulation, 1.1 to 1.2 s in three of four runs. A target must now be caught up and have
+  been live for 10 s.
+- The first writes after midnight took up to 0.88 s although the ranges existed: a gateway looked for
+  them in the wrong cell seven times before it asked all. After the fix, p99 was 108 ms.
+
+In the last run, all four cells had load at 4 s and all 36 stores at 9 s. The objective held from
+0.7 s on, through all moves. The new date was on all 36 stores in its first second.
+
+**Still imperfect.** Moves overshoot: the first cell fell to half of its share at 8 s and got load
+back by 14 s. Leaders kept moving afterwards, and the busiest store led 1.2 to 2.2 times the mean. At
+this scale a store's count per second has 11% of sampling noise, against a tolerance of 20%; how much
+of the movement remains at full rate is not known.
