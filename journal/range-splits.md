@@ -33,6 +33,8 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
 - **Quantiles from one window.** At a fortieth of the rates a window has 100 keys for 20 children,
   some children started overloaded, and recovery took 2.1 s. Windows with the same distribution are
   now pooled until there are 16 keys per child, and "sustained" is a duration, not a window count.
+  That was not enough at such rates: about one run in 16 still took 2.1 s. The quick test of S1 now
+  runs at a tenth of the rates with the same bound; very low write limits recover more slowly.
 - **A backlog looked like load.** Three minutes of faults at 470 writes/s with a limit of 150 left 107
   to 324 ranges. Writes that had waited for a leader had never been counted, and arrived at once. A
   write that has backed off twice is now marked as a retry, a severe overload must last three windows,

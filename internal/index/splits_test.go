@@ -54,14 +54,17 @@ func countDistinct[Value comparable](ranges []*indexpb.RangeStatus, getValue fun
 
 func getLeaderID(status *indexpb.RangeStatus) uint32 { return status.Route.LeaderNodeId }
 
-// S1 at a fortieth of its rates, in virtual time.
+// S1 at a tenth of its rates, in virtual time.
 func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
-	runFixture(t, limitWrites(100, true), func(f *fixture) {
+	options := limitWrites(400, true)
+	options.Configure = useFastStore
+	runFixture(t, options, func(f *fixture) {
 		for _, date := range []string{"2027/01/08", "2027/01/09"} {
-			report := f.runLoad(makePhotoNames(1, date), 1000, 2200*time.Millisecond)
+			report := f.runLoad(makePhotoNames(1, date), 4000, 2200*time.Millisecond)
 			if recoveryTime := report.measureRecoveryTime(); recoveryTime == 0 || recoveryTime > 2*time.Second {
 				t.Errorf("the objective held again after %v on %s, expected a miss for at most 2s", recoveryTime, date)
 			}
+			t.Log(date, "recovered after", report.measureRecoveryTime())
 			f.expectListed(date, report.names)
 		}
 		ranges := f.listRanges()

@@ -122,7 +122,7 @@ func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
 func (r *activeRange) describe() (rates rangeRates, obstacle string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if obstacle := r.detector.Obstacle(); obstacle != "" && r.rates.offered > 0 {
+	if obstacle := r.detector.Obstacle(); obstacle != "" && r.rates.admitted > 0 {
 		return r.rates, obstacle
 	}
 	return r.rates, r.obstacle

@@ -36,6 +36,8 @@ const (
 	driftWindowCount  = 10
 	maxStableDistance = 0.25
 	indivisibleShare  = 0.9
+	// obstacleRetention keeps an obstacle through the short lulls of a bursty load.
+	obstacleRetention = 3 * time.Second
 )
 
 // Reasons for which a hot range does not split.
@@ -58,6 +60,7 @@ type Detector struct {
 	reservoir   [][]byte
 
 	hotWindowCount int
+	lastHotTime    time.Time
 	previousRate   float64
 	hotDuration    time.Duration
 	pool           sample // Of the latest hot windows that have the same distribution.
@@ -90,12 +93,15 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	}
 	rate := float64(d.writeCount) / elapsed.Seconds()
 	if rate <= hotUtilization*capacity {
-		*d = Detector{windowStart: now, reservoir: d.reservoir[:0]}
+		if now.Sub(d.lastHotTime) > obstacleRetention {
+			d.obstacle = ""
+		}
+		*d = Detector{windowStart: now, reservoir: d.reservoir[:0], obstacle: d.obstacle, lastHotTime: d.lastHotTime}
 		return nil
 	}
 	current := sample(d.reservoir)
 	slices.SortFunc(current, bytes.Compare)
-	d.windowStart, d.writeCount, d.reservoir = now, 0, nil
+	d.windowStart, d.lastHotTime, d.writeCount, d.reservoir = now, now, 0, nil
 	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
 	rate, d.previousRate = min(rate, d.previousRate), rate
 
