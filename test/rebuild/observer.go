@@ -51,7 +51,8 @@ type progress struct {
 	hasData                  map[uint32]bool // By group ID.
 	extentCount, storedBytes uint64
 	deletedSlotCount         int
-	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt.
+	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt
+	// before the third site returns.
 	pendingBytes uint64
 	// fencedExtentCount is the number of open extents in groups with a deleted drive.
 	fencedExtentCount uint64
@@ -71,6 +72,8 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 	p := progress{hasData: map[uint32]bool{}, marginCounts: map[int]uint64{}}
 	for _, summary := range status.Groups {
 		deleted := cluster.SelectSlots(clusterMap.Groups[summary.GroupId], func(driveID uint64) bool { return isDeleted[driveID] })
+		width := len(clusterMap.Groups[summary.GroupId].DriveIds)
+		canFence := erasure.IsGroupFenced(width, erasure.AllSlots(width).OutsideSite(stoppedSite)&^deleted)
 		p.deletedSlotCount += deleted.Count()
 		if cluster.CountSlotBlocks(summary) > 0 {
 			p.hasData[summary.GroupId] = true
@@ -87,7 +90,7 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			available := live &^ deleted &^ erasure.SlotSet(class.MissingSlots)
 			p.extentCount += class.ExtentCount
 			p.storedBytes += class.BlockCount * uint64(geometry.Slots().Count()) * drive.BlockSize
-			if geometry.Margin(available) >= 0 {
+			if geometry.Margin(available) >= 0 && canFence {
 				p.pendingBytes += class.BlockCount * uint64((live &^ available).Count()) * drive.BlockSize
 			}
 			if _, isTwoSite := geometry.ExcludedSite(); !isTwoSite {

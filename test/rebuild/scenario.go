@@ -110,7 +110,7 @@ func (s *scenario) run(ctx context.Context) error {
 	if err := s.signalStoppedSite(syscall.SIGCONT); err != nil {
 		return err
 	}
-	time.Sleep(2 * settleTime)
+	time.Sleep(4 * settleTime)
 	return errors.Join(readBackErr, s.checkReadBack(ctx))
 }
 
