@@ -69,3 +69,6 @@ Reads per second on a simulated drive that serves 100 (`TestRepairShareGrowsWith
 
 A repair write obtains its permission before it enters the file's queue. Otherwise a throttled repair
 would delay the appends behind it.
+
+For 10 s after a client operation, a background class runs one operation at a time even on an otherwise
+idle drive, so that the next client does not wait behind four. [repair.md](repair.md) has the figures.

@@ -17,6 +17,9 @@ const (
 	maxWaitingOperations    = 4096
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
+	// clientMemory is how long after a client operation each background class runs only one operation,
+	// so that the next client operation does not queue behind several at the device.
+	clientMemory = 10 * time.Second
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second
 	slowOperationDuration = time.Second
@@ -141,9 +144,12 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 	if class == ClassScrub {
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
+	maxRunningCount := maxBackgroundOperations
+	if isContended || now.Sub(s.classes[ClassClient].finishTime) < clientMemory {
+		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
+	}
 	switch {
-	case !isContended && state.runningCount >= maxBackgroundOperations,
-		isContended && state.runningCount >= max(s.computeConcurrencyPercentLocked(class)/100, 1):
+	case state.runningCount >= maxRunningCount:
 		return untilRelease
 	case isContended && now.Before(state.pauseEnd):
 		return min(state.pauseEnd.Sub(now), activityWindow)

@@ -62,3 +62,28 @@ func TestRepairUsesWholeIdleDriveAndCriticalRepairGoesFirst(t *testing.T) {
 		t.Errorf("critical repair gets %d reads/s beside other repair, expected at least 85", rates[drive.ClassRepairCritical])
 	}
 }
+
+func TestOccasionalClientWaitsBehindAtMostOneRepairOperation(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		const seekTime = 10 * time.Millisecond
+		f.requireError(f.appendBlocks(0, 10), nil)
+		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: seekTime})
+		ctx, cancel := context.WithCancel(f.Context())
+		defer cancel()
+		for range 8 {
+			go func() {
+				for ctx.Err() == nil {
+					_, _ = f.Client.Verify(ctx, drive.ClassRepair, f.shard, 0, 1) // Only the load matters.
+				}
+			}()
+		}
+		for block := range uint32(10) {
+			time.Sleep(503 * time.Millisecond)
+			start := time.Now()
+			f.requireError(f.readBlocks(f.shard, block, 1), nil)
+			if elapsed := time.Since(start); elapsed > 5*seekTime/2 {
+				f.Fatalf("read took %v of virtual time, expected at most two operations of %v", elapsed, seekTime)
+			}
+		}
+	})
+}

@@ -1,0 +1,60 @@
+# Code width
+
+## Problem
+
+The durability promise (a site plus a drive) is met by 5+4. The harder requirement is a site outage while
+150 of the other 6,000 drives are failed. Every code with half parity stores 2.0 bytes per byte, so the
+question is what width buys and what it costs.
+
+## Model
+
+`tristore plan --nodes-per-site 334 --drives-per-node 9 --drive-size 1TB --failed-drives 150 --trials 20000 --group-width W`
+
+| Code | Groups | Drives tolerated after a site | Any object unreadable | Expected share of objects | Rebuild, lower bound |
+| --- | --- | --- | --- | --- | --- |
+| 6+6 | 6,012 | 2 | 99.2% | 7.8e-4 | 59 min |
+| 12+12 | 3,006 | 4 | 9.0% | 3.2e-5 | 110 min |
+| 18+18 | 2,004 | 6 | 0.23% | 1.3e-6 | 161 min |
+
+## Measurement
+
+`go run ./test/rebuild -timing deferred -width W`: 36 processes with 250 drive directories each, and
+data in every group. One site is stopped and 150 drives are deleted with repair suspended, which is the
+worst timing. Then every object is read through S3.
+
+| Code | Seed | Extents by margin | Unreadable objects |
+| --- | --- | --- | --- |
+| 18+18 | 1 | 1: 3, 2: 3, 3: 111, 4: 667, 5: 2,329, 6: 3,559 | 0 of 58,330 |
+| 18+18 | 4 | 1: 7, 2: 18, 3: 131, 4: 809, 5: 2,263, 6: 4,019 | 0 of 40,671 |
+| 6+6 | 1 | −1: 5, 0: 350, 1: 3,830, 2: 18,684 | **3** of 108,985 |
+| 6+6 | 2 | −1: 21, 0: 387, 1: 3,999, 2: 20,048 | **42** of 102,695 |
+
+The model expects 18 to 19 undecodable extents for 6+6. Fewer objects fail than those extents hold,
+because a small object in a surviving data shard needs no decoding. The failed reads were answered with
+503. In the second run the site was resumed, and all 110,314 objects were then readable.
+
+**Not foreseen:** with 6+6, 121 and 175 extents stayed at margin 0 for the rest of the outage. The
+figures match the groups that lost two drives in the same site. Such a group cannot be fenced: a stale
+writer with the two-site code 2+6 needs three drives of that site, and the two absent ones plus one
+rolled-back fence are three. Control therefore waits for the site before it replaces those slots. The
+data stays readable. With 6+10 and 9+15, the two-site codes of the wider groups, the same block needs more
+failures than the code tolerates anyway. The first run waited for these extents and was stopped; the
+scenario now excludes them.
+
+## Cost of 18+18 against 6+6
+
+| | 6+6 | 18+18 |
+| --- | --- | --- |
+| Encoding, one core ([erasure-codec.md](erasure-codec.md)) | 25–30 GB/s | 7–9 GB/s |
+| Writes and syncs per stripe | 12 | 36 |
+| Smallest stripe on disk | 48 KiB | 144 KiB |
+| Bytes read per byte rebuilt | 6 | 18 |
+| Inter-site bytes per byte rebuilt, measured | 1.00 | 1.00 |
+
+The smallest stripe matters at low load. One preload wrote about 930 MB of 16 KB objects, slowly and
+through 24 gateways, and with 18+18 it occupied 7.5 GB. Wide codes need gateways that fill their stripes.
+
+## Decision
+
+The default follows the cluster: 6+6 below 48 drives per site, 12+12 below 120, and 18+18 above. A small
+cluster has few groups and does not have 150 drives to lose. `group_width` overrides it.

@@ -1,0 +1,96 @@
+# Repair
+
+## Problem
+
+150 failed drives are 133 TB, and with 18+18 each rebuilt byte needs 18 bytes of sources. If those
+crossed sites, repair would need at least 7 times its output in inter-site bandwidth. It must also serve
+the weakest extents first, survive any crash, and leave the drives to the clients.
+
+## Design
+
+- **The maintainer of a group orders, and the destination pulls.** If every destination polled control,
+  each row would be listed 36 times. Priority is applied three times: in the maintainer's queue and the
+  destination's admission by exact margin, and at the source drives by class.
+- **One shard of an extent at a time.** A finished shard raises the margin, so the extent queues again
+  behind weaker ones. It is also a local source for the next shard: rebuilding a whole lost site of 18+18
+  costs 2 inter-site bytes per byte for the first six slots and 1 for the rest, 1.5 in total.
+- **Partial sums.** Sources come from the destination's site and one other, which sends one sum.
+- **No progress record.** The destination verifies its own file, and skips the units that match their
+  header. The same code resumes, backfills a gap and replaces a rotted block.
+- **Deleting the file of a moved slot is fenced.** A paused sweep could otherwise delete a file after its
+  drive had rejoined the group and been found complete.
+
+## Measurements
+
+`go run ./test/rebuild`, drives on tmpfs, 20 ms between sites, on a 32-core machine whose load average
+from other jobs was 50 to 500. Counts and byte ratios are reliable; latencies are not. To fit in memory,
+objects were 10% of the photo mix and shards a few kilobytes. Client load was a fixed rate, because
+half of capacity could not be determined under that contention.
+
+9,000 drives, 36 processes, 18+18, data in all 2,000 groups, 150 drives deleted, one site stopped:
+
+| Timing | PUT/s | Objects read back | Failed requests | Repair | Inter-site bytes per byte | PUT p99, ms, without / with repair | GET p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| deferred | 500 | 65,960, all | 0 | 9.5 s | 1.00 | 565 / 598 | 422 / 455 |
+| deferred | 1,000 | 55,489, all | 0 | 8.6 s | 0.98 | 260 / 381 | 186 / 283 |
+| mid-rebuild | 500 | 47,538, all | 0 | 19.2 s | 0.99 | – / 1,556 | – / 1,458 |
+| at once | 500 | 29,411, all | 0 | 24.4 s | 0.91 | – / 1,040 | – / 680 |
+
+Failed requests are small PUTs and GETs. Ratios below 1 include two-site extents, which are rebuilt
+within a site. Extents by margin in the first run:
+
+| Second | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 3 | 3 | 111 | 667 | 2,329 | 3,559 |
+| 3 | | 3 | 20 | 361 | 2,579 | 3,709 |
+| 4 | | | | 135 | 1,870 | 4,667 |
+| 5 | | | | | 1,326 | 5,346 |
+| 11 | | | | | | 6,672 |
+
+### Throughput without clients
+
+Tiny shards measure only overhead, so these runs use 3 GB of full-size objects on few drives, slowed to
+100 ms per seek and 15 MB/s so that the drives, and not the contended processor, are the limit. The
+roofline keeps every live drive busy with 19 operations of 1 MiB per MiB rebuilt. One run each.
+
+| Topology per site | Version | Whole rebuild | From 10% to 90% | Roofline |
+| --- | --- | --- | --- | --- |
+| 12 nodes × 3 drives | first | 4.2 and 4.8 MB/s | | 22.1 |
+| 12 × 3 | page cache modelled | 6.4 | | 22.1 |
+| 16 × 1 | time slices | 5.8 | 6.7 | 9.7 |
+| 16 × 1 | and uniform source choice | 5.3 | 6.0 | 9.7 |
+| 13 × 1 | the same | 5.3 (68%) | 5.8 (74%) | 7.8 |
+
+The first three figures start at the first finished shard, and the others when control replaces a drive.
+
+- The first loss was an artifact: the slowed drive charged a seek for each identity check, which a real
+  drive serves from the page cache.
+- The ratio rises as groups cover the drives more evenly, so I attribute most of the remaining gap to the
+  skew of a few dozen extents in a few groups. I did not measure the load per drive.
+- **A real defect:** two extents of margin 3 waited 25 s behind extents of margin 5. Five rebuilds had
+  started before control noticed the outage, so they kept the lowest repair class, and the drives
+  throttled them. A rebuild call now returns after 3 s with its position, and the next call has the
+  current margin and sources.
+- Choosing uniformly among the slots of two sites, instead of all local slots first, showed no gain with
+  failures in both sites. It stays because failures in one site otherwise read every drive of that site
+  for every shard; that case is not measured.
+
+### Client latency on hard disks
+
+117 drives at 10 ms and 150 MB/s, 4 deleted, 50 PUT/s of the full mix. p99 in ms without / with repair;
+each figure with repair rests on 140 to 470 requests.
+
+| Version | PUT | GET |
+| --- | --- | --- |
+| Up to four repair operations on a drive without a client for 100 ms | 133/150, 118/162, 130/154 | 103/150, 99/170, 99/150 |
+| One operation for 10 s after any client | 114/373, 122/178, 137/162 | 65/215, 85/145, 85/103 |
+
+The target is a ratio of 1.5. **It is not met reliably**: 4 of 6 figures in the first row and 3 of 6 in
+the second are within it. My guess was that a client arrives behind four queued repair reads. In virtual
+time the change does bound that wait to one operation, but on real processes it showed no gain above the
+noise, and the read path changed between the rows. It needs a quiet machine and longer runs.
+
+## Not built
+
+Repair has its own connections, so it never queues in front of client bytes in a socket, but nothing
+gives clients priority on a saturated inter-site link or processor. `repair_bytes_per_second` is the limit.
