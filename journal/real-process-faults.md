@@ -1,0 +1,46 @@
+# Faults on real processes
+
+## Problem
+
+The simulation replaces sockets, files, signals and time, so it cannot find a fault in how the server uses them. `test/faults` runs the shipped binary under the load generator, and trusts only what clients saw and what is on the drives.
+
+## Choices
+
+- **Temporary faults are unlimited; permanent damage has a budget.** Kills, pauses and partitions may hit every node at once, because they must never cost a right answer. Destruction is confined to one site and one more drive for the whole schedule, so that any loss is a violation whatever repair had done by then.
+- **P4 is checked from the first instant, with no grace period,** but only for a single fault that the design must mask. With overlapping faults, 503 is a correct answer.
+- **Redundancy is read from the drives.** The status is only the signal to look. This found the one leak below, in a cluster that reported itself converged.
+- **Orphans are checked by deleting everything** and waiting for the last shard file to go, which needs no knowledge of the collector.
+- **A destroyed drive is truncated as well as removed.** A running node could otherwise go on reading through open descriptors.
+
+## Results
+
+The runs used the commits of one hour of development, on a machine whose load average was 100 to 500 from other work. No history of a schedule had a violation. Three schedules failed to converge; each passed with the same seed after its fix.
+
+| Seed | Symptom | Cause |
+| --- | --- | --- |
+| 7 | A drive stayed failed. | Deleting a shard file that was still open, and had vanished, was treated as a drive error. |
+| 20 | One shard file stayed longer than its sealed extent. | The seal time came from a clock 400 days ahead, so the grace period before trimming never ended. The cause was inferred from the schedule and reproduced by a unit test; the rerun alone proves little, since timing varies. |
+| 6 | Drives failed long after a slow-drive fault, and a shutdown took 3 minutes. | The injector: 7 s of 5 s seeks queued minutes of delays, which the end of the fault did not release. |
+
+Three failures were errors in the tests:
+
+- The hot prefix test required two split events and saw one, which made nine ranges. It now requires five ranges.
+- A P4 interval included requests that were still in flight when the test killed a second site. The interval is unchanged, and the second fault comes 5 s later.
+- Seed 1 waited to clear a fault on a node that had restarted behind a partition, and so could not authenticate the request. A restart clears faults, and the request is no longer sent.
+
+## Sensitivity
+
+Seed 13 on two mutants, one run each:
+
+| Removed | Reported |
+| --- | --- |
+| The lookup of a mutation's earlier result | 1 key not linearizable, 1 stale LIST entry |
+| ReadIndex before index reads | 11 keys not linearizable, 1 lost object |
+
+The first margin is thin. A duplicate is visible only if another write of the same key falls between its two applications, which is why 30% of the requests go to 50 keys.
+
+## Observed and not fixed
+
+- When only the link between two sites fails, a gateway cannot reach leaders in the other site, although the third site reaches both. Forwarding, or moving leaders to the third site, would fix it.
+- At a steady 470 writes/s and a limit of 150 per range, three minutes of faults left 107 to 324 ranges in three early runs. The backlog after each stall probably counts as offered load, and ranges never merge.
+- A graceful shutdown waits for drive I/O in progress, so a hung drive delays it without a bound.
