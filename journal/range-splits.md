@@ -33,12 +33,14 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
 - **Quantiles from one window.** At a fortieth of the rates a window has 100 keys for 20 children,
   some children started overloaded, and recovery took 2.1 s. Windows with the same distribution are
   now pooled until there are 16 keys per child, and "sustained" is a duration, not a window count.
-  That was not enough at such rates: about one run in 16 still took 2.1 s. The quick test of S1 now
-  runs at a tenth of the rates with the same bound; very low write limits recover more slowly.
 - **A backlog looked like load.** Three minutes of faults at 470 writes/s with a limit of 150 left 107
   to 324 ranges. Writes that had waited for a leader had never been counted, and arrived at once. A
   write that has backed off twice is now marked as a retry, a severe overload must last three windows,
-  and the split is sized from the lower of the last two. That fault run was not repeated here.
+  and the split is sized from the last two. That fault run was not repeated here.
+- **Sizing from the lower of two windows.** It was meant to resist backlogs. With writes in bursts
+  50 ms apart, a window sometimes held one burst and not two, the split made half of the ranges
+  needed, and 5 of 64 runs took over 2 s. Small samples were blamed at first, wrongly: a test at four
+  times the rate failed as often. The plan now uses the mean of the two.
 - **Concurrent splits chose the same leader.** Each gave its children to the least loaded store, which
   then led 1,230 of 2,825 writes/s. A child now goes to a random store below the mean; the busiest
   store led about 400 at the same stage.

@@ -61,7 +61,8 @@ type Detector struct {
 
 	hotWindowCount int
 	lastHotTime    time.Time
-	previousRate   float64
+	lastCount      int // The writes and the duration of the last hot window.
+	lastDuration   time.Duration
 	hotDuration    time.Duration
 	pool           sample // Of the latest hot windows that have the same distribution.
 	previous       sample // Of the last hot window.
@@ -99,11 +100,13 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 		*d = Detector{windowStart: now, reservoir: d.reservoir[:0], obstacle: d.obstacle, lastHotTime: d.lastHotTime}
 		return nil
 	}
+	// One window can hold a burst too few or too many, so a plan uses the last two.
+	rate = float64(d.writeCount+d.lastCount) / (elapsed + d.lastDuration).Seconds()
+	d.lastCount, d.lastDuration = d.writeCount, elapsed
 	current := sample(d.reservoir)
 	slices.SortFunc(current, bytes.Compare)
 	d.windowStart, d.lastHotTime, d.writeCount, d.reservoir = now, now, 0, nil
 	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
-	rate, d.previousRate = min(rate, d.previousRate), rate
 
 	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
 	isSustained := (rate > 2*capacity && d.hotWindowCount >= severeWindowCount) || d.hotDuration >= sustainedDuration
