@@ -5,7 +5,9 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -50,6 +52,11 @@ type Options struct {
 	Settings map[string]string
 	// MaxLogBytes is that of replication.Config. A small value makes lagging replicas need snapshots.
 	MaxLogBytes int
+	// RootKey is random by default.
+	RootKey config.RootKey
+	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
+	// the same options.
+	RestoreDisks func(member *config.Node, disks Disks) error
 	// Hook, if set, is called at the fault points of running nodes. It may call Crash. If it blocks,
 	// it must return when ctx ends, which happens when that node stops.
 	Hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -92,13 +99,18 @@ func New(t testing.TB, options Options) *Cluster {
 		options.Log = t.Output()
 	}
 	c := &Cluster{
-		Config: file, Network: simnet.New(options.Seed), RootKey: config.GenerateRootKey(),
+		Config: file, Network: simnet.New(options.Seed), RootKey: cmp.Or(options.RootKey, config.GenerateRootKey()),
 		t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1)),
 		logger: slog.New(slog.NewTextHandler(options.Log, &slog.HandlerOptions{Level: options.LogLevel})),
 	}
 	c.setSiteLatency()
 	for i := range file.Nodes {
 		c.machines = append(c.machines, &machine{disks: c.NewEmptyDisks(i)})
+		if options.RestoreDisks != nil {
+			if err := options.RestoreDisks(&file.Nodes[i], c.Disks(i)); err != nil {
+				t.Fatalf("restore the disks of node %s: %v", file.Nodes[i].Name, err)
+			}
+		}
 	}
 	t.Cleanup(func() {
 		c.Kill(c.ListNodes()...)
@@ -106,7 +118,10 @@ func New(t testing.TB, options Options) *Cluster {
 	})
 	c.Start(c.ListNodes()...)
 	c.WaitUntilReady()
-	c.createBucket()
+	if options.RestoreDisks == nil {
+		c.createBucket()
+	}
+	c.WaitUntil(c.findBucket)
 	return c
 }
 
@@ -128,11 +143,18 @@ func (c *Cluster) createBucket() {
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	client := c.Node(0).Control
-	bucket, err := client.CreateBucket(ctx, Bucket, client.Map().AccessKeys[c.RootKey.AccessKey].Owner)
-	if err != nil {
+	if _, err := client.CreateBucket(ctx, Bucket, client.Map().AccessKeys[c.RootKey.AccessKey].Owner); err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+func (c *Cluster) findBucket() error {
+	bucket := c.Node(0).Control.Map().FindBucket(Bucket)
+	if bucket == nil {
+		return fmt.Errorf("bucket %q is not in the cluster map", Bucket)
+	}
 	c.BucketID = bucket.Id
+	return nil
 }
 
 // ListNodes returns the indexes of all nodes, running or not.

@@ -1,0 +1,138 @@
+package compatibility
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+var archivePath = flag.String("write-archive", "", "file in which TestCurrentVersion stores its data directory")
+
+func TestCurrentVersion(t *testing.T) {
+	t.Parallel()
+	var entries []entry
+	synctest.Test(t, func(t *testing.T) { entries = writeDataDirectory(t) })
+	archive := encodeArchive(t, entries)
+	checkArchive(t, archive)
+	if *archivePath != "" && !t.Failed() {
+		requireNoError(t, os.WriteFile(*archivePath, archive, 0o644))
+	}
+}
+
+func TestReleasedVersions(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.tar.zst")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("testdata has no archive, error %v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, err := os.ReadFile(path)
+			requireNoError(t, err)
+			checkArchive(t, archive)
+		})
+	}
+}
+
+// checkArchive starts a cluster on the archive's files, and reads everything in it.
+func checkArchive(t *testing.T, archive []byte) {
+	entries, options := decodeArchive(t, archive), newClusterOptions()
+	options.RestoreDisks = func(member *config.Node, disks testcluster.Disks) error { return importDisks(entries, member, disks) }
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour) // Every bubble starts at the same time, and the files must be in the past.
+		cluster := testcluster.New(t, options)
+		objects := append(slices.Clone(sealedObjects), twoSiteObject)
+		checkListing(t, cluster, objects)
+		checkSplit(t, cluster)
+		checkTwoSiteGeometry(t, cluster)
+		for _, stored := range objects {
+			checkObject(t, cluster, 0, stored, len(stored.partSizes) > 1)
+		}
+		completeUpload(t, cluster)
+		checkObject(t, cluster, 0, incompleteUpload, true)
+
+		// Without the data shards of a site, another gateway decodes the stored parity.
+		cluster.Kill(cluster.ListSite(0)...)
+		for _, stored := range objects {
+			checkObject(t, cluster, 1, stored, len(stored.partSizes) > 1)
+		}
+	})
+}
+
+func checkListing(t *testing.T, cluster *testcluster.Cluster, objects []storedObject) {
+	page, err := cluster.Node(0).Store.List(t.Context(), object.ListQuery{BucketID: cluster.BucketID, Limit: 100})
+	requireNoError(t, err)
+	var actual, expected []string
+	for _, listed := range page.Entries {
+		actual = append(actual, listed.Key)
+	}
+	for _, stored := range objects {
+		expected = append(expected, stored.key)
+	}
+	if slices.Sort(expected); !slices.Equal(actual, expected) {
+		t.Errorf("the bucket has keys %q, expected %q", actual, expected)
+	}
+}
+
+func checkSplit(t *testing.T, cluster *testcluster.Cluster) {
+	ranges, err := cluster.Node(0).Index.ListRanges(t.Context())
+	requireNoError(t, err)
+	if len(ranges) != 2 {
+		t.Errorf("the index has %d ranges, expected 2", len(ranges))
+	}
+}
+
+func checkTwoSiteGeometry(t *testing.T, cluster *testcluster.Cluster) {
+	row, err := cluster.Node(0).Index.Get(t.Context(), index.Key{BucketID: cluster.BucketID, Name: twoSiteObject.key})
+	requireNoError(t, err)
+	geometry := erasure.Geometry(row.Locators[0].Geometry)
+	if _, isTwoSite := geometry.ExcludedSite(); !isTwoSite {
+		t.Errorf("key %q has geometry %v, expected one that excludes a site", twoSiteObject.key, geometry)
+	}
+}
+
+func checkObject(t *testing.T, cluster *testcluster.Cluster, gatewayIndex int, stored storedObject, isMultipart bool) {
+	store, expectedContent := cluster.Node(gatewayIndex).Store, stored.generateContent()
+	actual, err := store.Get(t.Context(), toAddress(cluster, stored.key))
+	requireNoError(t, err)
+	var actualContent bytes.Buffer
+	requireNoError(t, store.WriteRange(t.Context(), &actualContent, actual, 0, actual.Size))
+	if !bytes.Equal(actualContent.Bytes(), expectedContent) {
+		t.Errorf("key %q has other content of %d bytes, expected %d bytes", stored.key, actualContent.Len(), len(expectedContent))
+	}
+	if expected := computeETag(stored.generateParts(), isMultipart); actual.ETag != expected {
+		t.Errorf("key %q has ETag %s, expected %s", stored.key, actual.ETag, expected)
+	}
+	if expected := computeChecksum(expectedContent); !bytes.Equal(actual.Checksum.Digest, expected.Digest) {
+		t.Errorf("key %q has checksum %v, expected %v", stored.key, actual.Checksum, expected)
+	}
+	if !reflect.DeepEqual(actual.Metadata, metadata) {
+		t.Errorf("key %q has metadata %v, expected %v", stored.key, actual.Metadata, metadata)
+	}
+}
+
+func completeUpload(t *testing.T, cluster *testcluster.Cluster) {
+	store, address := cluster.Node(0).Store, toAddress(cluster, incompleteUpload.key)
+	page, err := store.ListUploads(t.Context(), object.ListQuery{BucketID: cluster.BucketID, Limit: 100})
+	requireNoError(t, err)
+	if len(page.Entries) != 1 || page.Entries[0].Key != address.Key {
+		t.Fatalf("the bucket has uploads %v, expected one of key %q", page.Entries, address.Key)
+	}
+	uploadID := page.Entries[0].UploadID
+	_, parts, _, err := store.GetUpload(t.Context(), address, uploadID, 0, object.MaxPartCount)
+	requireNoError(t, err)
+	_, err = store.CompleteUpload(t.Context(), address, uploadID, object.Completion{Parts: parts, Size: -1})
+	requireNoError(t, err)
+}
