@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tristore/tristore/internal/index/batching"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -131,5 +132,10 @@ func (c *Client) finishLookup(operations []*operation, isComplete bool) {
 		op.needsAllCells = op.needsAllCells || !isComplete
 	}
 	c.retryAfterBackoff(operations)
-	c.startLookup()
+	// All gateways look up at the same moments, and keep doing so while a range has no leader.
+	pause := batching.ComputeFairInterval(c.countGateways()) / 8
+	if len(operations) > 0 {
+		pause *= 4
+	}
+	time.AfterFunc(batching.AddJitter(pause), c.startLookup)
 }

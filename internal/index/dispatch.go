@@ -67,7 +67,7 @@ func (c *Client) sendToLeader(op *operation) bool {
 		return false
 	}
 	if class := op.classify(); class == classUnbatched {
-		c.sendBatch(nodeID, []*operation{op}, func() {})
+		c.sendBatch(nodeID, []*operation{op}, func(bool) {})
 	} else {
 		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
 	}
@@ -84,16 +84,18 @@ func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if c.queues[key] == nil {
-		c.queues[key] = batching.NewQueue(func(operations []*operation, finish func()) { c.sendBatch(key.nodeID, operations, finish) })
+		c.queues[key] = batching.NewQueue(func(operations []*operation, finish func(bool)) {
+			c.sendBatch(key.nodeID, operations, finish)
+		}, c.countGateways)
 	}
 	return c.queues[key]
 }
 
 // sendBatch sends operations, which are all mutations or all reads, in one request.
-func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func()) {
+func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func(wasRefused bool)) {
 	operations = slices.DeleteFunc(operations, func(op *operation) bool { return !op.beginAttempt() })
 	if len(operations) == 0 {
-		finish()
+		finish(false)
 		return
 	}
 	timeoutCount := 0
@@ -101,9 +103,14 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func()
 		timeoutCount = max(timeoutCount, op.timeoutCount)
 	}
 	timeout := attemptTimeout << min(timeoutCount, maxTimeoutDoublings)
+	start := time.Now()
 	handleResponse := func(response *indexpb.Response, _ rpc.Payload, err error) {
+		wasRefused := isRefusal(response, err)
+		if wasRefused || time.Since(start) > batching.CongestedLatency {
+			c.recordCongestion()
+		}
 		c.handleResponse(nodeID, operations, response, err)
-		finish()
+		finish(wasRefused)
 	}
 	if operations[0].mutation == nil {
 		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations))}

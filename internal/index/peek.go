@@ -22,8 +22,10 @@ func (c *Client) recordGetLatency(latency time.Duration) {
 	}
 }
 
-// IsPeekUseful reports whether Peek answers enough earlier than Get.
-func (c *Client) IsPeekUseful() bool { return c.fastestGet.Load() >= int64(minPeekLatency) }
+// IsPeekUseful reports whether Peek answers enough earlier than Get, and the index can afford it.
+func (c *Client) IsPeekUseful() bool {
+	return c.fastestGet.Load() >= int64(minPeekLatency) && !c.isCongested()
+}
 
 // Peek asks a replica in this site, once and without blocking, for its copy of the object of key.
 // If there is one, it calls onObject, which must not block. The object may be of any earlier

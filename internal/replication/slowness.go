@@ -29,6 +29,7 @@ type slownessState struct {
 	lastSyncTick     uint64
 	latency          time.Duration
 	slowTickCount    int
+	excuseEndTick    uint64
 	penaltyEndTick   uint64
 }
 
@@ -38,6 +39,12 @@ type peerLatency struct {
 	reportedLatency time.Duration
 	// The peer sent its last heartbeat at remoteSendTime, and it arrived at localReceiveTime.
 	remoteSendTime, localReceiveTime time.Duration
+}
+
+// ExcuseSlowness suspends the hand-off for five seconds. The application calls it while requests
+// overload the store, because they would overload the next leader too.
+func (h *Host) ExcuseSlowness() {
+	h.inbox.postTask(func() { h.excuseEndTick = h.tickCount + slownessPenaltyTicks })
 }
 
 // declinesLeadership reports whether the store hands its leaderships off and accepts no transfer.
@@ -76,7 +83,7 @@ func (h *Host) detectSlowness() {
 		h.latency = max(h.latency, h.lastSyncDuration)
 	}
 	peerLatency := findMedian(peerLatencies)
-	if h.latency <= slownessFactor*peerLatency+slownessMargin {
+	if h.latency <= slownessFactor*peerLatency+slownessMargin || h.tickCount < h.excuseEndTick {
 		h.slowTickCount = 0
 		return
 	}

@@ -1,7 +1,9 @@
-// Package batching groups concurrent requests without delaying a lone one.
+// Package batching groups concurrent requests without delaying a lone one, and keeps many senders
+// from congesting one receiver.
 package batching
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -16,12 +18,29 @@ const (
 	burstDelayDivisor = 16
 	maxBatchItems     = 1024
 	maxBatchBytes     = 1 << 20
+
+	// All senders' queues of one kind together have about sharedWindow batches in flight to a
+	// receiver, and send it sharedRate batches per second while it is congested.
+	sharedWindow = 1000
+	minWindow    = 2
+	sharedRate   = 2000
+	// CongestedLatency is the latency that shows congestion.
+	CongestedLatency = 250 * time.Millisecond
 )
 
-// Queue sends a lone item at once, and paces its batches while one is in flight.
-// Its callers bound the number of items that they have outstanding.
+// ComputeFairInterval returns the time between one sender's messages to a congested receiver.
+func ComputeFairInterval(senderCount int) time.Duration {
+	return time.Duration(senderCount) * time.Second / sharedRate
+}
+
+// AddJitter returns a random duration within a quarter of duration.
+func AddJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2+1) }
+
+// Queue sends a lone item at once, and paces its batches while one is in flight or the receiver is
+// congested. Its callers bound the number of items that they have outstanding.
 type Queue[T any] struct {
-	send func(items []T, finish func())
+	send         func(items []T, finish func(wasRefused bool))
+	countSenders func() int
 
 	mutex         sync.Mutex
 	pending       []T
@@ -30,14 +49,16 @@ type Queue[T any] struct {
 	lastSend      time.Time
 	wasBurst      bool
 	latency       time.Duration // Exponentially weighted.
+	penalty       time.Duration // The least time between batches, because of congestion.
 	timer         *time.Timer
 	timerIsSet    bool
 }
 
 // NewQueue returns a queue that passes batches to send, which owns items, does not block, and
-// calls finish once when the batch is answered.
-func NewQueue[T any](send func(items []T, finish func())) *Queue[T] {
-	return &Queue[T]{send: send}
+// calls finish once when the batch is answered or has failed. countSenders returns the number of
+// processes that have such a queue to the same receiver.
+func NewQueue[T any](send func(items []T, finish func(wasRefused bool)), countSenders func() int) *Queue[T] {
+	return &Queue[T]{send: send, countSenders: countSenders}
 }
 
 // Add queues item, which has byteCount bytes. It may call send before it returns.
@@ -45,38 +66,48 @@ func (q *Queue[T]) Add(item T, byteCount int) {
 	q.mutex.Lock()
 	q.pending = append(q.pending, item)
 	q.pendingBytes += byteCount
-	if (q.inFlightCount > 0 || q.wasBurst) && len(q.pending) < maxBatchItems && q.pendingBytes < maxBatchBytes {
-		if q.timerIsSet || q.setTimer() {
-			q.mutex.Unlock()
-			return
-		}
+	switch {
+	case len(q.pending) >= maxBatchItems || q.pendingBytes >= maxBatchBytes:
+		q.sendAndUnlock()
+	case q.timerIsSet:
+		q.mutex.Unlock()
+	case q.wasBurst:
+		q.scheduleAndUnlock(q.computeInterval() / burstDelayDivisor)
+	default:
+		q.scheduleAndUnlock(0)
 	}
-	q.sendAndUnlock()
 }
 
-// setTimer schedules the next batch, or returns false if it is already due.
-func (q *Queue[T]) setTimer() bool {
-	interval := min(q.latency/batchesPerRoundTrip, maxInterval)
-	var delay time.Duration
+func (q *Queue[T]) computeInterval() time.Duration {
+	return min(q.latency/batchesPerRoundTrip, maxInterval)
+}
+
+// scheduleAndUnlock sends the pending items now or sets the timer. If the window is full, it leaves
+// them to the next answer.
+func (q *Queue[T]) scheduleAndUnlock(minDelay time.Duration) {
+	if len(q.pending) == 0 || q.inFlightCount >= max(minWindow, sharedWindow/max(1, q.countSenders())) {
+		q.mutex.Unlock()
+		return
+	}
+	interval := q.penalty
 	if q.inFlightCount > 0 {
-		delay = interval - time.Since(q.lastSend)
+		interval = max(interval, q.computeInterval())
 	}
-	if q.wasBurst {
-		delay = max(delay, interval/burstDelayDivisor)
-	}
+	delay := max(minDelay, interval-time.Since(q.lastSend))
 	if delay <= 0 {
-		return false
+		q.sendAndUnlock()
+		return
 	}
+	defer q.mutex.Unlock()
 	q.timerIsSet = true
 	if q.timer != nil {
 		q.timer.Reset(delay)
-		return true
+		return
 	}
 	q.timer = time.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		q.sendAndUnlock()
 	})
-	return true
 }
 
 func (q *Queue[T]) sendAndUnlock() {
@@ -94,17 +125,21 @@ func (q *Queue[T]) sendAndUnlock() {
 	q.wasBurst = len(items) > 1
 	q.inFlightCount++
 	q.mutex.Unlock()
-	q.send(items, func() { q.finishBatch(time.Since(start)) })
+	q.send(items, func(wasRefused bool) { q.finishBatch(time.Since(start), wasRefused) })
 }
 
-func (q *Queue[T]) finishBatch(latency time.Duration) {
+func (q *Queue[T]) finishBatch(latency time.Duration, wasRefused bool) {
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
 	q.latency += (min(latency, 2*batchesPerRoundTrip*maxInterval) - q.latency) / 4
-	if q.inFlightCount > 0 {
-		q.mutex.Unlock()
-		return
+	switch fairInterval := ComputeFairInterval(q.countSenders()); {
+	case latency > CongestedLatency:
+		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval))
+	case wasRefused:
+		q.penalty = AddJitter(fairInterval)
+	default:
+		q.penalty = q.penalty * 2 / 3
 	}
-	q.sendAndUnlock()
+	q.scheduleAndUnlock(0)
 }

@@ -24,6 +24,10 @@ const (
 	// minRequestGap discounts a gateway that sends faster. Its batches grow when the store slows
 	// down, and more leaders would only make them smaller.
 	minRequestGap = 5 * time.Millisecond
+	// A store that receives floodLoad for floodWindow is slow because of its requests, which would
+	// follow a hand-off to the next store.
+	floodLoad   = 1.5
+	floodWindow = 200 * time.Millisecond
 )
 
 // rangeRates are per second. A request that several ranges share is divided between them.
@@ -51,6 +55,9 @@ func (r rangeRates) computeCapacity(writeLimit uint32, targetRequestRate float64
 type requestFilter struct {
 	mutex     sync.Mutex
 	lastTimes map[uint32]time.Time // By node.
+	// windowCount requests were counted since windowStart.
+	windowStart time.Time
+	windowCount int
 }
 
 // countRequest divides one request message between the ranges that serve it.
@@ -64,6 +71,14 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	if isCounted {
 		s.requests.lastTimes[peerID] = now
 	}
+	if now.Sub(s.requests.windowStart) > floodWindow {
+		s.requests.windowStart, s.requests.windowCount = now, 0
+	}
+	if isCounted {
+		if s.requests.windowCount++; s.requests.windowCount == int(floodLoad*s.config.TargetRequestRate*floodWindow.Seconds())+1 {
+			s.host.ExcuseSlowness()
+		}
+	}
 	s.requests.mutex.Unlock()
 	if !isCounted {
 		return
@@ -71,6 +86,16 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	for _, share := range shares {
 		s.findActiveRange(share.descriptor).addRequests(1 / float64(len(shares)))
 	}
+}
+
+// estimateLoad returns the load that offeredRate writes and their usual reads will be once no
+// gateway holds back. The messages that a congested store receives understate it.
+func (s *Server) estimateLoad(offeredRate float64) float64 {
+	const requestsPerWrite = 1.5
+	s.requests.mutex.Lock()
+	maxRequestRate := float64(len(s.requests.lastTimes)) / minRequestGap.Seconds()
+	s.requests.mutex.Unlock()
+	return s.computeLoad(rangeRates{offered: offeredRate, requests: min(requestsPerWrite*offeredRate, maxRequestRate)})
 }
 
 // listLoads returns the last published loads of this store and of its live peers, by node.

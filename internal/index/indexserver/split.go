@@ -68,7 +68,7 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 
 	children := make([]replication.SplitChild, len(keys))
 	measured, _ := active.describe()
-	currentLoad := max(s.computeLoad(measured), s.computeLoad(rangeRates{offered: request.offeredRate}))
+	currentLoad := max(s.computeLoad(measured), s.estimateLoad(request.offeredRate))
 	for i, leaderID := range s.chooseChildLeaders(descriptor, len(keys), s.computeLoad(measured), currentLoad) {
 		children[i] = replication.SplitChild{GroupID: firstRangeID + 1 + rand.Uint64N(math.MaxInt64), StartKey: keys[i], LeaderNodeID: leaderID}
 	}

@@ -1,0 +1,47 @@
+package index
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// congestionMemory is how long a sign of congestion suspends optional requests.
+const congestionMemory = 2 * time.Second
+
+// gatewayCount caches the number of gateways in one version of the map.
+type gatewayCount struct {
+	mapVersion uint64
+	count      int
+}
+
+// countGateways returns the number of clients that share each store.
+func (c *Client) countGateways() int {
+	clusterMap := c.config.Source.Map()
+	if cached := c.gateways.Load(); cached != nil && cached.mapVersion == clusterMap.Version {
+		return cached.count
+	}
+	count := 0
+	for _, node := range clusterMap.Nodes {
+		if node.Roles.GetGateway() && !node.Down {
+			count++
+		}
+	}
+	c.gateways.Store(&gatewayCount{clusterMap.Version, count})
+	return count
+}
+
+// isRefusal reports whether the outcome of a batch asks the client to send less.
+func isRefusal(response *indexpb.Response, err error) bool {
+	return err != nil || slices.ContainsFunc(response.Results, func(result *indexpb.Result) bool {
+		return result.Status == indexpb.Status_OVERLOADED || result.Status == indexpb.Status_UNKNOWN
+	})
+}
+
+func (c *Client) recordCongestion() { c.lastCongestion.Store(new(time.Now())) }
+
+func (c *Client) isCongested() bool {
+	last := c.lastCongestion.Load()
+	return last != nil && time.Since(*last) < congestionMemory
+}
