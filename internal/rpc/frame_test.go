@@ -41,7 +41,7 @@ func TestHelloOfAnotherProtocolVersionIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	encoded.Bytes()[4]++
-	if _, err := readHello(&encoded, 2); err == nil || !strings.Contains(err.Error(), "protocol version 2") {
-		t.Fatalf("error %v, expected it to name protocol version 2", err)
+	if _, err := readHello(&encoded, 2); err == nil || !strings.Contains(err.Error(), "protocol version 3") {
+		t.Fatalf("error %v, expected it to name protocol version 3", err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	protocolMagic   = 0x43505254 // "TRPC"
-	protocolVersion = 1
+	protocolVersion = 2
 	helloSize       = 16
 	// tlsRecordSize is the largest plaintext of a TLS record. Small frames share records.
 	tlsRecordSize = 16 << 10
