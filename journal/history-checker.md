@@ -2,7 +2,7 @@
 
 ## Problem
 
-A run at the design rate records about 120,000 operations a second, so a minute is 7 million. The check has to decide per-key linearizability with unknown outcomes, and has to treat a LIST page as a read of up to thousands of keys. It must also be sound: a false alarm in a fault test costs as much time as a real one, and teaches people to ignore the checker.
+A run at the target rate records about 120,000 operations a second, so a minute is 7 million. The check has to decide per-key linearizability with unknown outcomes, and has to treat a LIST page as a read of up to thousands of keys. It must also be sound: a false alarm in a fault test costs as much time as a real one, and teaches people to ignore the checker.
 
 ## Options for linearizability
 

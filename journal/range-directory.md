@@ -3,7 +3,7 @@
 ## Problem
 
 Every gateway must find the leader of a key's range, through splits that create 20 ranges at once,
-leader changes and moves between cells. The design put a range directory in the control group.
+leader changes and moves between cells. The first plan put a range directory in the control group.
 
 ## Options
 

@@ -7,14 +7,14 @@ The simulation replaces sockets, files, signals and time, so it cannot find a fa
 ## Choices
 
 - **Temporary faults are unlimited; permanent damage has a budget.** Kills, pauses and partitions may hit every node at once, because they must never cost a right answer. Destruction is confined to one site and one more drive for the whole schedule, so that any loss is a violation whatever repair had done by then.
-- **P4 is checked from the first instant, with no grace period,** but only for a single fault that the design must mask. With overlapping faults, 503 is a correct answer.
+- **P4 is checked from the first instant, with no grace period,** but only for a single fault that the system must mask. With overlapping faults, 503 is a correct answer.
 - **Redundancy is read from the drives.** The status is only the signal to look. This found the one leak below, in a cluster that reported itself converged.
 - **Orphans are checked by deleting everything** and waiting for the last shard file to go, which needs no knowledge of the collector.
 - **A destroyed drive is truncated as well as removed.** A running node could otherwise go on reading through open descriptors.
 
 ## Results
 
-The runs used the commits of one hour of development, on a machine whose load average was 100 to 500 from other work. No history of a schedule had a violation. Three schedules failed to converge; each passed with the same seed after its fix.
+The runs used several consecutive commits, on a machine whose load average was 100 to 500 from other work. No history of a schedule had a violation. Three schedules failed to converge; each passed with the same seed after its fix.
 
 | Seed | Symptom | Cause |
 | --- | --- | --- |

@@ -25,7 +25,7 @@ after it were dropped.
 Both halves of a joint configuration must satisfy 1 and 3. Replicas answer the poll while they are polling
 themselves, so six restarted nodes recover without the third site.
 
-## Where the starting design was wrong
+## Where the first design was wrong
 
 **Five confirmed votes are not enough.** This was found by reasoning through step 1, not by simulation:
 

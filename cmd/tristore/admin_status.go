@@ -245,7 +245,7 @@ func newDiagnosticsCommand(flags *adminFlags) *cobra.Command {
 		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (map[string]any, error) {
 			sections := map[string]any{"version": describeVersion()}
 			err := addDiagnostics(ctx, client, sections, adminapi.GetStatus)
-			if err == nil { // The other sections record their errors, since a sick cluster is the use case.
+			if err == nil { // The other sections record their errors, since an unhealthy cluster is the use case.
 				_ = addDiagnostics(ctx, client, sections, adminapi.ListNodes)
 				_ = addDiagnostics(ctx, client, sections, adminapi.ListRanges)
 				_ = addDiagnostics(ctx, client, sections, adminapi.GetSettings)

@@ -173,7 +173,7 @@ func (s *snapshot) previewDrain(drained targets) adminapi.DrainResponse {
 				response.Bytes += cluster.CountSlotBlocks(s.summaries[groupID]) * drive.BlockSize
 			}
 			if _, err := layout.ReplaceSlot(groupID, slot); err != nil {
-				obstacles[fmt.Sprintf("site %s has too few other online drives with room", getSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
+				obstacles[fmt.Sprintf("site %s has too few other online drives with free space", getSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
 			}
 		}
 	}

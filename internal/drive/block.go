@@ -30,7 +30,7 @@ const (
 	BlockValid BlockState = iota
 	// BlockAbsent is in a missing file, beyond the end of its file, or all zeros (never written).
 	BlockAbsent
-	// BlockCorrupt is anything else: torn, rotted, misdirected or unreadable.
+	// BlockCorrupt is anything else: torn, corrupted, misdirected or unreadable.
 	BlockCorrupt
 )
 

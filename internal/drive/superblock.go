@@ -16,7 +16,7 @@ import (
 )
 
 // The superblock holds a drive's identity and fences. It exists twice, and the copies are overwritten
-// in turn, so a torn write or a rotted sector loses nothing and a fence needs no new disk space.
+// in turn, so a torn write or a corrupt sector loses nothing and a fence needs no new disk space.
 const (
 	superblockMagic     = "TRISDRIV"
 	superblockPrefix    = "superblock."

@@ -31,8 +31,8 @@ var (
 	ErrUnavailable = errors.New("too few drives are available")
 	// ErrNoSpace reports that the drives are full. It maps to SlowDown.
 	ErrNoSpace = errors.New("drives are full")
-	// ErrExtentGone reports that the extent was deleted. The caller resolves the key again.
-	ErrExtentGone = errors.New("extent was deleted")
+	// ErrExtentDeleted reports that the extent was deleted. The caller resolves the key again.
+	ErrExtentDeleted = errors.New("extent was deleted")
 	// ErrCorrupt reports stored bytes that fail their checksums and cannot be decoded from other slots.
 	ErrCorrupt = errors.New("stripe is corrupt")
 	// ErrSealUndecided reports that a recovery seal must wait for unreachable drives.

@@ -23,7 +23,7 @@ const (
 // hedgingPolicy decides when a read stops relying on a slow drive. Its updates may race; it is a heuristic.
 type hedgingPolicy struct {
 	siteLatencies [erasure.SiteCount]atomic.Int64
-	debt          atomic.Int64 // In reads.
+	usedTokens    atomic.Int64 // A wasted hedge uses readsPerWastedHedge, and each read returns one.
 }
 
 func (p *hedgingPolicy) recordLatency(slot int, latency time.Duration) {
@@ -38,8 +38,8 @@ func (p *hedgingPolicy) computeDelay(slots erasure.SlotSet, blockCount uint32, i
 	if isBackground {
 		return maxHedgeDelay
 	}
-	if p.debt.Load() > 0 {
-		p.debt.Add(-1)
+	if p.usedTokens.Load() > 0 {
+		p.usedTokens.Add(-1)
 	}
 	var latency time.Duration
 	for site := range erasure.SiteCount {
@@ -51,14 +51,14 @@ func (p *hedgingPolicy) computeDelay(slots erasure.SlotSet, blockCount uint32, i
 }
 
 func (p *hedgingPolicy) takeToken() bool {
-	if p.debt.Load() >= maxWastedHedges*readsPerWastedHedge {
+	if p.usedTokens.Load() >= maxWastedHedges*readsPerWastedHedge {
 		return false
 	}
-	p.debt.Add(readsPerWastedHedge)
+	p.usedTokens.Add(readsPerWastedHedge)
 	return true
 }
 
 // returnToken is called when a hedge has won.
 func (p *hedgingPolicy) returnToken() {
-	p.debt.Add(-min(readsPerWastedHedge, p.debt.Load()))
+	p.usedTokens.Add(-min(readsPerWastedHedge, p.usedTokens.Load()))
 }

@@ -16,9 +16,9 @@ import (
 const (
 	// spareExtentCount lets both streams change extent twice while control is unavailable.
 	spareExtentCount = 4
-	// homeGroupCount groups receive a Writer's extents in turn: few connections, but an alternative.
+	// preferredGroupCount groups receive a Writer's extents in turn: few connections, but an alternative.
 	// Control moves the Writer to other groups as these fill.
-	homeGroupCount = 2
+	preferredGroupCount = 2
 
 	allocationRetryInterval = 250 * time.Millisecond
 	// groupSearchInterval limits how often the whole map is searched for a healthier group.
@@ -56,7 +56,7 @@ type extentPool struct {
 	isFull          bool // The last search found no group with space.
 
 	// Used only by run.
-	homeGroups      [homeGroupCount][]uint32
+	preferredGroups [preferredGroupCount][]uint32
 	allocationCount int
 	searchTime      time.Time
 }
@@ -211,7 +211,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	return &request, 0
 }
 
-// chooseGroups returns a request for the next home group if that is healthy, and otherwise for the
+// chooseGroups returns a request for the next preferred group if that is healthy, and otherwise for the
 // healthiest groups of the map, together with their penalty.
 func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRequest, int) {
 	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1, UseReserve: p.config.Background}
@@ -222,9 +222,9 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 		_, penalty := p.selector.selectGeometry(clusterMap, group.DriveIds)
 		return penalty
 	}
-	home := p.homeGroups[p.allocationCount%homeGroupCount]
-	if len(home) > 0 && rateGroup(clusterMap.Groups[home[0]]) == 0 {
-		request.PreferredGroups = home
+	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
+	if len(preferred) > 0 && rateGroup(clusterMap.Groups[preferred[0]]) == 0 {
+		request.PreferredGroups = preferred
 		return request, 0
 	}
 
@@ -243,10 +243,10 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 			request.AvoidedGroups = append(request.AvoidedGroups, id)
 		}
 	}
-	if len(home) > 0 && bestPenalty > 0 && penalties[home[0]] == bestPenalty {
-		request.PreferredGroups = home
-	} else if len(penalties)-len(request.AvoidedGroups) > homeGroupCount {
-		request.AvoidedGroups = append(request.AvoidedGroups, slices.Concat(p.homeGroups[:]...)...)
+	if len(preferred) > 0 && bestPenalty > 0 && penalties[preferred[0]] == bestPenalty {
+		request.PreferredGroups = preferred
+	} else if len(penalties)-len(request.AvoidedGroups) > preferredGroupCount {
+		request.AvoidedGroups = append(request.AvoidedGroups, slices.Concat(p.preferredGroups[:]...)...)
 	}
 	return request, bestPenalty
 }
@@ -276,7 +276,7 @@ func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, requ
 		// If the group has changed since the allocation, these are the wrong drives, but the spare is obsolete.
 		spare := allocation{row, clusterMap.Groups[cluster.ExtentGroupID(row.Id)].GetDriveIds(), time.Now()}
 		p.spares = append(p.spares, spare)
-		p.homeGroups[p.allocationCount%homeGroupCount] = []uint32{spare.groupID()}
+		p.preferredGroups[p.allocationCount%preferredGroupCount] = []uint32{spare.groupID()}
 		p.allocationCount++
 		for _, driveID := range spare.driveIDs {
 			p.config.Drives.Connect(clusterMap.Drives[driveID].GetNodeId())

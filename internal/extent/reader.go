@@ -164,14 +164,14 @@ func (r *Reader) readPayload(ctx context.Context, extentID uint64, layout stripe
 	return fmt.Errorf("read the stripe at block %d of extent %#x: %w", layout.blocks.start, extentID, err)
 }
 
-// checkExtentExists returns ErrExtentGone if control says so, and brings the cached map up to date. If
+// checkExtentExists returns ErrExtentDeleted if control says so, and brings the cached map up to date. If
 // control does not answer, the drives are still worth another attempt.
 func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) error {
 	controlContext, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	row, err := r.config.Table.GetExtent(controlContext, extentID)
 	if errors.Is(err, cluster.ErrExtentNotFound) || row.GetState() == clusterpb.Extent_QUARANTINED {
-		return fmt.Errorf("read extent %#x: %w", extentID, ErrExtentGone)
+		return fmt.Errorf("read extent %#x: %w", extentID, ErrExtentDeleted)
 	}
 	if _, err := r.config.Source.RefreshMap(controlContext); err != nil {
 		r.config.Logger.Debug("cluster map was not refreshed after a failed read", "extent", extentID, "error", err)

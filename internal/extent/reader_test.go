@@ -221,7 +221,7 @@ func TestReadsAvoidSilentSiteAfterOneSecond(t *testing.T) {
 	})
 }
 
-func TestDeletedExtentIsGone(t *testing.T) {
+func TestReadOfDeletedExtentFails(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(100)[0]
 		row, reader := f.getRow(record.Locator.ExtentId), f.startReader(ReaderConfig{})
@@ -232,8 +232,8 @@ func TestDeletedExtentIsGone(t *testing.T) {
 		requireError(t, err, ErrCorrupt)
 		requireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
 		_, err = reader.Read(t.Context(), record.Locator, 0, 100)
-		requireError(t, err, ErrExtentGone)
-		requireError(t, reader.ScanExtent(t.Context(), row, func(DirectoryEntry) error { return nil }), ErrExtentGone)
+		requireError(t, err, ErrExtentDeleted)
+		requireError(t, reader.ScanExtent(t.Context(), row, func(DirectoryEntry) error { return nil }), ErrExtentDeleted)
 	})
 }
 

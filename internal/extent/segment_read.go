@@ -142,7 +142,7 @@ func (s *segmentRead) findFetches(blocks blockRange, windows []blockWindow) (suc
 
 // resolveSegments uses the answers so far, and starts the fetches that the remaining segments need.
 func (s *segmentRead) resolveSegments() error {
-	var troubled []segment
+	var toDecode []segment
 	var columns blockRange
 	s.unresolved = slices.DeleteFunc(s.unresolved, func(needed segment) bool {
 		isExpected := false
@@ -157,11 +157,11 @@ func (s *segmentRead) resolveSegments() error {
 			isExpected = isExpected || !candidate.isFinished && !candidate.isLate
 		}
 		if !isExpected {
-			troubled, columns = append(troubled, needed), columns.extend(needed.blocks)
+			toDecode, columns = append(toDecode, needed), columns.extend(needed.blocks)
 		}
 		return false
 	})
-	if len(troubled) == 0 {
+	if len(toDecode) == 0 {
 		return nil
 	}
 
@@ -169,7 +169,7 @@ func (s *segmentRead) resolveSegments() error {
 	succeeded, timely, late := s.findFetches(columns, sources)
 	if s.geometry.Margin(succeeded) >= 0 {
 		s.reader.metrics.degradedReads.Inc()
-		return s.decodeSegments(troubled, sources, succeeded)
+		return s.decodeSegments(toDecode, sources, succeeded)
 	}
 	if shortage := -s.geometry.Margin(succeeded | timely); shortage > 0 {
 		for _, slot := range s.chooseSources(s.geometry.Slots()&^(succeeded|timely|late|s.failed), shortage) {

@@ -44,7 +44,7 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 		switch s.getState(slot, block) {
 		case drive.BlockValid:
 			evidence.valid = evidence.valid.With(slot)
-		case drive.BlockCorrupt: // A torn write looks like a synced block that has rotted.
+		case drive.BlockCorrupt: // A torn write looks like a synced block with bit rot.
 			evidence.lost = evidence.lost.With(slot)
 		}
 	}

@@ -175,21 +175,21 @@ func (c *keyChecker) isPresentAfter(timestamp int64) bool {
 	})
 }
 
-func (c *keyChecker) addViolation(violationType ViolationType, offender *Operation, message string) {
+func (c *keyChecker) addViolation(violationType ViolationType, violating *Operation, message string) {
 	c.report.addViolation(violationType, c.history.key, func() (string, []string) {
 		// Mutations explain more than reads, so their distance counts less.
 		getDistance := func(request record) float64 {
-			distance := math.Abs(float64(request.Start - offender.Start))
+			distance := math.Abs(float64(request.Start - violating.Start))
 			if request.Kind.IsMutation() {
 				return distance / 100
 			}
 			return distance
 		}
-		nearest := slices.DeleteFunc(slices.Clone(c.history.requests), func(request record) bool { return request.Operation == offender })
+		nearest := slices.DeleteFunc(slices.Clone(c.history.requests), func(request record) bool { return request.Operation == violating })
 		slices.SortFunc(nearest, func(a, b record) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 		nearest = nearest[:min(len(nearest), contextOperationCount)]
 		slices.SortFunc(nearest, func(a, b record) int { return cmp.Compare(a.Start, b.Start) })
-		descriptions := []string{offender.String()}
+		descriptions := []string{violating.String()}
 		for _, request := range nearest {
 			descriptions = append(descriptions, request.String())
 		}

@@ -14,10 +14,10 @@ const maxTrailerLines = 32
 type body struct {
 	connection *connection
 	// remainingBytes is -1 until a chunked body has ended.
-	remainingBytes int64
-	chunks         io.Reader
-	owesContinue   bool
-	err            error
+	remainingBytes    int64
+	chunks            io.Reader
+	isContinuePending bool
+	err               error
 }
 
 // Read implements io.Reader. The first call sends "100 Continue" if the client waits for it.
@@ -49,10 +49,10 @@ func (b *body) Read(output []byte) (byteCount int, err error) {
 func (b *body) Close() error { return nil }
 
 func (b *body) sendContinue() error {
-	if !b.owesContinue || b.connection.response.hasStatus {
+	if !b.isContinuePending || b.connection.response.hasStatus {
 		return nil
 	}
-	b.owesContinue = false
+	b.isContinuePending = false
 	return b.connection.stream.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), nil)
 }
 
@@ -81,7 +81,7 @@ func (b *body) readChunked(output []byte) (int, error) {
 
 // canDiscard reports whether the rest of the body is certain to arrive and cheaper to read than a new connection.
 func (b *body) canDiscard() bool {
-	return b.err == nil && !b.owesContinue && b.remainingBytes >= 0 && b.remainingBytes <= maxDrainBytes
+	return b.err == nil && !b.isContinuePending && b.remainingBytes >= 0 && b.remainingBytes <= maxDrainBytes
 }
 
 func (b *body) discard() error {

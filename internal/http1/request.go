@@ -151,7 +151,7 @@ func (c *connection) parseFraming() error {
 	r.Body = &c.body
 	r.Close = r.ProtoMinor == 0 || httpguts.HeaderValuesContainsToken(r.Header["Connection"], "close")
 	// Other expectations are ignored, as in S3.
-	c.body.owesContinue = r.ProtoMinor > 0 && httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue")
+	c.body.isContinuePending = r.ProtoMinor > 0 && httpguts.HeaderValuesContainsToken(r.Header["Expect"], "100-continue")
 	lengths, codings := r.Header["Content-Length"], r.Header["Transfer-Encoding"]
 	for _, text := range lengths {
 		length, err := strconv.ParseUint(text, 10, 63)

@@ -114,7 +114,7 @@ func (c *Client) decideBucketDeletion(ctx context.Context, bucketID uint64, prop
 }
 
 func (c *Client) changeMarker(ctx context.Context, step indexpb.Mutation_Kind, key []byte, marker *indexpb.BucketMarker) (*indexpb.Result, error) {
-	return c.command(ctx, &indexpb.Mutation{Kind: step, Key: key, Arguments: &indexpb.Arguments{Marker: marker}})
+	return c.executeCommand(ctx, &indexpb.Mutation{Kind: step, Key: key, Arguments: &indexpb.Arguments{Marker: marker}})
 }
 
 // waitForBucket delays a mutation that found the closing marker for the waitCount-th time.

@@ -129,8 +129,8 @@ func (c *Client) read(ctx context.Context, read *indexpb.Read) (*indexpb.Result,
 	return op.result, convertStatus(op.result.Status)
 }
 
-// command runs one idempotent mutation of a whole range.
-func (c *Client) command(ctx context.Context, mutation *indexpb.Mutation) (*indexpb.Result, error) {
+// executeCommand runs one idempotent mutation of a whole range.
+func (c *Client) executeCommand(ctx context.Context, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	op := &operation{key: mutation.Key, mutation: mutation}
 	if err := c.execute(ctx, op); err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (c *Client) RaiseEpochFloorEverywhere(ctx context.Context, floor uint64) er
 func (c *Client) raiseRangeFloor(ctx context.Context, key []byte, floor uint64) ([]byte, error) {
 	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET_EPOCH_FLOOR, Key: key})
 	if err == nil && result.Details.GetEpochFloor() < floor {
-		result, err = c.command(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_RAISE_EPOCH_FLOOR, Key: key, Epoch: floor})
+		result, err = c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_RAISE_EPOCH_FLOOR, Key: key, Epoch: floor})
 	}
 	return result.GetDetails().GetNextKey(), err
 }

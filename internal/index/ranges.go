@@ -29,7 +29,7 @@ func (c *Client) Presplit(ctx context.Context, indexKey []byte, cellID uint32) e
 	if err := c.split(ctx, [][]byte{indexKey}, indexpb.SplitRecord_PRESPLIT); err != nil {
 		return err
 	}
-	_, err := c.command(ctx, &indexpb.Mutation{
+	_, err := c.executeCommand(ctx, &indexpb.Mutation{
 		Kind: indexpb.Mutation_MOVE, Key: indexKey, Arguments: &indexpb.Arguments{CellId: cellID, SplitReason: indexpb.SplitRecord_PRESPLIT},
 	})
 	return err
@@ -38,7 +38,7 @@ func (c *Client) Presplit(ctx context.Context, indexKey []byte, cellID uint32) e
 func (c *Client) split(ctx context.Context, sortedKeys [][]byte, reason indexpb.SplitRecord_Reason) error {
 	for chunk := range slices.Chunk(sortedKeys, splitpolicy.MaxRangeCount-1) {
 		err := c.visitKeyOwners(ctx, chunk, func(ctx context.Context, keys [][]byte) ([]byte, error) {
-			result, err := c.command(ctx, &indexpb.Mutation{
+			result, err := c.executeCommand(ctx, &indexpb.Mutation{
 				Kind: indexpb.Mutation_SPLIT, Key: keys[0], Arguments: &indexpb.Arguments{SplitKeys: keys, SplitReason: reason},
 			})
 			return result.GetDetails().GetNextKey(), err
@@ -52,7 +52,7 @@ func (c *Client) split(ctx context.Context, sortedKeys [][]byte, reason indexpb.
 
 // Move assigns the range that owns key to a cell. Its replicas then move in the background.
 func (c *Client) Move(ctx context.Context, key Key, cellID uint32) error {
-	_, err := c.command(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_MOVE, Key: key.encode(), Arguments: &indexpb.Arguments{CellId: cellID}})
+	_, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_MOVE, Key: key.encode(), Arguments: &indexpb.Arguments{CellId: cellID}})
 	return err
 }
 

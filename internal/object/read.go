@@ -49,7 +49,7 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	}
 	for {
 		written, err := s.writeSegments(ctx, w, selectSegments(object.row.Locators, offset, length))
-		if !errors.Is(err, extent.ErrExtentGone) {
+		if !errors.Is(err, extent.ErrExtentDeleted) {
 			if err == nil && written != length {
 				return fmt.Errorf("locators cover %d of %d requested bytes", written, length)
 			}

@@ -17,7 +17,7 @@ type Drive struct {
 	// Eligible is true if the drive may receive slots. Other drives only constrain the spread of
 	// the groups that they are in.
 	Eligible bool
-	// Full is true if an eligible drive has no room for now. It can give up slots, but receives none.
+	// Full is true if an eligible drive has no free space at present. It can give up slots, but receives none.
 	Full bool
 }
 
@@ -170,7 +170,7 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 
 // ReplaceSlot assigns a slot of an existing group to another drive and returns that drive. It
 // prefers the drives with the lowest load. The error wraps ErrNoCandidate if no eligible drive in
-// the slot's site is outside the group and has room for the slot.
+// the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 	group := l.groups[groupID]
 	drive, _ := l.chooseDestination(group, slot)
@@ -231,7 +231,7 @@ func (l *Layout) markMembers(group *Group, slot int) (unmark func()) {
 	return func() { update(false, -1) }
 }
 
-// chooseDrive returns, among the eligible drives outside the group that have room for the slot,
+// chooseDrive returns, among the eligible drives outside the group that have space for the slot,
 // the one with the lowest spread penalty and then the lowest cost. It returns nil if there is none.
 func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
 	defer l.markMembers(group, slot)()

@@ -73,8 +73,8 @@ func (r *replica) collectChecksums(
 	ctx context.Context, descriptor *Descriptor, checkID uint64, results <-chan checksumResult,
 ) (digests map[uint64]string, index uint64) {
 	h := r.host
-	reminders := time.NewTicker(retryTicks * tickInterval)
-	defer reminders.Stop()
+	retryTicker := time.NewTicker(retryTicks * tickInterval)
+	defer retryTicker.Stop()
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
@@ -85,7 +85,7 @@ func (r *replica) collectChecksums(
 			if graceEnd == nil && hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] != "" }) {
 				graceEnd = time.After(max(time.Since(startTime), minChecksumGrace))
 			}
-		case <-reminders.C:
+		case <-retryTicker.C:
 			for _, member := range descriptor.Replicas {
 				if digests[member.ReplicaId] == "" {
 					h.inbox.postTask(func() {

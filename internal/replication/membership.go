@@ -225,7 +225,7 @@ func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.
 			r.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{single}})
 		}
 	}
-	r.strangers = nil
+	r.unknownSenders = nil
 	r.rememberNode(r.leaderID, r.leaderNodeID)
 	r.subscribeToMembers()
 	r.drainReady()

@@ -26,15 +26,15 @@ func (r *replica) findNodeID(replicaID uint64) uint32 {
 	if member := r.descriptor.FindReplica(replicaID); member != nil {
 		return member.NodeId
 	}
-	return r.strangers[replicaID]
+	return r.unknownSenders[replicaID]
 }
 
 func (r *replica) rememberNode(replicaID uint64, nodeID uint32) {
 	if replicaID >= r.descriptor.NextReplicaId {
-		if r.strangers == nil {
-			r.strangers = map[uint64]uint32{}
+		if r.unknownSenders == nil {
+			r.unknownSenders = map[uint64]uint32{}
 		}
-		r.strangers[replicaID] = nodeID
+		r.unknownSenders[replicaID] = nodeID
 	}
 }
 

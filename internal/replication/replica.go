@@ -57,8 +57,8 @@ type replica struct {
 	successorNodeID uint32
 	leader          *leaderState
 	candidacy       *candidacy
-	// strangers holds the nodes of senders that are newer than the descriptor, by replica ID.
-	strangers map[uint64]uint32
+	// unknownSenders holds the nodes of senders that are newer than the descriptor, by replica ID.
+	unknownSenders map[uint64]uint32
 
 	// campaignTicks counts down to the next campaign while there is no leader.
 	campaignTicks int

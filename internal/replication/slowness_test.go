@@ -10,7 +10,7 @@ import (
 
 const injectedDelay = 300 * time.Millisecond
 
-func (c *testCluster) slowDisks(isSlow func(nodeID uint32) bool) {
+func (c *testCluster) delayDisks(isSlow func(nodeID uint32) bool) {
 	c.setFaultHook(func(nodeID uint32, point fault.Point) {
 		if point == replication.PointLogBeforeSync && isSlow(nodeID) {
 			time.Sleep(injectedDelay)
@@ -18,7 +18,7 @@ func (c *testCluster) slowDisks(isSlow func(nodeID uint32) bool) {
 	})
 }
 
-func (c *testCluster) slowLinks(isSlow func(nodeID uint32) bool) {
+func (c *testCluster) delayLinks(isSlow func(nodeID uint32) bool) {
 	c.Network.SetLatency(func(from, _ uint32) time.Duration {
 		if isSlow(from) {
 			return injectedDelay
@@ -34,7 +34,7 @@ func (c *testCluster) writeFor(duration time.Duration) {
 }
 
 func TestSlowLeaderHandsOffUnlessAllStoresAreSlow(t *testing.T) {
-	for name, slowDown := range map[string]func(*testCluster, func(uint32) bool){"disk": (*testCluster).slowDisks, "network": (*testCluster).slowLinks} {
+	for name, slowDown := range map[string]func(*testCluster, func(uint32) bool){"disk": (*testCluster).delayDisks, "network": (*testCluster).delayLinks} {
 		t.Run(name+"/leader", func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 				slowDown(c, func(nodeID uint32) bool { return nodeID == 1 })

@@ -93,7 +93,7 @@ func (s *Scrubber) waitForRound(ctx context.Context, start time.Time, isDue func
 }
 
 func (s *Scrubber) logFailure(ctx context.Context, task string, err error) {
-	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrExtentNotFound) && !errors.Is(err, extent.ErrExtentGone) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrExtentNotFound) && !errors.Is(err, extent.ErrExtentDeleted) {
 		s.metrics.failures.Inc()
 		s.config.Logger.Warn("scrub task failed and will be repeated", "task", task, "error", err)
 	}

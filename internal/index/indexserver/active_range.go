@@ -74,7 +74,7 @@ func (s *Server) listActiveRanges() []*activeRange {
 // admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the
 // offered load calls for a split.
 func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, isSpaceLow bool) ([]int, *splitpolicy.Plan) {
-	now, queueRoom := time.Now(), maxPendingMutations-int(r.pendingCount.Load())
+	now, freeQueueSlots := time.Now(), maxPendingMutations-int(r.pendingCount.Load())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	limit := float64(writeLimit)
@@ -91,7 +91,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 				r.offeredCount++
 				r.lastKey = mutation.Key
 			}
-			if len(admitted) >= queueRoom || (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind)) {
+			if len(admitted) >= freeQueueSlots || (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind)) {
 				continue
 			}
 			r.tokens = max(0, r.tokens-1)
