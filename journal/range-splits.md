@@ -96,3 +96,25 @@ In the last run, all four cells had load at 4 s and all 36 stores at 9 s. The ob
 back by 14 s. Leaders kept moving afterwards, and the busiest store led 1.2 to 2.2 times the mean. At
 this scale a store's count per second has 11% of sampling noise, against a tolerance of 20%; how much
 of the movement remains at full rate is not known.
+
+## Congestion collapse
+
+On separate machines, 432 gateways stepped to 20,000 PUT/s and 9,000 reads/s on one range. Its store
+could receive about 6,000 messages/s. Raft heartbeats starved, the store handed the range to the next
+one as "slow", splits failed, and it never recovered: 7,000 operations per gateway caused 55,000
+retries. The simulations had missed it because their network has no capacity.
+
+The client's batch interval was capped at 8 ms, and was zero before the first answer. A feedback rule
+alone reacts only after the backlog exists, so the fix uses the gateway count from the map:
+
+- a window of batches in flight, which bounds the backlog before any answer;
+- after a sign of congestion, a jump straight to the fair interval, which is negligible with few gateways;
+- paced lookups, and no prefetch;
+- no hand-off by a store that is flooded with requests;
+- a split estimates messages from the offered writes, because a congested store sees too few. It had
+  chosen three leaders for this load, and now chooses nine.
+
+They were measured only together. In a model of that receiver, the backlog stayed under 250 ms and
+latency under 0.6 s. In `TestColdStepFromManyGateways` the objective held again after 0.7, 0.7 and
+1.9 s. The price: one refusal delays a gateway's next batch for every range of that store, by about
+216 ms with 432 gateways.

@@ -86,7 +86,7 @@ func New(t testing.TB, options Options) *Cluster {
 
 // ListNodeIDs returns all stores, running or not.
 func (c *Cluster) ListNodeIDs() []uint32 {
-	nodeIDs := make([]uint32, len(c.Source.Map().Nodes))
+	nodeIDs := make([]uint32, CellSize*len(c.Source.Map().Cells))
 	for i := range nodeIDs {
 		nodeIDs[i] = uint32(i) + 1
 	}
@@ -96,6 +96,7 @@ func (c *Cluster) ListNodeIDs() []uint32 {
 // NewClient returns a client on a node of its own, and that node's ID. It closes when the test ends.
 func (c *Cluster) NewClient(hook fault.Hook) (*index.Client, uint32) {
 	transport := c.NewTransport()
+	c.Source.AddGateway(transport.NodeID())
 	client := index.NewClient(index.ClientConfig{Transport: transport, Source: c.Source, WriterID: uint64(transport.NodeID()), FaultHook: hook})
 	c.t.Cleanup(client.Close)
 	return client, transport.NodeID()

@@ -2,6 +2,7 @@ package indextest
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -47,11 +48,26 @@ func (s *Source) MapChanged() <-chan struct{} {
 
 // ModifyHeader publishes a map with a modified copy of the header.
 func (s *Source) ModifyHeader(modify func(*clusterpb.Header)) {
+	s.publish(func(next *cluster.Map) {
+		next.Header = next.Header.CloneVT()
+		modify(next.Header)
+	})
+}
+
+// AddGateway publishes a map with one more gateway.
+func (s *Source) AddGateway(nodeID uint32) {
+	s.publish(func(next *cluster.Map) {
+		next.Nodes = maps.Clone(next.Nodes)
+		next.Nodes[nodeID] = &clusterpb.Node{Id: nodeID, Site: GetSite(nodeID), Roles: &clusterpb.Roles{Gateway: true}}
+	})
+}
+
+func (s *Source) publish(modify func(*cluster.Map)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next := *s.Map()
-	next.Version, next.Header = next.Version+1, next.Header.CloneVT()
-	modify(next.Header)
+	next.Version++
+	modify(&next)
 	s.current.Store(&next)
 	close(s.changed)
 	s.changed = make(chan struct{})
