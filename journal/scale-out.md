@@ -1,0 +1,78 @@
+# Scaling out
+
+`docs/scaling.md` has the method and the final figures. This entry has the path to them.
+
+## What a machine can do
+
+| Cluster | Commit | Result |
+| --- | --- | --- |
+| 12 x 4 cores, all roles, 6+6 | before `v0.1.0` | 1,600 PUT/s within the objective, at 2.0 cores per machine |
+| 36 x 8 cores + 9 index, drives on a loop device | `v0.1.0` | 6,000 met, 8,000 missed by GET p99 (170 ms); 2.9 cores |
+| The same, drives on the virtual disk, longer stripe interval | `272db5a` | 8,000 met; 2.5 cores. Two changes at once, so neither gain is known alone. |
+| 36 x 4 cores + 9 index | `73c93a3` | 5,000 met, 6,500 missed |
+
+I expected the limit to be CPU, and it never was: machines miss the objective with half of their cores idle.
+The tunnel has one thread, the hosts withhold processors in bursts, and a request needs its gateway, nearly
+all of 36 drives and an index leader to be prompt. Doubling the cores of a machine bought 1.6 times the rate,
+so 4-core machines gave the most within 2,048 cores.
+
+GET p99 failed first. A GET made three inter-site round trips in series. Reading the first record while the
+leader confirms the row (`read-prefetch.md`) took its p50 from 75 ms to about 55 ms.
+
+## Messages, not commits, load the index
+
+The index balanced by writes, 8,000 per leader. With 36 gateways, a leader at about 4,100 operations per
+second already used 54% of its tunnel thread. With 432 gateways almost every read is a message of its own.
+Leaders now count request messages too, and aim for 2,500 per second.
+
+Relays that merge the requests of a site's gateways were rejected by arithmetic: 18 relays x 9 leaders x 125
+batches per second x 2 classes is 40,000 messages per second, hardly fewer than without them. More cells
+spread the same messages with no further hop.
+
+## Congestion collapse
+
+The first run on 432 gateways stepped from idle to 20,000 PUT/s on one range. **It acknowledged almost nothing
+for 60 s.** No simulation had shown this, because none models the capacity of a receiver.
+
+The data path was fine: stripes took 34 ms on the gateway that I examined. But that gateway's 7,000 records
+had caused 55,000 index retries. The one leader could not receive 29,000 messages per second, its heartbeats
+queued behind them, leadership moved, splits ended with unknown outcomes, and every refusal became another
+message. One store grew to 3 GB. The histories had no violation.
+
+A slow ramp on the same processes then reached 40,000 PUT/s within the objective, which showed a metastable
+failure and not a lack of capacity. The fix makes a gateway's message rate fall when a store is slow or
+refuses: at most two batches in flight per store, and retries in the same paced batches.
+
+| Step from idle to 20,000 PUT/s | `9fbd24b` | `886c6d7` |
+| --- | --- | --- |
+| Failed requests | 93% of PUTs in seconds 8 to 14 | none |
+| PUT p99 below 250 ms | never | from second 6 |
+
+It may have a cost. At 40,000 PUT/s the earlier commit had 99.4% of PUTs within 250 ms over 10 s, and the
+later one 98.8% over 60 s. One slow answer now delays a gateway's next batch to that store by about 216 ms.
+The runs differ in length and were not alternated, so this is a suspicion.
+
+## Why 80,000 full-size PUT/s is missed
+
+The same cluster met the objective at 80,000 PUT/s with a tenth of the bytes, so the index, control and the
+per-request costs are not the limit. A data machine's tunnel thread was 58% busy at 40,000 PUT/s (one machine
+sampled), against 51% at 1.65 times the rate per machine on the 72-machine cluster. Stripes are smaller at
+93 PUT/s per gateway, and a machine talks to 431 others, so fewer packets share a wake-up.
+
+Not tried: forwarding bodies to fewer same-site writers, which fills stripes but sends each byte through two
+more tunnels; and tuning the latency threshold of the congestion control.
+
+## The site outage
+
+On 36 machines at 3,250 PUT/s, half of the rate at which they missed the objective, PUT p99 was 200 to 275 ms
+from 5 s after the cut. On 432 machines at their limit, it stayed near 2 s. The two remaining sites need
+twice the capacity of the healthy cluster's limit, so the target of 40,000 PUT/s through an outage is
+equivalent to the target of 80,000 healthy.
+
+The 36-machine run also showed a second stall when a paused index machine resumed: the balancer returned
+ranges to it before it had caught up. The large run, with that fixed, has no second stall.
+
+## Mistakes
+
+Four runs produced nothing, or the load of one client only, because the common start time had passed before
+the clients were ready. With the collapse, they used the machine time that was meant for 1,000 machines.
