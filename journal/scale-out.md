@@ -74,5 +74,5 @@ ranges to it before it had caught up. The large run, with that fixed, has no sec
 
 ## Mistakes
 
-Four runs produced nothing, or the load of one client only, because the common start time had passed before
-the clients were ready. With the collapse, they used the machine time that was meant for 1,000 machines.
+Four attempts produced nothing, or the load of one client only, because clients or servers were not ready at
+the common start time. With the collapse, they used the machine time that was meant for 1,000 machines.

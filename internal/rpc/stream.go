@@ -70,6 +70,9 @@ type stream struct {
 
 // connectStream performs the client's side of the handshake.
 func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (*stream, error) {
+	if err := markLane(conn, request.lane); err != nil {
+		return nil, err
+	}
 	s := &stream{socket: newBufferedSocket(conn)}
 	s.plaintext = s.socket
 	if credentials != nil {
@@ -87,21 +90,22 @@ func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (
 // acceptStream authenticates a client. The caller completes the handshake with writeHello.
 func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32) (*stream, hello, error) {
 	s := &stream{socket: newBufferedSocket(conn)}
-	if credentials == nil {
-		s.plaintext = s.socket
-		request, err := readHello(s.plaintext, localNode)
-		return s, request, err
+	s.plaintext = s.socket
+	var tlsConn *tls.Conn
+	if credentials != nil {
+		tlsConn = tls.Server(s.socket, credentials.ServerConfig())
+		s.plaintext = tlsConn
 	}
-	tlsConn := tls.Server(s.socket, credentials.ServerConfig())
-	s.plaintext = tlsConn
-	request, err := readHello(tlsConn, localNode)
+	request, err := readHello(s.plaintext, localNode)
 	if err != nil {
 		return nil, hello{}, err
 	}
-	if err := pki.VerifyPeer(tlsConn.ConnectionState(), request.source); err != nil {
-		return nil, hello{}, err
+	if tlsConn != nil {
+		if err := pki.VerifyPeer(tlsConn.ConnectionState(), request.source); err != nil {
+			return nil, hello{}, err
+		}
 	}
-	return s, request, nil
+	return s, request, markLane(conn, request.lane)
 }
 
 // run writes the frames of queue and passes received frames to handle, until either fails or ctx
