@@ -86,7 +86,9 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
 	<-ctx.Done()
 	logger.Info("node is shutting down")
-	running.Shutdown(values.drainTimeout)
+	if err := running.Shutdown(values.drainTimeout); err != nil {
+		return err
+	}
 	logger.Info("node stopped")
 	return nil
 }

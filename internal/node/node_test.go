@@ -131,3 +131,35 @@ func TestRollingRestartFailsNoRequestOnOtherGateways(t *testing.T) {
 		}
 	})
 }
+
+func TestHungDrivesDoNotBlockShutdown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{})
+		stopping, hungDrives := c.Node(0), map[string]node.DriveFault{}
+		for _, path := range c.Config.Nodes[0].Drives {
+			hungDrives[path] = node.DriveFault{SeekTimeMs: time.Minute.Milliseconds()}
+		}
+		if err := stopping.SetFaults(node.Faults{Drives: hungDrives}); err != nil {
+			t.Fatal(err)
+		}
+		keys := []string{"a", "b", "c"}
+		for index, key := range keys {
+			if response := c.NewS3Client(index).Put(key, 1, 1000); response.Outcome != history.OK {
+				t.Fatal(response.Err)
+			}
+		}
+		start := time.Now()
+		if err := stopping.Shutdown(time.Second); err == nil || time.Since(start) > 11*time.Second {
+			t.Errorf("Shutdown returned %v after %v, expected a timeout error within 11s", err, time.Since(start))
+		}
+		for _, key := range keys {
+			if response := c.NewS3Client(1).Get(key); response.Outcome != history.OK {
+				t.Errorf("GET %s after the shutdown: %+v", key, response)
+			}
+		}
+		if err := stopping.SetFaults(node.Faults{}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(5 * time.Second) // The Close in the background ends once the drives respond.
+	})
+}

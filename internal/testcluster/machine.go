@@ -151,7 +151,11 @@ func (c *Cluster) Kill(indexes ...int) {
 
 // Shutdown stops nodes gracefully, and waits for them.
 func (c *Cluster) Shutdown(indexes ...int) {
-	c.stop(indexes, func(int, uint32) {}, func(running *node.Node) { running.Shutdown(drainTimeout) })
+	c.stop(indexes, func(int, uint32) {}, func(running *node.Node) {
+		if err := running.Shutdown(drainTimeout); err != nil {
+			c.t.Error(err)
+		}
+	})
 	c.waitUntilStopped(indexes...)
 }
 
