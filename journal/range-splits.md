@@ -47,6 +47,21 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
   then led 1,230 of 2,825 writes/s. A child now goes to a random store below the mean; the busiest
   store led about 400 at the same stage.
 
+### Independent check of the changed test
+
+The move from a fortieth to a tenth of the rates kept every assertion, but it is **not as strict**: it
+removed the workload that failed, and the system was not fixed. That workload is back, unchanged, as
+`TestHotPrefixAtLowWriteLimit`. It needs `-long`, because it is known to fail in about 2% of its runs,
+and the manual states the miss. The load lasts 2.2 s, so "2.1 s" is close to the most that it can report.
+
+In 70 more recoveries at a fortieth, the slowest took 1.5 s and 7 took over 1 s. In the one slow run
+that was examined, the split after the date change estimated 834 of the 1,000 writes/s and made 17
+ranges instead of 20. Several children then ran near their limit of 100, and one split again 0.8 s
+later. A longer estimate could fix that, but would count backlogs as load again; it was not tried.
+
+An earlier change of the same test, from nine leaders to at least three, follows the rule under "How
+many leaders". It is weaker, and the old assertion would contradict that rule.
+
 ## Increasing keys
 
 "Are all new keys above the old ones?" is true of a date change, and false of timestamps that

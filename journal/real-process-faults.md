@@ -28,6 +28,14 @@ Three failures were errors in the tests:
 - A P4 interval included requests that were still in flight when the test killed a second site. The interval is unchanged, and the second fault comes 5 s later.
 - Seed 1 waited to clear a fault on a node that had restarted behind a partition, and so could not authenticate the request. A restart clears faults, and the request is no longer sent.
 
+An independent check of these three corrections:
+
+| Correction | Verdict |
+| --- | --- |
+| Five ranges instead of two splits | Stricter on the ranges, since two splits can make three, but it no longer showed that a range made by a split splits again. `TestHotPrefixSplitsAgainOnEachDate` requires that, at 2,000 PUT/s. |
+| The second fault comes 5 s later | As strict. The checker selects requests by their start, so the same requests must succeed, and P4 promises nothing once a second site is down. The first site stays down, so nothing is re-encoded in those 5 s. The earlier version was never committed; this verdict rests on the description above. |
+| No request to clear faults that a restart cleared | As strict. Only a request that changes nothing is skipped. Every update assigns a new map or appends to a slice, so the comparison cannot hide an injection. |
+
 ## Sensitivity
 
 Seed 13 on two mutants, one run each:
@@ -43,4 +51,7 @@ The first margin is thin. A duplicate is visible only if another write of the sa
 
 - When only the link between two sites fails, a gateway cannot reach leaders in the other site, although the third site reaches both. Forwarding, or moving leaders to the third site, would fix it.
 - At a steady 470 writes/s and a limit of 150 per range, three minutes of faults left 107 to 324 ranges in three early runs. The backlog after each stall probably counts as offered load, and ranges never merge.
-- A graceful shutdown waits for drive I/O in progress, so a hung drive delays it without a bound.
+
+## A hung drive in a shutdown
+
+A graceful shutdown waited for drive I/O in progress, without a bound. A system call cannot be canceled, and `Close` must keep waiting, because its callers open the directories again. `Shutdown` therefore returns an error 10 s after the drain, and the process exits, which is a crash like those above. `TestHungDrivesDoNotBlockShutdown` covers it.

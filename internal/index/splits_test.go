@@ -58,9 +58,20 @@ func getLeaderID(status *indexpb.RangeStatus) uint32 { return status.Route.Leade
 func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 	options := limitWrites(400, true)
 	options.Configure = useFastStore
+	verifyHotPrefixRecovery(t, options, 4000)
+}
+
+// S1 at a fortieth of its rates. About 1% of the recoveries miss the bound, a known limit that
+// docs/index.md states, so this test fails in about 2% of its runs.
+func TestHotPrefixAtLowWriteLimit(t *testing.T) {
+	skipUnlessLong(t)
+	verifyHotPrefixRecovery(t, limitWrites(100, true), 1000)
+}
+
+func verifyHotPrefixRecovery(t *testing.T, options indextest.Options, putRate int) {
 	runFixture(t, options, func(f *fixture) {
 		for _, date := range []string{"2027/01/08", "2027/01/09"} {
-			report := f.runLoad(makePhotoNames(1, date), 4000, 2200*time.Millisecond)
+			report := f.runLoad(makePhotoNames(1, date), putRate, 2200*time.Millisecond)
 			if recoveryTime := report.measureRecoveryTime(); recoveryTime == 0 || recoveryTime > 2*time.Second {
 				t.Errorf("the objective held again after %v on %s, expected a miss for at most 2s", recoveryTime, date)
 			}

@@ -14,20 +14,20 @@ import (
 	"github.com/tristore/tristore/internal/history"
 )
 
-// countRanges returns the number of index ranges, from the splits in the logs of all nodes. One split can create many ranges.
-func (c *testCluster) countRanges() int {
+// countSplits returns the numbers of index splits and ranges, from the logs of all nodes. One split can create many ranges.
+func (c *testCluster) countSplits() (splitCount, rangeCount int) {
 	splitPattern := regexp.MustCompile(`index range split.* range_count=(\d+)`)
-	rangeCount := 1
+	rangeCount = 1
 	for _, m := range c.members {
 		log, err := os.ReadFile(c.LogPath(m.Name))
 		c.requireSuccess(err)
 		for _, match := range splitPattern.FindAllStringSubmatch(string(log), -1) {
 			childCount, err := strconv.Atoi(match[1])
 			c.requireSuccess(err)
-			rangeCount += childCount - 1
+			splitCount, rangeCount = splitCount+1, rangeCount+childCount-1
 		}
 	}
-	return rangeCount
+	return splitCount, rangeCount
 }
 
 // startScenario starts a cluster and a load of five times the range write limit, and returns once the index has split under it.
@@ -38,7 +38,7 @@ func startScenario(t *testing.T, putRate int) (*testCluster, *load) {
 	specification.Mix[history.List] = chooseSize(2, 0.2)
 	running := c.startLoad(specification, float64(putRate))
 	c.waitUntil(recoveryTimeout, func() error {
-		if c.countRanges() == 1 {
+		if splitCount, _ := c.countSplits(); splitCount == 0 {
 			return fmt.Errorf("no split at %d PUT/s", putRate)
 		}
 		return nil
@@ -51,8 +51,24 @@ func TestHotPrefixSplitsUnderLoad(t *testing.T) {
 	c, running := startScenario(t, chooseSize(200, 20_000))
 	figures := running.stop()
 	c.verifyHistory()
-	if *fullSize && (figures.Total.SuccessCount != figures.Total.OfferedCount || c.countRanges() < 5) {
-		t.Errorf("%d of %d requests succeeded on %d ranges, expected all on at least 5", figures.Total.SuccessCount, figures.Total.OfferedCount, c.countRanges())
+	if _, rangeCount := c.countSplits(); *fullSize && (figures.Total.SuccessCount != figures.Total.OfferedCount || rangeCount < 5) {
+		t.Errorf("%d of %d requests succeeded on %d ranges, expected all on at least 5", figures.Total.SuccessCount, figures.Total.OfferedCount, rangeCount)
+	}
+}
+
+// One multi-way split can absorb a step in the load. Each new date needs another one.
+func TestHotPrefixSplitsAgainOnEachDate(t *testing.T) {
+	skipUnlessFullSize(t)
+	c := startCluster(t, map[string]string{"range_write_limit": "400", "disable_presplit": "true"})
+	specification := newWorkload()
+	specification.DateChangeInterval = 6 * time.Second
+	running := c.startLoad(specification, 2_000)
+	time.Sleep(3 * specification.DateChangeInterval)
+	total := running.stop().Total
+	c.verifyHistory()
+	if splitCount, rangeCount := c.countSplits(); total.SuccessCount != total.OfferedCount || splitCount < 3 || rangeCount < 13 {
+		t.Errorf("%d of %d requests succeeded, with %d splits into %d ranges; expected all, with at least 3 splits into 13 ranges",
+			total.SuccessCount, total.OfferedCount, splitCount, rangeCount)
 	}
 }
 

@@ -151,10 +151,22 @@ func (m *model) writeUntilFill(fill float64) {
 }
 
 func TestGrowthEvensOutBytes(t *testing.T) {
+	const target = 0.1
 	for _, added := range []struct {
 		nodesPerSite int
 		driveBytes   uint64
-	}{{1, testDriveBytes}, {4, testDriveBytes}, {8, testDriveBytes}, {16, testDriveBytes}, {8, 2 * testDriveBytes}} {
+		// The limits of the deviation after the moves, and after 10% more data.
+		maxDeviation, maxDeviationSoon float64
+	}{
+		{1, testDriveBytes, target, target},
+		{4, testDriveBytes, target, target},
+		{16, testDriveBytes, target, target},
+		{8, 2 * testDriveBytes, target, target},
+		// Known misses of the target, stated in docs/operations.md. Moves cannot divide a slot: at a mean
+		// of 5.33 slots some drives keep 6, and at a mean of 4.13 some keep 5.
+		{8, testDriveBytes, 0.135, target},
+		{15, testDriveBytes, 0.21, 0.12},
+	} {
 		m := newModel(t, 16, 3)
 		m.writeUntilFill(0.7)
 		fillBefore, deviationBefore := m.measureFill()
@@ -170,8 +182,7 @@ func TestGrowthEvensOutBytes(t *testing.T) {
 		_, deviationAfter := m.measureFill()
 		t.Logf("%+v: deviation %.1f%% before, %.1f%% after the moves, %.1f%% after 10%% more data, %.1f%% at 70%% fill again; moved %.2f times the minimum; %d groups",
 			added, 100*deviationBefore, 100*deviation, 100*deviationSoon, 100*deviationAfter, float64(movedBytes)/minimumBytes, len(m.Map.Groups))
-		// Moves alone cannot divide a slot: at a mean of 5.33 slots, some drives keep 6, or 12.5% more.
-		if deviation > 0.125+deviationBefore || max(deviationBefore, deviationSoon, deviationAfter) > 0.1 || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
+		if deviation > added.maxDeviation || deviationSoon > added.maxDeviationSoon || max(deviationBefore, deviationAfter) > target || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
 			t.Errorf("%+v: a deviation exceeds its limit, or there are more than 8 groups per drive", added)
 		}
 	}
