@@ -297,3 +297,19 @@ func TestShardsOfFormerDrivesAreRestoredWhenTooFewOthersRemain(t *testing.T) {
 		f.requireRestored(stored, 0)
 	})
 }
+
+func TestShardOfFormerDriveIsRestoredWhileItsSlotMovesBackThere(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000)
+		former := f.FindNode(stored.Id, 0)
+		for slot := 1; slot <= 6; slot++ {
+			f.requireNoError(f.Client.Delete(f.Context(), drive.LocateShard(f.Source.Map(), stored.Id, slot)))
+		}
+		f.replaceSlots(1, 0, 1, 2, 3, 4, 5, 6)
+		f.modifyGroup(1, func(group *clusterpb.Group) {
+			group.Generation++
+			group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 0, DestinationDriveId: former.Address().DriveID}
+		})
+		f.requireRestored(stored, 0)
+	})
+}

@@ -72,15 +72,16 @@ func (s *Service) sweepDrive(ctx context.Context, address drive.Address, wasClea
 	return err
 }
 
+// selectStaleFiles returns the files whose slot belongs to another drive.
 func selectStaleFiles(files []drive.ShardFile, group *clusterpb.Group, driveID uint64) []drive.ShardFile {
 	return slices.DeleteFunc(files, func(file drive.ShardFile) bool {
-		return file.Slot < len(group.DriveIds) && group.DriveIds[file.Slot] == driveID ||
-			group.Move.GetDestinationDriveId() == driveID && int(group.Move.GetSlot()) == file.Slot
+		return file.Slot < len(group.DriveIds) && group.DriveIds[file.Slot] == driveID
 	})
 }
 
 // deleteStaleFiles keeps a file for as long as the slot's current drive may lack its blocks,
-// and copies them there if they cannot be rebuilt.
+// and copies them there if they cannot be rebuilt. The destination of a move keeps its files, and
+// copies them too: it may have held the slot before, and the move cannot finish without them.
 func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
 	clusterMap, err := s.config.Source.RefreshMap(ctx)
 	if err != nil {
@@ -105,6 +106,9 @@ func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, g
 			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); needsFormerDrives(clusterMap, row) && clusterMap.IsDriveOnline(current.DriveID) {
 				restoreErr = cmp.Or(s.restoreShard(ctx, shard, current, min(file.BlockCount, cmp.Or(row.BlockCount, file.BlockCount))), restoreErr)
 			}
+			continue
+		}
+		if group.Move.GetDestinationDriveId() == address.DriveID && int(group.Move.GetSlot()) == file.Slot {
 			continue
 		}
 		s.config.Hook.Reach(PointBeforeStaleDelete)
