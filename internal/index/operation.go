@@ -59,6 +59,9 @@ func (op *operation) endAttempt(result *indexpb.Result) (needsRetry bool) {
 	switch result.Status {
 	case indexpb.Status_UNKNOWN:
 		op.isAmbiguous = true
+		if op.mutation != nil {
+			op.mutation.Ambiguous = true
+		}
 		return true
 	case indexpb.Status_WRONG_OWNER, indexpb.Status_OVERLOADED:
 		return true

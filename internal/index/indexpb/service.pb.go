@@ -321,10 +321,11 @@ type Mutation struct {
 	Kind          Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`        // For RAISE_EPOCH_FLOOR, the floor.
-	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`             // An Object, Upload or Part in its stored form.
-	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"` // Absent from an unconditional PUT or DELETE.
-	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`        // The mutation was delayed or sent before, so it is backlog and not new load.
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`         // For RAISE_EPOCH_FLOOR, the floor.
+	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`              // An Object, Upload or Part in its stored form.
+	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`  // Absent from an unconditional PUT or DELETE.
+	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`         // The mutation was delayed or sent before, so it is backlog and not new load.
+	Ambiguous     bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"` // An earlier attempt has an unknown outcome, which a refusal would not resolve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +405,13 @@ func (x *Mutation) GetArguments() *Arguments {
 func (x *Mutation) GetRetry() bool {
 	if x != nil {
 		return x.Retry
+	}
+	return false
+}
+
+func (x *Mutation) GetAmbiguous() bool {
+	if x != nil {
+		return x.Ambiguous
 	}
 	return false
 }
@@ -1724,7 +1732,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xa0\x04\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xbe\x04\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1732,7 +1740,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03row\x18\x05 \x01(\fR\x03row\x127\n" +
 	"\targuments\x18\x06 \x01(\v2\x19.tristore.index.ArgumentsR\targuments\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\"\xbb\x02\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
+	"\tambiguous\x18\b \x01(\bR\tambiguous\"\xbb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +

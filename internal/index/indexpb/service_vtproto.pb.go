@@ -32,6 +32,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Epoch = m.Epoch
 	r.Arguments = m.Arguments.CloneVT()
 	r.Retry = m.Retry
+	r.Ambiguous = m.Ambiguous
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -631,6 +632,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.Retry != that.Retry {
+		return false
+	}
+	if this.Ambiguous != that.Ambiguous {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1468,6 +1472,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ambiguous {
+		i--
+		if m.Ambiguous {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Retry {
 		i--
@@ -2877,6 +2891,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Retry {
 		n += 2
 	}
+	if m.Ambiguous {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3631,6 +3648,26 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retry = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ambiguous", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ambiguous = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,10 +91,12 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 				r.offeredCount++
 				r.lastKey = mutation.Key
 			}
-			if len(admitted) >= freeQueueSlots || (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind)) {
+			// An ambiguous mutation borrows from the next second, so that its client gets an outcome.
+			isLimited := writeLimit > 0 && r.tokens < 1 && !mutation.Ambiguous
+			if len(admitted) >= freeQueueSlots || isLimited || (isSpaceLow && addsData(mutation.Kind)) {
 				continue
 			}
-			r.tokens = max(0, r.tokens-1)
+			r.tokens = max(-limit, r.tokens-1)
 			r.admittedCount++
 		}
 		admitted = append(admitted, i)
