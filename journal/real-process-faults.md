@@ -22,6 +22,8 @@ The runs used several consecutive commits, on a machine whose load average was 1
 | 20 | One shard file stayed longer than its sealed extent. | The seal time came from a clock 400 days ahead, so the grace period before trimming never ended. The cause was inferred from the schedule and reproduced by a unit test; the rerun alone proves little, since timing varies. |
 | 6 | Drives failed long after a slow-drive fault, and a shutdown took 3 minutes. | The injector: 7 s of 5 s seeks queued minutes of delays, which the end of the fault did not release. |
 
+A later run with new seeds found one more failure to converge. With seed 312, a split failed with "descriptor changed", the load ended before another was needed, and the finding `RANGE_CANNOT_SPLIT` stayed for the 3 minutes that the test waits. Only a successful split, a change of leader or 30 s without requests cleared the error. It now expires after 30 s unless another attempt fails.
+
 Three failures were errors in the tests:
 
 - The hot prefix test required two split events and saw one, which made nine ranges. It now requires five ranges.

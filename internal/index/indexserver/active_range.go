@@ -17,6 +17,8 @@ const (
 	maxPendingMutations = 32768
 	// writeLimitBurst is the unused time of the write limit that a range can make up for.
 	writeLimitBurst = 100 * time.Millisecond
+	// splitErrorRetention outlasts the interval between attempts at a split that is still needed.
+	splitErrorRetention = 3 * sizeCheckTicks * tickInterval
 )
 
 // activeRange is the leader's volatile state of a range that has recently had requests.
@@ -30,16 +32,17 @@ type activeRange struct {
 	isSplitting    atomic.Bool
 	isPresplitting atomic.Bool
 
-	mutex         sync.Mutex
-	tokens        float64
-	lastRefill    time.Time
-	detector      splitpolicy.Detector
-	offeredCount  int // Since the last measurement.
-	admittedCount int
-	lastKey       []byte
-	rates         rangeRates
-	obstacle      string // Of the last split by size, or the error of the last split.
-	requestCount  float64
+	mutex          sync.Mutex
+	tokens         float64
+	lastRefill     time.Time
+	detector       splitpolicy.Detector
+	offeredCount   int // Since the last measurement.
+	admittedCount  int
+	lastKey        []byte
+	rates          rangeRates
+	obstacle       string    // Of the last split by size, or the error of the last split.
+	obstacleExpiry time.Time // Zero if obstacle does not expire.
+	requestCount   float64
 
 	// These belong to the maintenance goroutine.
 	cellID        uint32
@@ -127,13 +130,24 @@ func (r *activeRange) describe() (rates rangeRates, obstacle string) {
 	if obstacle := r.detector.Obstacle(); obstacle != "" && r.rates.admitted > 0 {
 		return r.rates, obstacle
 	}
+	if !r.obstacleExpiry.IsZero() && time.Now().After(r.obstacleExpiry) {
+		return r.rates, ""
+	}
 	return r.rates, r.obstacle
 }
 
 func (r *activeRange) setObstacle(obstacle string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.obstacle = obstacle
+	r.obstacle, r.obstacleExpiry = obstacle, time.Time{}
+}
+
+// setSplitError reports err as the obstacle for splitErrorRetention. No later split clears it if
+// the load that called for the split has ended.
+func (r *activeRange) setSplitError(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.obstacle, r.obstacleExpiry = err.Error(), time.Now().Add(splitErrorRetention)
 }
 
 // resetDetector discards the samples from before a split.

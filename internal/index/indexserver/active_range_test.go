@@ -1,6 +1,8 @@
 package indexserver
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -26,5 +28,25 @@ func TestAmbiguousMutationsBorrowFromTheWriteLimit(t *testing.T) {
 		requireAdmitted([]*indexpb.Mutation{fresh})
 		time.Sleep(100 * time.Millisecond)
 		requireAdmitted([]*indexpb.Mutation{fresh}, 0)
+	})
+}
+
+func TestErrorOfASplitThatIsNotRetriedExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, active := &Server{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}, &activeRange{}
+		requireObstacleAfter := func(delay time.Duration, expected string) {
+			t.Helper()
+			time.Sleep(delay)
+			if _, actual := active.describe(); actual != expected {
+				t.Fatalf("obstacle is %q after %v, expected %q", actual, delay, expected)
+			}
+		}
+		for range 3 {
+			server.noteSplitError(active, errors.New("descriptor changed"))
+			requireObstacleAfter(2*sizeCheckTicks*tickInterval, "descriptor changed")
+		}
+		requireObstacleAfter(splitErrorRetention, "")
+		active.setObstacle(obstacleIndivisibleSize)
+		requireObstacleAfter(2*splitErrorRetention, obstacleIndivisibleSize)
 	})
 }

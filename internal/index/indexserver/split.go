@@ -99,7 +99,7 @@ func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request 
 // noteSplitError keeps the error of an automatic split for operators. The next check tries again.
 func (s *Server) noteSplitError(active *activeRange, err error) {
 	if err != nil && !errors.Is(err, errSplitInProgress) && s.ctx.Err() == nil {
-		active.setObstacle(err.Error())
+		active.setSplitError(err)
 		s.config.Logger.Info("index range did not split", "range", active.id, "error", err)
 	}
 }
