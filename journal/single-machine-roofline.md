@@ -18,7 +18,7 @@ and `fdatasync`, without tristore, write this many MB in consecutive seconds:
     2405 2373 3101 3095 2644 483 511 522 516 532 555 495 503 498 518 511
 
 The disk takes 13.6 GB at up to 3.1 GB/s and then 0.5 GB/s, presumably when a cache of the host is full.
-Deleting the files restores the speed. At 2.0 bytes per byte that is 9,700 and 1,560 PUT/s. The run that
+Deleting the files restores the speed, and later runs showed that it can also return by itself. At 2.0 bytes per byte that is 9,700 and 1,560 PUT/s. The run that
 collapsed had written 10 GB when its step of 4,000 PUT/s began. Every later measurement starts on an empty
 directory and writes less than 13 GB, unless it says otherwise.
 
@@ -90,7 +90,15 @@ At 10,000 offered PUT/s the median latency rose to 4.3 s and p99 to 11 s, becaus
 5 s for memory. A shorter timeout would turn every failover into errors, and a limit on the queue's length
 would refuse a fast gateway's many clients. The queue now distinguishes the cases: if the last request that
 obtained memory had waited 250 ms, new requests that find none are refused at once. During a failover none
-obtains memory, so all keep waiting. `docs/performance.md` has the result.
+obtains memory, so all keep waiting. `docs/performance.md` has the result: goodput mostly holds, and
+latency is still seconds, because the full buffers alone take over a second to drain. The gain of this change by
+itself was not measured: the first comparison relied on the disk's slow regime, which ended during most runs.
+
+## Short steps overstate the gains
+
+The tables above have a warm-up and reached 6,500 to 8,600 photo PUT/s. The final comparison, on another host
+and without a warm-up, gave 4,919 against 3,782 for `v0.1.0`, and 6,186 against 4,617 with one. It did not
+reproduce the gain for small requests: those were up to 23% slower than in `v0.1.0`, within overlapping ranges.
 
 ## What remains
 
