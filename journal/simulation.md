@@ -65,3 +65,12 @@ refusal, which cannot succeed at 10 writes per second. It now repeats only the r
 rule, the epoch floor and each of the two descriptor checks, and requires a test to fail. The
 descriptor check of a read survived at first: it matters only if a split applies between the choice
 of a range and its snapshot, and no test forced that. It has a direct test now.
+
+## Two defects at the boundary with Pebble, from 10,000 schedules at 34c60c6
+
+| Seeds | Faults | Defect | Fix |
+| --- | --- | --- | --- |
+| 27641 | A directory sync fails while a store opens, then the node loses power | Pebble creates a MANIFEST and its marker before one directory sync. Only the marker survived, and every later open failed. A power loss alone reproduces it in a unit test. | The directory is synced before and after a marker is created. |
+| 21042, 27207, 23944 | Every read of an index disk fails while a compaction is due | An error from opening a table did not fail the store, and Pebble retried the compaction without a delay: a million log lines at one virtual instant. On a real disk it would be a busy loop. | Any error from `Open`, except a missing file, fails the store. |
+
+Not addressed: a store whose MANIFEST is deleted from outside is still reopened forever, not quarantined.

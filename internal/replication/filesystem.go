@@ -4,9 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// markerPrefix begins the names of the files in which Pebble records its current MANIFEST and format.
+const markerPrefix = "marker."
 
 // failStopFS reports the first I/O error to the store, and from then on discards every mutation
 // while reporting success. Pebble answers a failed WAL or MANIFEST write with a panic or an exit,
@@ -42,7 +47,16 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 	return &failStopFile{File: file, fs: fs, name: name}, nil
 }
 
+// Create syncs the directory before and after it creates a marker. Pebble creates a MANIFEST, creates
+// its marker and removes the previous marker with no directory sync in between, so a power loss could
+// leave a marker without its MANIFEST, or no marker.
 func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), markerPrefix) {
+		directory := fs.PathDir(name)
+		syncEntries := func() error { return syncDirectory(fs.FS, directory) }
+		fs.mutate("sync", directory, syncEntries)
+		defer fs.mutate("sync", directory, syncEntries)
+	}
 	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
@@ -54,9 +68,13 @@ func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
+// Open fails the store on an I/O error, because Pebble retries a failed compaction without a delay.
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
 	if err != nil {
+		if !errors.Is(err, os.ErrNotExist) {
+			fs.failure.set(fmt.Errorf("open %s: %w", name, err))
+		}
 		return nil, err
 	}
 	return &failStopFile{File: file, fs: fs, name: name}, nil
@@ -83,6 +101,14 @@ func (fs *failStopFS) Remove(name string) error {
 }
 
 func (fs *failStopFS) Unwrap() vfs.FS { return fs.FS }
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
 
 type failStopFile struct {
 	vfs.File

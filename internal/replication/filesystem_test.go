@@ -3,9 +3,14 @@ package replication
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -28,5 +33,53 @@ func TestEmptyStoreOccupiesLittleDiskSpace(t *testing.T) {
 	}))
 	if err != nil || allocatedBytes > maxAllocatedBytes {
 		t.Fatalf("the store occupies %d bytes (error %v), expected at most %d", allocatedBytes, err, maxAllocatedBytes)
+	}
+}
+
+// Pebble creates a MANIFEST and the marker that names it, and only then syncs their directory.
+func TestStoreOpensAfterPowerLossAtEveryDirectorySync(t *testing.T) {
+	const clonesPerSync = 16
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	var mutex sync.Mutex
+	var crashedDisks []*vfs.MemFS
+	config := Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: "/store", MemTableBytes: 256 << 10}
+	defer config.Transport.Close()
+	config.applyDefaults()
+	openAndClose := func(filesystem vfs.FS) error {
+		config.FS = filesystem
+		opened, err := openDatabase(&config)
+		if err != nil {
+			return err
+		}
+		return opened.close()
+	}
+	recorder := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && filepath.Base(operation.Path) == databaseDirectory {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for range clonesPerSync {
+				crashedDisks = append(crashedDisks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			}
+		}
+		return nil
+	})
+	if err := errors.Join(openAndClose(disk), openAndClose(errorfs.Wrap(disk, recorder))); err != nil || len(crashedDisks) == 0 {
+		t.Fatalf("recorded %d crashed disks, error %v", len(crashedDisks), err)
+	}
+	for index, crashed := range crashedDisks {
+		if err := openAndClose(crashed); err != nil {
+			t.Fatalf("crashed disk %d: %v", index, err)
+		}
+	}
+}
+
+func TestOpenErrorFailsStoreUnlessFileIsMissing(t *testing.T) {
+	filesystem := &failStopFS{FS: vfs.NewMem(), failure: newFailureLatch()}
+	if _, err := filesystem.Open("000001.sst"); !errors.Is(err, fs.ErrNotExist) || filesystem.failure.get() != nil {
+		t.Fatalf("missing file: error %v, store failure %v", err, filesystem.failure.get())
+	}
+	filesystem.FS = errorfs.Wrap(filesystem.FS, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
+	if _, err := filesystem.Open("000001.sst"); !errors.Is(err, syscall.EIO) || !errors.Is(filesystem.failure.get(), syscall.EIO) {
+		t.Fatalf("error %v, store failure %v, expected EIO for both", err, filesystem.failure.get())
 	}
 }

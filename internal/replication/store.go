@@ -65,11 +65,7 @@ func quarantineDatabase(config *Config) error {
 	if err := config.FS.Rename(config.FS.PathJoin(config.Directory, databaseDirectory), destination); err != nil {
 		return err
 	}
-	directory, err := config.FS.OpenDir(config.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return syncDirectory(config.FS, config.Directory)
 }
 
 func openDatabase(config *Config) (*store, error) {
