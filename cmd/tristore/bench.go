@@ -75,6 +75,7 @@ func (f *benchFlags) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.config.Timeout, "timeout", bench.DefaultTimeout, "timeout of a request that makes no progress")
 	flags.BoolVar(&f.config.SignedPayload, "signed-payload", false, "sign the SHA-256 of each body in place of UNSIGNED-PAYLOAD")
 	flags.StringVar(&f.partSize, "part-size", "8MiB", "larger objects use multipart upload, with parts of this size")
+	flags.IntVar(&f.config.PartConcurrency, "part-concurrency", bench.DefaultPartConcurrency, "parts in flight for each multipart upload")
 	flags.IntVar(&f.config.ClientCount, "client-count", 1, "number of client processes that share the rate")
 	flags.IntVar(&f.config.ClientIndex, "client-index", 0, "index of this client, from 0")
 	flags.StringVar(&f.startAt, "start-at", "", "common start `time` of all clients, in Unix seconds or RFC 3339")

@@ -31,6 +31,7 @@ import (
 const (
 	DefaultTimeout            = 10 * time.Second
 	DefaultPartSize           = 8 << 20
+	DefaultPartConcurrency    = 10 // As in the AWS CLI.
 	DefaultPreloadConcurrency = 64
 	DefaultMaximumConcurrency = 8192
 )
@@ -72,10 +73,11 @@ type Config struct {
 	// MaximumBytes ends a closed-loop step, or an open-loop run, when this client has sent that many
 	// object bytes in it. 0 means no limit.
 	MaximumBytes int64
-	// Timeout, SignedPayload and PartSize are as in s3client.Config.
-	Timeout       time.Duration
-	SignedPayload bool
-	PartSize      int64
+	// Timeout, SignedPayload, PartSize and PartConcurrency are as in s3client.Config.
+	Timeout         time.Duration
+	SignedPayload   bool
+	PartSize        int64
+	PartConcurrency int
 	// Seed determines keys and content. 0 derives it from Start, or chooses one at random. A seed must not
 	// be used twice on one bucket.
 	Seed uint64
@@ -102,8 +104,9 @@ func (c *Config) normalize() error {
 		return fmt.Errorf("client count %d needs a common start time", c.ClientCount)
 	case c.Search && (c.ClientCount > 1 || !c.isOpenLoop()):
 		return errors.New("a rate search needs an initial rate and one client; give many clients a list of steps")
-	case c.MaximumConcurrency < 0 || c.PreloadConcurrency < 0:
-		return fmt.Errorf("maximum concurrency %d and preload concurrency %d must not be negative", c.MaximumConcurrency, c.PreloadConcurrency)
+	case c.MaximumConcurrency < 0 || c.PreloadConcurrency < 0 || c.PartConcurrency < 0:
+		return fmt.Errorf("maximum concurrency %d, preload concurrency %d and part concurrency %d must not be negative",
+			c.MaximumConcurrency, c.PreloadConcurrency, c.PartConcurrency)
 	}
 	for _, step := range c.Steps {
 		if step.Duration < time.Second || step.Duration%time.Second != 0 {
@@ -158,6 +161,7 @@ func Run(ctx context.Context, config Config) (*result.Result, error) {
 		return nil, err
 	}
 	clientConfig.SignedPayload, clientConfig.PartSize = config.SignedPayload, cmp.Or(config.PartSize, DefaultPartSize)
+	clientConfig.PartConcurrency = cmp.Or(config.PartConcurrency, DefaultPartConcurrency)
 	r := &runner{config: config, clock: history.NewClock()}
 	if r.generator, err = workload.NewGenerator(config.Workload, config.Seed, config.ClientIndex, r.clock); err != nil {
 		return nil, err

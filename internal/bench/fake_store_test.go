@@ -52,12 +52,12 @@ type fakeStore struct {
 
 	mutex   sync.Mutex
 	objects map[string]fakeObject
-	// parts holds the concatenated parts of each upload ID.
-	parts map[string][]byte
+	// parts holds the parts of each upload ID, by ETag.
+	parts map[string]map[string][]byte
 }
 
 func newFakeStore(defect defect) *fakeStore {
-	return &fakeStore{defect: defect, objects: map[string]fakeObject{}, parts: map[string][]byte{}}
+	return &fakeStore{defect: defect, objects: map[string]fakeObject{}, parts: map[string]map[string][]byte{}}
 }
 
 // serve returns a target with one http and one https endpoint of handler.
@@ -100,13 +100,15 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		s.list(writer, query)
 	case query.Has("uploads"):
 		fmt.Fprintf(writer, "<InitiateMultipartUploadResult><UploadId>a+b/&amp;%d</UploadId></InitiateMultipartUploadResult>", len(s.parts))
-		s.parts[fmt.Sprint("a+b/&", len(s.parts))] = []byte{}
+		s.parts[fmt.Sprint("a+b/&", len(s.parts))] = map[string][]byte{}
 	case query.Has("uploadId") && s.parts[uploadID] == nil:
 		writeError(writer, http.StatusNotFound, "NoSuchUpload")
 	case query.Has("partNumber"):
-		s.parts[uploadID] = append(s.parts[uploadID], body...)
+		etag := "part" + query.Get("partNumber")
+		s.parts[uploadID][etag] = body
+		writer.Header().Set("ETag", etag)
 	case query.Has("uploadId"):
-		fmt.Fprintf(writer, "<CompleteMultipartUploadResult><ETag>&#34;%s&#34;</ETag></CompleteMultipartUploadResult>", s.put(key, s.parts[uploadID]))
+		fmt.Fprintf(writer, "<CompleteMultipartUploadResult><ETag>&#34;%s&#34;</ETag></CompleteMultipartUploadResult>", s.put(key, joinParts(s.parts[uploadID], body)))
 	case request.Method == http.MethodPut:
 		writer.Header().Set("ETag", strconv.Quote(s.put(key, body)))
 	case request.Method == http.MethodDelete:
@@ -117,6 +119,18 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	default:
 		s.get(writer, key)
 	}
+}
+
+// joinParts returns the parts that a CompleteMultipartUpload document names, in its order.
+func joinParts(parts map[string][]byte, document []byte) (body []byte) {
+	var completion struct {
+		ETags []string `xml:"Part>ETag"`
+	}
+	_ = xml.Unmarshal(document, &completion) // A malformed document gives a body that fails verification.
+	for _, etag := range completion.ETags {
+		body = append(body, parts[etag]...)
+	}
+	return body
 }
 
 func (s *fakeStore) put(key string, body []byte) (etag string) {

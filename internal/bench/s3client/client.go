@@ -35,6 +35,8 @@ type Config struct {
 	SignedPayload bool
 	// PartSize is the size of multipart parts. Larger objects use multipart upload; 0 disables it.
 	PartSize int64
+	// PartConcurrency is the number of parts that one upload has in flight; 0 means 1.
+	PartConcurrency int
 	// Dial opens connections. Nil means TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }

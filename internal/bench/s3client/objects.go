@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/history"
 )
@@ -39,17 +41,17 @@ func ComputeETag(seed uint64, size int64) uint64 {
 	return history.HashETag(hashPayload(md5.New(), seed, 0, size))
 }
 
-// putMultipart uploads the parts in sequence through one endpoint, and aborts the upload if a part fails.
+// putMultipart uploads the parts through one endpoint, and aborts the upload if a part fails.
 func (c *Client) putMultipart(target *endpoint, key string, seed uint64, size int64) reply {
 	result := c.send(target, &request{method: http.MethodPost, key: key, query: "uploads="})
 	uploadID, _ := findElement(result.document, "UploadId")
 	uploadQuery := "uploadId=" + escapeQueryValue(html.UnescapeString(uploadID))
-	var parts strings.Builder
-	for offset := int64(0); offset < size && result.Outcome == history.OK; offset += c.config.PartSize {
-		partNumber := offset/c.config.PartSize + 1
-		result = c.send(target, &request{method: http.MethodPut, key: key, query: fmt.Sprintf("partNumber=%d&%s", partNumber, uploadQuery),
-			seed: seed, offset: offset, size: min(c.config.PartSize, size-offset)})
-		fmt.Fprintf(&parts, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", partNumber, html.EscapeString(result.etag))
+	var parts []string
+	if result.Outcome == history.OK {
+		var failure *reply
+		if parts, failure = c.putParts(target, key, uploadQuery, seed, size); failure != nil {
+			result = *failure
+		}
 	}
 	if result.Outcome != history.OK {
 		if uploadID != "" && result.Status != 0 {
@@ -61,13 +63,37 @@ func (c *Client) putMultipart(target *endpoint, key string, seed uint64, size in
 		return result
 	}
 	result = c.send(target, &request{method: http.MethodPost, key: key, query: uploadQuery,
-		document: "<CompleteMultipartUpload>" + parts.String() + "</CompleteMultipartUpload>"})
+		document: "<CompleteMultipartUpload>" + strings.Join(parts, "") + "</CompleteMultipartUpload>"})
 	// CompleteMultipartUpload can report an error in the body of a 200 response.
 	etag, found := findElement(result.document, "ETag")
 	if result.etag = unescapeETag(etag); result.Outcome == history.OK && !found {
 		result.Outcome, result.Err = history.Unknown, errors.New("CompleteMultipartUpload returned no ETag")
 	}
 	return result
+}
+
+// putParts keeps Config.PartConcurrency parts in flight, and starts none after a failure. It returns the
+// <Part> elements in order, or the first failed reply.
+func (c *Client) putParts(target *endpoint, key, uploadQuery string, seed uint64, size int64) ([]string, *reply) {
+	parts := make([]string, (size+c.config.PartSize-1)/c.config.PartSize)
+	var failure atomic.Pointer[reply]
+	var startedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(max(c.config.PartConcurrency, 1), len(parts)) {
+		workers.Go(func() {
+			for number := startedCount.Add(1); number <= int64(len(parts)) && failure.Load() == nil; number = startedCount.Add(1) {
+				offset := (number - 1) * c.config.PartSize
+				result := c.send(target, &request{method: http.MethodPut, key: key, query: fmt.Sprintf("partNumber=%d&%s", number, uploadQuery),
+					seed: seed, offset: offset, size: min(c.config.PartSize, size-offset)})
+				if result.Outcome != history.OK {
+					failure.CompareAndSwap(nil, &result)
+				}
+				parts[number-1] = fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", number, html.EscapeString(result.etag))
+			}
+		})
+	}
+	workers.Wait()
+	return parts, failure.Load()
 }
 
 // Get reads an object and verifies that all of its bytes belong to one payload.
