@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/tcp"
 )
 
 // Environment is everything outside the process that a node uses.
@@ -40,13 +41,13 @@ type Environment struct {
 
 // LoadEnvironment returns the operating system's environment for a node of cluster.
 func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Logger) (environment Environment, err error) {
-	environment = Environment{IndexFS: vfs.Default, Now: time.Now, Logger: logger}
+	environment = Environment{Dial: tcp.Dial, IndexFS: vfs.Default, Now: time.Now, Logger: logger}
 	environment.Listen = func(address string) (net.Listener, error) {
 		if cluster.ListenHost != "" {
 			_, port, _ := net.SplitHostPort(address) // validated with the cluster file
 			address = net.JoinHostPort(cluster.ListenHost, port)
 		}
-		return net.Listen("tcp", address)
+		return tcp.Listen(address)
 	}
 	for _, directory := range self.Drives {
 		environment.Drives = append(environment.Drives, drivefs.OS(directory))

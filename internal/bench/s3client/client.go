@@ -19,6 +19,7 @@ import (
 
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/tcp"
 )
 
 // Config describes the service and how to send requests to it.
@@ -72,7 +73,7 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("%d endpoints and timeout %s: both must be positive", len(config.Endpoints), config.Timeout)
 	}
 	if config.Dial == nil {
-		config.Dial = new(net.Dialer).DialContext
+		config.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return tcp.Dial(ctx, address) }
 	}
 	client := &Client{
 		config: config,
