@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
@@ -51,9 +53,10 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	if report.ExtentCount = len(hasTooFewShards); err != nil || report.ExtentCount == 0 {
 		return report, err
 	}
+	extentIDs := slices.Sorted(maps.Keys(hasTooFewShards))
 	for cursor := []byte(nil); ; {
 		keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
-			keys, cursor, err = s.Index.ScanReferences(ctx, cursor, scanPageSize)
+			keys, cursor, err = s.Index.ScanReferences(ctx, cursor, scanPageSize, extentIDs...)
 			return keys, err
 		})
 		if err != nil {

@@ -66,6 +66,8 @@ const (
 	UnscrubbedExtents
 	// UncopiedExtents are sealed, not empty, and in a group with a move that they have not completed.
 	UncopiedExtents
+	// UnrecoverableExtents are sealed and marked unrecoverable, with an epoch at or below the collectable epoch.
+	UnrecoverableExtents
 )
 
 // ExtentQuery selects a page of extent rows in ID order.
@@ -86,6 +88,8 @@ type ExtentTable interface {
 	SealExtent(ctx context.Context, seal Seal) (*clusterpb.Extent, error)
 	// GetExtent returns ErrExtentNotFound for an extent that was deleted or never allocated.
 	GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
+	// GetExtents returns the rows of those of extentIDs that exist.
+	GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error)
 	// ListExtents returns fewer than query.Limit rows only at the end of the selection.
 	ListExtents(ctx context.Context, query ExtentQuery) ([]*clusterpb.Extent, error)
 	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and

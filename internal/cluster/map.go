@@ -45,12 +45,20 @@ func (m *Map) Apply(update *clusterpb.MapUpdate) (*Map, error) {
 	next.Drives = mergeEntities(m.Drives, update.Drives, (*clusterpb.Drive).GetId)
 	next.Groups = mergeEntities(m.Groups, update.Groups, (*clusterpb.Group).GetId)
 	next.Cells = mergeEntities(m.Cells, update.Cells, (*clusterpb.Cell).GetId)
-	next.Buckets = mergeEntities(m.Buckets, update.Buckets, (*clusterpb.Bucket).GetId)
-	next.AccessKeys = mergeEntities(m.AccessKeys, update.AccessKeys, (*clusterpb.AccessKey).GetId)
-	if len(update.Buckets) > 0 {
+	floor := next.Header.TombstoneFloor
+	if floor > m.Version { // m may have entities whose tombstones were dropped, and update has all others.
+		next.Buckets, next.AccessKeys = nil, nil
+	}
+	next.Buckets = mergeEntities(next.Buckets, update.Buckets, (*clusterpb.Bucket).GetId)
+	next.AccessKeys = mergeEntities(next.AccessKeys, update.AccessKeys, (*clusterpb.AccessKey).GetId)
+	if floor != m.Header.TombstoneFloor {
+		next.Buckets = dropTombstones(next.Buckets, floor, isBucketDeleted)
+		next.AccessKeys = dropTombstones(next.AccessKeys, floor, (*clusterpb.AccessKey).GetRevoked)
+	}
+	if len(update.Buckets) > 0 || floor != m.Header.TombstoneFloor {
 		next.bucketsByName = make(map[string]*clusterpb.Bucket, len(next.Buckets))
 		for _, bucket := range next.Buckets {
-			if bucket.State != clusterpb.Bucket_DELETED {
+			if !isBucketDeleted(bucket) {
 				next.bucketsByName[bucket.Name] = bucket
 			}
 		}
@@ -71,6 +79,9 @@ func (m *Map) BuildUpdate(baseVersion uint64) *clusterpb.MapUpdate {
 	update.Drives = selectModified(m.Drives, baseVersion)
 	update.Groups = selectModified(m.Groups, baseVersion)
 	update.Cells = selectModified(m.Cells, baseVersion)
+	if baseVersion < m.Header.TombstoneFloor {
+		baseVersion = 0
+	}
 	update.Buckets = selectModified(m.Buckets, baseVersion)
 	update.AccessKeys = selectModified(m.AccessKeys, baseVersion)
 	return update

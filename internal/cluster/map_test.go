@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -49,5 +51,37 @@ func TestGroupMaintainerSkipsFailedDrivesAndDownNodes(t *testing.T) {
 	})
 	if actual := clusterMap.GroupMaintainer(group); actual != 3 {
 		t.Errorf("maintainer is node %d, expected 3", actual)
+	}
+}
+
+func TestEveryBaseVersionReachesTheSameMapAfterTombstonesAreDropped(t *testing.T) {
+	history := []*Map{NewEmptyMap()}
+	current := history[0]
+	commit := func(update *clusterpb.MapUpdate) {
+		update.BaseVersion, update.Version = current.Version, current.Version+1
+		current = applyUpdate(t, current, update)
+		history = append(history, current)
+	}
+	for id := range uint64(5 * retainedTombstoneCount) {
+		for _, isDeleted := range []bool{false, id%10 != 0} {
+			bucket := &clusterpb.Bucket{Id: id, Name: fmt.Sprint(id), ModifiedVersion: current.Version + 1}
+			if isDeleted {
+				bucket.State = clusterpb.Bucket_DELETED
+			}
+			key := &clusterpb.AccessKey{Id: bucket.Name, Revoked: isDeleted, ModifiedVersion: bucket.ModifiedVersion}
+			commit(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}, AccessKeys: []*clusterpb.AccessKey{key}})
+		}
+		commit(&clusterpb.MapUpdate{Header: &clusterpb.Header{ModifiedVersion: current.Version + 1, TombstoneFloor: current.ChooseTombstoneFloor()}})
+	}
+	const liveCount = retainedTombstoneCount / 2
+	if count := len(current.Buckets) + len(current.AccessKeys); current.CountBuckets() != liveCount || count >= 2*liveCount+2*retainedTombstoneCount {
+		t.Fatalf("the map has %d buckets and keys, and %d live buckets, expected %d", count, current.CountBuckets(), liveCount)
+	}
+	for _, base := range history {
+		actual := applyUpdate(t, base, current.BuildUpdate(base.Version))
+		if !maps.Equal(actual.Buckets, current.Buckets) || !maps.Equal(actual.AccessKeys, current.AccessKeys) || !maps.Equal(actual.bucketsByName, current.bucketsByName) {
+			t.Fatalf("from version %d, the map has %d buckets and %d keys, expected %d and %d",
+				base.Version, len(actual.Buckets), len(actual.AccessKeys), len(current.Buckets), len(current.AccessKeys))
+		}
 	}
 }

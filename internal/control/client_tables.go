@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -62,7 +63,7 @@ func (c *Client) DeleteExtent(ctx context.Context, extentID uint64) error {
 
 // GetExtent implements cluster.ExtentTable.
 func (c *Client) GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
-	rows, err := c.readExtents(ctx, &controlpb.ExtentsRequest{ExtentId: extentID})
+	rows, err := c.GetExtents(ctx, []uint64{extentID})
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +71,19 @@ func (c *Client) GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Ext
 		return nil, fmt.Errorf("extent %016x: %w", extentID, cluster.ErrExtentNotFound)
 	}
 	return rows[0], nil
+}
+
+// GetExtents implements cluster.ExtentTable.
+func (c *Client) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	var rows []*clusterpb.Extent
+	for chunk := range slices.Chunk(extentIDs, maxExtentsPerPage) {
+		page, err := c.readExtents(ctx, &controlpb.ExtentsRequest{ExtentIds: chunk})
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, page...)
+	}
+	return rows, nil
 }
 
 // ListExtents implements cluster.ExtentTable.
@@ -107,7 +121,8 @@ func (c *Client) CreateBucket(ctx context.Context, name, owner string) (*cluster
 	if err != nil {
 		return nil, err
 	}
-	return c.Map().Buckets[result.CreatedBucketId], nil
+	// Another client may have deleted the bucket already, and the map may have dropped it.
+	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: name, Owner: owner, State: clusterpb.Bucket_DELETED}), nil
 }
 
 // MarkBucketDeleted implements cluster.BucketTable. A bucket that is already deleted is not an error.

@@ -27,6 +27,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		header.ControlNodes = schedule.PlanControlVoters(observation)
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)
+			header.TombstoneFloor = observation.Map.ChooseTombstoneFloor()
 		}
 		change := &clusterpb.MapUpdate{
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),

@@ -130,23 +130,28 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 
 func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
 	filter := cluster.ExtentFilter(request.Filter)
-	if filter > cluster.UncopiedExtents || request.Limit > maxExtentsPerPage {
-		return nil, fmt.Errorf("list extents with filter %d and limit %d: %w", filter, request.Limit, ErrInvalidRequest)
+	if filter > cluster.UnrecoverableExtents || request.Limit > maxExtentsPerPage || len(request.ExtentIds) > maxExtentsPerPage {
+		return nil, fmt.Errorf("list extents with filter %d, limit %d and %d IDs: %w", filter, request.Limit, len(request.ExtentIds), ErrInvalidRequest)
 	}
 	response := &controlpb.ExtentsResponse{}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
 		response.MapVersion = lister.Map.Version
-		if request.ExtentId == 0 {
+		if len(request.ExtentIds) == 0 {
 			response.Extents, err = lister.ListExtents(cluster.ExtentQuery{
 				GroupIDs: request.GroupIds, Filter: filter, AfterID: request.AfterId, Limit: int(request.Limit),
 			})
 			return err
 		}
-		row, err := state.ReadExtent(lister.Reader, request.ExtentId)
-		if row != nil {
-			response.Extents = append(response.Extents, row)
+		for _, extentID := range request.ExtentIds {
+			row, err := state.ReadExtent(lister.Reader, extentID)
+			if err != nil {
+				return err
+			}
+			if row != nil {
+				response.Extents = append(response.Extents, row)
+			}
 		}
-		return err
+		return nil
 	})
 	return response, err
 }

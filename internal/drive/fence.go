@@ -1,11 +1,47 @@
 package drive
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/rpc"
 )
+
+// handleFenceGroup fences a drive. For one that is not open, the node's map takes the place of the
+// superblock: checkMapGeneration enforces it if the drive returns to this process, and a later process
+// reads the committed map before it opens any drive.
+func (s *Service) handleFenceGroup(ctx context.Context, request *drivepb.GroupRequest) (*rpc.Empty, error) {
+	// The map must have the generation before the drive is seen closed, because it can open at any time.
+	isInMap := func() bool {
+		return s.config.Source.Map().Groups[request.GroupId].GetGeneration() >= request.Generation
+	}
+	wasInMap := isInMap()
+	target, err := s.findDrive(request.DriveId)
+	switch {
+	case err == nil && !target.isQuiescent():
+		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation)
+	case wasInMap:
+		return &rpc.Empty{}, nil
+	}
+	if _, err := s.config.Source.RefreshMap(ctx); err != nil || !isInMap() {
+		return nil, errors.Join(fmt.Errorf("%w: drive %016x is closed, and the map lacks generation %d of group %d",
+			ErrUnavailable, request.DriveId, request.Generation, request.GroupId), err)
+	}
+	return s.handleFenceGroup(ctx, request)
+}
+
+// checkMapGeneration rejects a request whose generation is below that of the node's map. The caller has
+// already found the drive.
+func (s *Service) checkMapGeneration(groupID uint32, generation uint64) error {
+	if current := s.config.Source.Map().Groups[groupID].GetGeneration(); generation < current {
+		return fmt.Errorf("%w: generation %d of group %d is below the map's %d", ErrFenced, generation, groupID, current)
+	}
+	return nil
+}
 
 // checkFencesLocked decides whether an append is admitted. A fence is set under the same mutex and
 // then queues behind the admitted appends, so each append is either rejected or awaited.

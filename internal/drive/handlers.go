@@ -91,11 +91,12 @@ func (s *Service) registerHandlers() {
 		return &drivepb.FileLength{BlockCount: blockCount}, rpc.Payload{}, err
 	})
 	handleShardMethod(s, trimMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
+		if err := s.checkMapGeneration(call.key.groupID(), call.Generation); err != nil && call.Generation != 0 {
+			return nil, rpc.Payload{}, err
+		}
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount, call.Generation)
 	})
-	handleGroupMethod(s, fenceGroupMethod, func(target *drive, request *drivepb.GroupRequest) (*rpc.Empty, error) {
-		return &rpc.Empty{}, target.fenceGroup(request.GroupId, request.Generation)
-	})
+	fenceGroupMethod.Handle(s.config.Transport, s.handleFenceGroup)
 	handleGroupMethod(s, listShardFilesMethod, func(target *drive, request *drivepb.GroupRequest) (*drivepb.ShardFileList, error) {
 		files, err := target.listShardFiles(request.GroupId)
 		return &drivepb.ShardFileList{Files: files}, err
@@ -117,6 +118,9 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		}
 	}
 	call, err := s.resolveShardCall(request, serverCall.Payload)
+	if err == nil {
+		err = s.checkMapGeneration(call.key.groupID(), call.Generation)
+	}
 	if err != nil {
 		done(err)
 		return

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -45,36 +47,39 @@ type Config struct {
 type Service struct {
 	environment
 	directories []*directory
-	stop        chan struct{}
+	stop        context.CancelFunc
 
 	mutex    sync.RWMutex
 	drives   map[uint64]*drive
 	isClosed bool
 }
 
-// NewService registers the RPC handlers. It opens the drives, and formats the empty ones, as soon as
-// config.Source has a map, because that tells it which cluster the node belongs to; if Source has one
-// already, they are open when it returns. A bad directory is reported, and is never an error.
+// NewService registers the RPC handlers. It opens the drives, and formats the empty ones, once
+// config.Source has read the committed map, which names the cluster and holds the fences that were
+// acknowledged for closed drives. If Source has a map already and control answers, the drives are open
+// when it returns. A bad directory is reported, and is never an error.
 func NewService(config Config) *Service {
 	config.MaxOpenFiles = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
 		environment: environment{config: config, metrics: newMetrics(config.Registerer)},
-		stop:        make(chan struct{}), drives: map[uint64]*drive{},
+		stop:        stop, drives: map[uint64]*drive{},
 	}
 	for _, filesystem := range config.Directories {
 		s.directories = append(s.directories, &directory{service: s, filesystem: filesystem})
 	}
 	s.registerHandlers()
-	if config.Source.Map().Version > 0 {
-		s.waitForChecks(s.startChecks())
+	hasMap, opened := config.Source.Map().Version > 0, make(chan struct{})
+	s.goroutines.Go(func() { s.monitorDirectories(ctx, opened) })
+	if hasMap {
+		waitForChecks(opened)
 	}
-	s.goroutines.Go(s.monitorDirectories)
 	return s
 }
 
 // waitForChecks waits for one CheckInterval at most, because a drive may hang.
-func (s *Service) waitForChecks(finished []<-chan struct{}) {
+func waitForChecks(finished ...<-chan struct{}) {
 	timeout := time.NewTimer(CheckInterval)
 	defer timeout.Stop()
 	for _, channel := range finished {
@@ -86,22 +91,34 @@ func (s *Service) waitForChecks(finished []<-chan struct{}) {
 	}
 }
 
-func (s *Service) monitorDirectories() {
-	for changed := s.config.Source.MapChanged(); s.config.Source.Map().Version == 0; changed = s.config.Source.MapChanged() {
-		select {
-		case <-changed:
-		case <-s.stop:
-			return
-		}
+// monitorDirectories closes opened after the first check of the directories.
+func (s *Service) monitorDirectories(ctx context.Context, opened chan<- struct{}) {
+	if !s.waitForCommittedMap(ctx) {
+		return
 	}
 	ticker := time.NewTicker(CheckInterval)
 	defer ticker.Stop()
+	waitForChecks(s.startChecks()...)
+	close(opened)
 	for {
-		s.startChecks()
 		select {
 		case <-ticker.C:
-		case <-s.stop:
+			s.startChecks()
+		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// waitForCommittedMap returns false if ctx ends first.
+func (s *Service) waitForCommittedMap(ctx context.Context) bool {
+	for {
+		changed := s.config.Source.MapChanged()
+		if m, err := s.config.Source.RefreshMap(ctx); err == nil && m.Version > 0 {
+			return true
+		}
+		if !timing.WaitForWakeup(ctx, CheckInterval, changed) {
+			return false
 		}
 	}
 }
@@ -152,10 +169,8 @@ func (s *Service) addDrive(opened *drive) error {
 // Close the transport first, which waits for running reads.
 func (s *Service) Close() {
 	s.mutex.Lock()
-	if !s.isClosed {
-		s.isClosed = true
-		close(s.stop)
-	}
+	s.isClosed = true
+	s.stop()
 	for _, opened := range s.drives {
 		_ = opened.fail(errServiceClosed)
 	}

@@ -231,6 +231,55 @@ func TestFencesCoverExtentsWithoutFileAndSurvivePowerLossAndDeletion(t *testing.
 	}
 }
 
+// delayedSource has an old map until control answers.
+type delayedSource struct {
+	cluster.Source
+	old      *cluster.Map
+	answered chan struct{}
+}
+
+func (s delayedSource) Map() *cluster.Map {
+	select {
+	case <-s.answered:
+		return s.Source.Map()
+	default:
+		return s.old
+	}
+}
+
+func (s delayedSource) RefreshMap(ctx context.Context) (*cluster.Map, error) {
+	select {
+	case <-s.answered:
+		return s.Source.Map(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestGroupFenceOfFailedDriveHoldsWhenTheDriveReturns(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.countSyncs(syscall.EIO)
+		f.requireError(f.appendBlocks(0, 1), drive.ErrUnavailable)
+		time.Sleep(10 * time.Second)
+		f.requireError(f.Client.FenceGroup(f.Context(), f.shard.Address, 1, 2), drive.ErrUnavailable) // The map has generation 1.
+		source := delayedSource{f.Source, f.Source.Map(), make(chan struct{})}
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 1, Generation: 2}}})
+		f.requireError(f.Client.FenceGroup(f.Context(), f.shard.Address, 1, 2), nil)
+
+		f.node.Stop()
+		f.node.Memory.InjectErrors(nil)
+		f.node.Transport = f.Network.NewTransport(f.T, f.node.ID)
+		f.node.Service = drive.NewService(drive.Config{Transport: f.node.Transport, Source: source, Directories: []drivefs.FS{f.node.Memory}})
+		time.Sleep(10 * time.Second)
+		f.requireError(f.appendBlocks(0, 1), drive.ErrUnavailable)
+		close(source.answered)
+		time.Sleep(10 * time.Second)
+		f.requireError(f.appendBlocks(0, 1), drive.ErrFenced)
+		f.requireError(f.Client.DeleteStale(f.Context(), f.shard, 1), drive.ErrFenced)
+		f.requireError(<-f.startAppend(f.selectExtent(1, 2), 2, 0, 1), nil)
+	})
+}
+
 func TestFenceWaitsForAppendsInProgress(t *testing.T) {
 	for name, fence := range map[string]func(*fixture) error{
 		"extent": func(f *fixture) error { _, err := f.Client.FenceExtent(f.Context(), f.shard, 1); return err },

@@ -15,6 +15,8 @@ import (
 
 const (
 	auditPageSize = 1000
+	// partPageSize is the number of parts read at once from an upload that is too large for a page of keys.
+	partPageSize = 100
 	// maxCachedExtents bounds the extent rows that one audit remembers.
 	maxCachedExtents = 100_000
 	// maxReportedEntries bounds AuditReport.Dangling.
@@ -45,7 +47,7 @@ func Audit(ctx context.Context, indexClient *index.Client, table cluster.ExtentT
 	audit := auditPass{index: indexClient, table: table, extents: map[uint64]*clusterpb.Extent{}}
 	for cursor := startKey; ; {
 		var err error
-		if cursor, err = callWithTimeout(ctx, func(ctx context.Context) ([]byte, error) { return audit.checkPage(ctx, cursor) }); err != nil {
+		if cursor, err = audit.checkPage(ctx, cursor); err != nil {
 			return audit.report, err
 		}
 		if cursor == nil || (len(endKey) > 0 && bytes.Compare(cursor, endKey) >= 0) {
@@ -62,15 +64,19 @@ type auditPass struct {
 }
 
 func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []byte, err error) {
-	keys, nextCursor, err := a.index.ScanReferences(ctx, cursor, auditPageSize)
+	keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
+		if keys, nextCursor, err = a.index.ScanReferences(ctx, cursor, auditPageSize); err != nil {
+			return nil, fmt.Errorf("scan the index from key %x: %w", cursor, err)
+		}
+		return keys, a.checkKeys(ctx, keys...)
+	})
 	if err != nil {
-		return nil, fmt.Errorf("scan the index from key %x: %w", cursor, err)
+		return nil, err
 	}
+	a.report.KeyCount += uint64(len(keys))
 	for _, key := range keys {
-		a.report.KeyCount++
-		for _, locator := range key.Locators {
-			a.report.ReferencedBytes += uint64(locator.Length)
-			if err := a.checkLocator(ctx, key, locator); err != nil {
+		for i := 0; key.PartsOmitted && i < len(key.Uploads); i++ {
+			if err := a.checkUpload(ctx, key, key.Uploads[i].UploadId); err != nil {
 				return nil, err
 			}
 		}
@@ -78,18 +84,78 @@ func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []
 	return nextCursor, nil
 }
 
+// checkUpload checks the parts of an upload page by page. The upload may end meanwhile.
+func (a *auditPass) checkUpload(ctx context.Context, key *indexpb.KeyReferences, uploadID []byte) error {
+	for afterPartNumber := uint32(0); ; {
+		parts, err := callWithTimeout(ctx, func(ctx context.Context) ([]*indexpb.Part, error) {
+			_, parts, err := a.index.GetUpload(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, uploadID, afterPartNumber, partPageSize)
+			if err != nil {
+				return nil, fmt.Errorf("read the parts of key %q after number %d: %w", key.Key, afterPartNumber, err)
+			}
+			page := &indexpb.KeyReferences{BucketId: key.BucketId, Key: key.Key}
+			for _, part := range parts {
+				page.Locators = append(page.Locators, part.Locators...)
+			}
+			return parts, a.checkKeys(ctx, page)
+		})
+		if errors.Is(err, index.ErrNoSuchUpload) || errors.Is(err, index.ErrBucketDeleted) {
+			return nil
+		}
+		if err != nil || len(parts) < partPageSize {
+			return err
+		}
+		afterPartNumber = parts[len(parts)-1].Number
+	}
+}
+
+func (a *auditPass) checkKeys(ctx context.Context, keys ...*indexpb.KeyReferences) error {
+	if err := a.loadExtents(ctx, keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		for _, locator := range key.Locators {
+			a.report.ReferencedBytes += uint64(locator.Length)
+			if err := a.checkLocator(ctx, key, locator); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// loadExtents reads, with one call, the rows that keys refer to and that are not cached. Neighboring
+// keys are rarely in one extent.
+func (a *auditPass) loadExtents(ctx context.Context, keys []*indexpb.KeyReferences) error {
+	if len(a.extents) >= maxCachedExtents {
+		clear(a.extents)
+	}
+	var extentIDs []uint64
+	for _, key := range keys {
+		for _, locator := range key.Locators {
+			if _, isCached := a.extents[locator.ExtentId]; !isCached {
+				a.extents[locator.ExtentId], extentIDs = nil, append(extentIDs, locator.ExtentId)
+			}
+		}
+	}
+	rows, err := a.table.GetExtents(ctx, extentIDs)
+	if err != nil {
+		return fmt.Errorf("read %d extents: %w", len(extentIDs), err)
+	}
+	for _, row := range rows {
+		a.extents[row.Id] = row
+	}
+	return nil
+}
+
 // checkLocator reports locator if it is still in the index after its extent was found defective.
 // An extent never recovers from those defects, so this order excludes a concurrent rewrite.
 func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences, locator *clusterpb.Locator) error {
-	row, err := a.getExtent(ctx, locator.ExtentId)
-	if err != nil {
-		return err
-	}
+	row := a.extents[locator.ExtentId]
 	reason := describeDefect(row, locator)
 	if reason == "" {
 		return nil
 	}
-	references, err := a.index.GetReferences(ctx, []index.Key{{BucketID: key.BucketId, Name: key.Key}})
+	references, err := a.index.GetReferences(ctx, []index.Key{{BucketID: key.BucketId, Name: key.Key}}, locator.ExtentId)
 	if err != nil || !slices.ContainsFunc(references[0].Locators, locator.EqualVT) {
 		return err
 	}
@@ -101,21 +167,6 @@ func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences
 		a.report.Dangling = append(a.report.Dangling, entry)
 	}
 	return nil
-}
-
-func (a *auditPass) getExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
-	if row, ok := a.extents[extentID]; ok {
-		return row, nil
-	}
-	row, err := a.table.GetExtent(ctx, extentID)
-	if err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
-		return nil, fmt.Errorf("read extent %x: %w", extentID, err)
-	}
-	if len(a.extents) == maxCachedExtents {
-		clear(a.extents)
-	}
-	a.extents[extentID] = row
-	return row, nil
 }
 
 // describeDefect returns why row does not hold locator's record, or "" if it may.

@@ -42,7 +42,10 @@ const (
 	PointAfterDelete      fault.Point = "gc.after_delete"
 )
 
-// FaultPoints lists the points that this package reaches.
+// PointBeforeSearch precedes a scan of the whole index. Only an unrecoverable extent leads to it.
+const PointBeforeSearch fault.Point = "gc.before_search"
+
+// FaultPoints lists the points that the collection of readable extents reaches.
 var FaultPoints = []fault.Point{
 	PointAfterFloor, PointBeforeRelocate, PointAfterRelocate, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,
 }
@@ -88,6 +91,7 @@ func Start(config Config) *Collector {
 	c := &Collector{config: config, metrics: newMetrics(config.Registerer), cancel: cancel}
 	c.workers.Go(func() { c.runCollection(ctx) })
 	c.workers.Go(func() { c.runAudits(ctx) })
+	c.workers.Go(func() { c.runSearches(ctx) })
 	return c
 }
 
@@ -153,7 +157,7 @@ func (c *Collector) collectGroups(ctx context.Context, groupIDs []uint32) error 
 }
 
 func (c *Collector) collectExtent(ctx context.Context, row *clusterpb.Extent) error {
-	if row.State == clusterpb.Extent_SEALED {
+	if row.State == clusterpb.Extent_SEALED && !row.Unrecoverable {
 		var err error
 		if row, err = c.reclaimRecords(ctx, row); err != nil {
 			return err

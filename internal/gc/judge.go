@@ -24,9 +24,6 @@ type usage struct {
 // reclaimRecords judges a sealed extent, rewrites its referenced records if it is mostly garbage
 // or lacks a site, and quarantines it if nothing refers to it. It returns the updated row.
 func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
-	if row.Unrecoverable {
-		return c.reclaimUnrecoverable(ctx, row)
-	}
 	clusterMap := c.config.Source.Map()
 	settings := clusterMap.Settings()
 	canRewrite := hasWritableGroup(clusterMap)
@@ -48,9 +45,6 @@ func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (
 			return nil, err
 		}
 	}
-	if measured.referencedBytes == 0 {
-		c.config.Hook.Reach(PointBeforeQuarantine)
-	}
 	return c.recordUsage(ctx, row, measured)
 }
 
@@ -58,7 +52,7 @@ func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (
 func hasWritableGroup(clusterMap *cluster.Map) bool {
 	for _, group := range clusterMap.Groups {
 		online := clusterMap.FindOnlineSlots(group)
-		if group.State == clusterpb.Group_ACTIVE && erasure.DefaultGeometry(len(group.DriveIds)).IsDurable(online) {
+		if cluster.AcceptsExtents(group) && erasure.DefaultGeometry(len(group.DriveIds)).IsDurable(online) {
 			return true
 		}
 	}
@@ -67,6 +61,9 @@ func hasWritableGroup(clusterMap *cluster.Map) bool {
 
 // recordUsage stores measured, keeping the garbage hints that arrived since row was read.
 func (c *Collector) recordUsage(ctx context.Context, row *clusterpb.Extent, measured usage) (*clusterpb.Extent, error) {
+	if measured.referencedBytes == 0 {
+		c.config.Hook.Reach(PointBeforeQuarantine)
+	}
 	c.metrics.judgedExtents.Inc()
 	return cluster.ModifyExtent(ctx, c.config.Table, row, func(current *clusterpb.Extent) bool {
 		if current.State != clusterpb.Extent_SEALED {
@@ -116,8 +113,8 @@ func (c *Collector) judgeExtent(ctx context.Context, row *clusterpb.Extent, visi
 	return measured, err
 }
 
-// selectReferenced returns the entries that are not proved unreferenced. A referenced record needs
-// no proof, so the floor is raised only on the ranges of the others.
+// selectReferenced returns those of one extent's entries, of which there is at least one, that are not
+// proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
 func (c *Collector) selectReferenced(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) ([]extent.DirectoryEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -140,7 +137,8 @@ func (c *Collector) selectReferenced(ctx context.Context, entries []extent.Direc
 // classifyEntries reads the index once. An entry in neither result is proved unreferenced.
 func (c *Collector) classifyEntries(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) (referenced, undecided []extent.DirectoryEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
-	references, err := c.config.Index.GetReferences(ctx, keys)
+	// Without the filter, the parts of an upload can exceed a message.
+	references, err := c.config.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read references of %d keys: %w", len(keys), err)
 	}

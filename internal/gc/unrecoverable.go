@@ -1,71 +1,136 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/timing"
 )
 
-// reclaimUnrecoverable is reclaimRecords for an extent with a stripe that cannot be decoded, whose
-// directory therefore cannot name its keys. Faults within P1 produce one: recovery keeps a stripe
-// that was never acknowledged because it is decodable, and a site is lost before repair completes
-// it. The proof then needs a scan of the whole index.
-//
-// The records that can be read are moved out. If others are referenced, the extent stays.
-func (c *Collector) reclaimUnrecoverable(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
-	ageMs := c.config.Now().UnixMilli() - row.JudgedMs
-	if row.GarbageBytes == 0 && ageMs >= 0 && ageMs < c.config.Source.Map().Settings().AuditPeriodMs {
-		return row, nil
-	}
-	if err := c.config.Index.RaiseEpochFloorEverywhere(ctx, row.Epoch+1); err != nil {
-		return nil, fmt.Errorf("raise every epoch floor to %d: %w", row.Epoch+1, err)
-	}
-	c.config.Hook.Reach(PointAfterFloor)
-	referenced, err := c.searchIndex(ctx, row.Id)
-	if err != nil {
-		return nil, err
-	}
-	var measured usage
-	for _, entry := range referenced {
-		if err := c.rewriteRecord(ctx, entry); err != nil && !errors.Is(err, extent.ErrCorrupt) {
-			return nil, fmt.Errorf("rewrite a record of key %q in bucket %d: %w", entry.Key, entry.BucketID, err)
+const (
+	// searchPageSize is the number of keys that an index store examines for one request.
+	searchPageSize = 16384
+	// maxSearchedExtents bounds the extent IDs that each of those requests carries.
+	maxSearchedExtents = 16384
+	// searchPauseFactor times the duration of a search separates it from the next one.
+	searchPauseFactor = 4
+	// concurrentEvacuations bounds the records that are in memory.
+	concurrentEvacuations = 8
+)
+
+// runSearches collects the extents with a stripe that cannot be decoded, whose directory therefore
+// cannot name its keys. Faults within P1 produce one: recovery keeps a stripe that was never
+// acknowledged because it is decodable, and a site is lost before repair completes it. The proof then
+// needs a scan of the whole index, so one node makes one scan for all such extents of the cluster.
+func (c *Collector) runSearches(ctx context.Context) {
+	for c.waitForInterval(ctx) {
+		if slices.Index(listAuditors(c.config.Source.Map()), c.config.NodeID) != 0 {
+			continue
 		}
+		rows, err := callWithTimeout(ctx, c.listDueUnrecoverable)
+		if err == nil && len(rows) > 0 {
+			start := time.Now()
+			err = c.reclaimUnrecoverable(ctx, rows)
+			timing.Sleep(ctx, searchPauseFactor*time.Since(start))
+		}
+		c.logFailure(ctx, "search the index for unrecoverable extents", err)
 	}
-	// No other key can gain a reference: the floors are raised, and locators never cross keys.
-	if referenced, err = c.selectReferenced(ctx, referenced, row.Epoch); err != nil {
-		return nil, err
-	}
-	for _, entry := range referenced {
-		measured.referencedBytes += uint64(entry.Locator.Length)
-	}
-	if measured.recordBytes = measured.referencedBytes; measured.referencedBytes == 0 {
-		c.config.Hook.Reach(PointBeforeQuarantine)
-	}
-	return c.recordUsage(ctx, row, measured)
 }
 
-// searchIndex returns every record of an extent that the index refers to, or an error.
-func (c *Collector) searchIndex(ctx context.Context, extentID uint64) (entries []extent.DirectoryEntry, err error) {
-	for cursor := []byte(nil); ; {
-		cursor, err = callWithTimeout(ctx, func(ctx context.Context) ([]byte, error) {
-			keys, nextCursor, err := c.config.Index.ScanReferences(ctx, cursor, auditPageSize)
-			for _, key := range keys {
-				for _, locator := range key.Locators {
-					if locator.ExtentId == extentID {
-						entries = append(entries, extent.DirectoryEntry{Owner: extent.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
-					}
-				}
-			}
-			return nextCursor, err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("search the index for references: %w", err)
+// listDueUnrecoverable returns, by ID, the unrecoverable extents that have new garbage or were not
+// judged within the audit period.
+func (c *Collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clusterpb.Extent, error) {
+	clusterMap, rows := c.config.Source.Map(), map[uint64]*clusterpb.Extent{}
+	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
+	return rows, cluster.VisitExtents(ctx, c.config.Table, query, func(row *clusterpb.Extent) error {
+		ageMs := c.config.Now().UnixMilli() - row.JudgedMs
+		if (row.GarbageBytes > 0 || ageMs < 0 || ageMs >= clusterMap.Settings().AuditPeriodMs) && len(rows) < maxSearchedExtents {
+			rows[row.Id] = row
 		}
-		if cursor == nil {
-			return entries, nil
+		return nil
+	})
+}
+
+// reclaimUnrecoverable moves the readable records out of the extents, and quarantines those that no
+// other record refers to. Once the floors are raised, no key can gain a reference to them: locators
+// never cross keys.
+func (c *Collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*clusterpb.Extent) error {
+	var floor uint64
+	for _, row := range rows {
+		floor = max(floor, row.Epoch+1)
+	}
+	floorContext, cancel := context.WithTimeout(ctx, extentTimeout)
+	defer cancel()
+	if err := c.config.Index.RaiseEpochFloorEverywhere(floorContext, floor); err != nil {
+		return fmt.Errorf("raise every epoch floor to %d: %w", floor, err)
+	}
+	c.config.Hook.Reach(PointAfterFloor)
+	c.config.Hook.Reach(PointBeforeSearch)
+	remainingBytes, failures := map[uint64]uint64{}, map[uint64]error{}
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(concurrentEvacuations)
+	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry extent.DirectoryEntry) {
+		workers.Go(func() error {
+			row := rows[entry.Locator.ExtentId]
+			byteCount, err := c.evacuateRecord(ctx, entry, row.Epoch)
+			mutex.Lock()
+			defer mutex.Unlock()
+			remainingBytes[row.Id], failures[row.Id] = remainingBytes[row.Id]+byteCount, cmp.Or(failures[row.Id], err)
+			return nil
+		})
+	})
+	if err := errors.Join(err, workers.Wait()); err != nil {
+		return err
+	}
+	for extentID, row := range rows {
+		if failures[extentID] == nil {
+			_, failures[extentID] = callWithTimeout(ctx, func(ctx context.Context) (*clusterpb.Extent, error) {
+				return c.recordUsage(ctx, row, usage{recordBytes: remainingBytes[extentID], referencedBytes: remainingBytes[extentID]})
+			})
+		}
+	}
+	return errors.Join(slices.Collect(maps.Values(failures))...)
+}
+
+// evacuateRecord rewrites a record if it is readable, and returns its bytes if it is still referenced.
+func (c *Collector) evacuateRecord(ctx context.Context, entry extent.DirectoryEntry, epoch uint64) (uint64, error) {
+	if err := c.rewriteRecord(ctx, entry); err != nil && !errors.Is(err, extent.ErrCorrupt) {
+		return 0, fmt.Errorf("rewrite a record of key %q in bucket %d: %w", entry.Key, entry.BucketID, err)
+	}
+	if referenced, err := c.selectReferenced(ctx, []extent.DirectoryEntry{entry}, epoch); err != nil || len(referenced) == 0 {
+		return 0, err
+	}
+	return uint64(entry.Locator.Length), nil
+}
+
+// searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.
+// Only a page has a timeout, because the whole scan can take hours.
+func (c *Collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(extent.DirectoryEntry)) error {
+	for cursor := []byte(nil); ; {
+		pageContext, cancel := context.WithTimeout(ctx, extentTimeout)
+		keys, nextCursor, err := c.config.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
+		if cancel(); err != nil {
+			return fmt.Errorf("search the index from key %x: %w", cursor, err)
+		}
+		for _, key := range keys {
+			for _, locator := range key.Locators {
+				visit(extent.DirectoryEntry{Owner: extent.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
+			}
+		}
+		if cursor = nextCursor; cursor == nil {
+			return nil
 		}
 	}
 }

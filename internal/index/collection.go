@@ -38,14 +38,16 @@ type References struct {
 	EpochFloor uint64
 }
 
-// GetReferences returns one value per key, or an error. A deleted bucket is not an error.
-func (c *Client) GetReferences(ctx context.Context, keys []Key) ([]References, error) {
+// GetReferences returns one value per key, or an error. A deleted bucket is not an error. If
+// extentIDs, which is sorted, is not empty, only the locators in those extents are returned. All
+// locators of a key can exceed a message.
+func (c *Client) GetReferences(ctx context.Context, keys []Key, extentIDs ...uint64) ([]References, error) {
 	const maxConcurrentReads = 4096
 	references := make([]References, 0, len(keys))
 	for chunk := range slices.Chunk(keys, maxConcurrentReads) {
 		operations := make([]*operation, len(chunk))
 		for i, key := range chunk {
-			read := &indexpb.Read{Kind: indexpb.Read_REFERENCES, Key: key.encode()}
+			read := &indexpb.Read{Kind: indexpb.Read_REFERENCES, Key: key.encode(), ExtentIds: extentIDs}
 			operations[i] = &operation{key: read.Key, read: read}
 		}
 		if err := c.execute(ctx, operations...); err != nil {
@@ -63,8 +65,9 @@ func (c *Client) GetReferences(ctx context.Context, keys []Key) ([]References, e
 
 // ScanReferences returns, in order, about limit keys that have rows, from cursor on, and the
 // next cursor. The first cursor is nil, and so is the one after the last page. A page can be empty.
-func (c *Client) ScanReferences(ctx context.Context, cursor []byte, limit int) (keys []*indexpb.KeyReferences, nextCursor []byte, err error) {
-	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_SCAN_REFERENCES, Key: cursor, Limit: uint32(limit)})
+// If extentIDs, which is sorted, is not empty, the page has only the keys and locators that refer to those extents.
+func (c *Client) ScanReferences(ctx context.Context, cursor []byte, limit int, extentIDs ...uint64) (keys []*indexpb.KeyReferences, nextCursor []byte, err error) {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_SCAN_REFERENCES, Key: cursor, Limit: uint32(limit), ExtentIds: extentIDs})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -111,8 +111,11 @@ func (s *Store) mutateIndex(ctx context.Context, bucketID uint64, mutate func(ct
 // deletion final.
 func (s *Store) finishBucketDeletion(ctx context.Context, bucketID uint64) error {
 	clusterMap, err := s.config.Source.RefreshMap(ctx)
-	if err != nil || clusterMap.Buckets[bucketID].GetState() == clusterpb.Bucket_DELETED {
+	if err != nil {
 		return err
+	}
+	if bucket := clusterMap.Buckets[bucketID]; bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
+		return nil
 	}
 	return s.DeleteBucket(ctx, bucketID)
 }

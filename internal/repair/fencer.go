@@ -28,8 +28,8 @@ func NewGroupFencer(drives *drive.Client, source cluster.Source) *GroupFencer {
 	return &GroupFencer{drives: drives, source: source}
 }
 
-// FenceGroup fences every reachable drive of group at group.Generation. It returns nil only if no append
-// of an older generation can be acknowledged any more, even if one drive loses its fence.
+// FenceGroup fences every drive of group whose node is reachable at group.Generation. It returns nil only
+// if no append of an older generation can be acknowledged any more, even if one drive loses its fence.
 func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()

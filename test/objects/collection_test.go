@@ -2,8 +2,10 @@ package objects
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -237,6 +240,63 @@ func TestDeletedBucketReleasesIncompleteUploads(t *testing.T) {
 	})
 }
 
+// corruptStripe flips a bit in every unit of the stripe of locator.
+func (f *fixture) corruptStripe(locator *clusterpb.Locator) {
+	time.Sleep(time.Second)
+	for _, index := range f.ListNodes() {
+		for slot := range 12 { // Each drive has the file of one slot.
+			_ = f.Disks(index).Drives[0].FlipBit(drive.ShardFilePath(locator.ExtentId, slot), int64(locator.StripeBlock)*drive.BlockSize+500)
+		}
+	}
+}
+
+func TestUnrecoverableExtentsShareOneScanOfTheIndex(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		var damaged []*clusterpb.Locator
+		for gatewayIndex := range 6 {
+			key := fmt.Sprint("lost", gatewayIndex)
+			requireError(t, f.putThrough(f.Node(gatewayIndex).Store, key, generateBytes(1, 1000)), nil)
+			damaged = append(damaged, f.getFirstLocator(key))
+		}
+		f.waitUntilCollected()
+		f.setCollectionInterval(time.Hour)
+		for _, locator := range damaged {
+			f.corruptStripe(locator)
+			f.Node(0).Control.ReportDamage(locator.ExtentId, 1)
+		}
+		waitForRows := func(isExpected func(*clusterpb.Extent) bool) {
+			for _, locator := range damaged {
+				f.WaitUntil(func() error {
+					if row, err := f.Node(0).Control.GetExtent(t.Context(), locator.ExtentId); err != nil || !isExpected(row) {
+						return errors.Join(fmt.Errorf("the row is %v", row), err)
+					}
+					return nil
+				})
+			}
+		}
+		waitForRows(func(row *clusterpb.Extent) bool { return row.Unrecoverable && row.JudgedMs == 0 })
+		var scanCount atomic.Int32
+		f.setHook(func(_ context.Context, _ int, point fault.Point) {
+			if point == gc.PointBeforeSearch {
+				scanCount.Add(1)
+			}
+		})
+		f.setCollectionInterval(2 * time.Second)
+		waitForRows(func(row *clusterpb.Extent) bool { return row.JudgedMs != 0 && row.State == clusterpb.Extent_SEALED })
+		if actual := scanCount.Load(); actual != 1 {
+			t.Errorf("%d unrecoverable extents caused %d scans, expected 1", len(damaged), actual)
+		}
+	}, "audit_period=1h")
+}
+
+func (f *fixture) setCollectionInterval(interval time.Duration) {
+	requireError(f.t, f.Node(0).Control.ChangeMap(f.t.Context(), func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := m.Header.CloneVT()
+		header.Settings.CollectionIntervalMs = interval.Milliseconds()
+		return &clusterpb.MapUpdate{Header: header}, nil
+	}), nil)
+}
+
 func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		kept := generateBytes(1, 1000)
@@ -246,12 +306,7 @@ func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T
 		if f.getFirstLocator("kept").ExtentId != damaged.ExtentId {
 			t.Fatal("the two objects are in different extents")
 		}
-		time.Sleep(time.Second)
-		for _, index := range f.ListNodes() {
-			for slot := range 12 { // Each drive has the file of one slot.
-				_ = f.Disks(index).Drives[0].FlipBit(drive.ShardFilePath(damaged.ExtentId, slot), int64(damaged.StripeBlock)*drive.BlockSize+500)
-			}
-		}
+		f.corruptStripe(damaged)
 		time.Sleep(15 * time.Second)
 		f.Node(0).Control.ReportDamage(damaged.ExtentId, 1)
 		f.WaitUntil(func() error {
@@ -288,5 +343,33 @@ func TestQuarantineStampedByClockInTheFutureEnds(t *testing.T) {
 		})
 		requireError(t, err, nil)
 		f.waitUntilDeleted(extentID)
+	})
+}
+
+func TestDeletedBucketsLeaveTheMapOfEveryNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const laggingNode, deletionCount = 11, 200
+		client := f.Node(0).Control
+		first, err := client.CreateBucket(t.Context(), "first", "owner")
+		requireError(t, err, nil)
+		_, err = f.Node(laggingNode).Control.RefreshMap(t.Context())
+		requireError(t, err, nil)
+		f.Network.Isolate(f.ListNodeIDs(laggingNode)...)
+		requireError(t, client.MarkBucketDeleted(t.Context(), first.Id), nil)
+		for range deletionCount {
+			bucket, err := client.CreateBucket(t.Context(), "temporary", "owner")
+			requireError(t, err, nil)
+			requireError(t, client.MarkBucketDeleted(t.Context(), bucket.Id), nil)
+		}
+		time.Sleep(5 * time.Second)
+		f.Network.Heal()
+		f.WaitUntil(func() error {
+			for _, nodeIndex := range f.ListNodes() {
+				if m := f.Node(nodeIndex).Control.Map(); m.Buckets[first.Id] != nil || m.CountBuckets() != 1 || len(m.Buckets) > deletionCount*3/4 {
+					return fmt.Errorf("node %d has %d buckets, of which %d are live", nodeIndex, len(m.Buckets), m.CountBuckets())
+				}
+			}
+			return nil
+		})
 	})
 }

@@ -72,8 +72,6 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 	p := progress{hasData: map[uint32]bool{}, marginCounts: map[int]uint64{}}
 	for _, summary := range status.Groups {
 		deleted := cluster.SelectSlots(clusterMap.Groups[summary.GroupId], func(driveID uint64) bool { return isDeleted[driveID] })
-		width := len(clusterMap.Groups[summary.GroupId].DriveIds)
-		canFence := erasure.IsGroupFenced(width, erasure.AllSlots(width).OutsideSite(stoppedSite)&^deleted)
 		p.deletedSlotCount += deleted.Count()
 		if cluster.CountSlotBlocks(summary) > 0 {
 			p.hasData[summary.GroupId] = true
@@ -90,7 +88,7 @@ func (o *observer) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			available := live &^ deleted &^ erasure.SlotSet(class.MissingSlots)
 			p.extentCount += class.ExtentCount
 			p.storedBytes += class.BlockCount * uint64(geometry.Slots().Count()) * drive.BlockSize
-			if geometry.Margin(available) >= 0 && canFence {
+			if geometry.Margin(available) >= 0 {
 				p.pendingBytes += class.BlockCount * uint64((live &^ available).Count()) * drive.BlockSize
 			}
 			if _, isTwoSite := geometry.ExcludedSite(); !isTwoSite {

@@ -267,7 +267,7 @@ func (Extent_State) EnumDescriptor() ([]byte, []int) {
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
-// Entities are never dropped from the map; they are marked removed or deleted.
+// Entities are marked removed, deleted or revoked. Only Header.tombstone_floor drops any from the map.
 type MapUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BaseVersion   uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Zero for a whole map.
@@ -393,8 +393,11 @@ type Header struct {
 	Settings          *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Extents that were neither sealed nor scrubbed after this time are due, whatever the period.
 	ScrubRequestedMs int64 `protobuf:"varint,9,opt,name=scrub_requested_ms,json=scrubRequestedMs,proto3" json:"scrub_requested_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The map has no deleted bucket and no revoked key with a modified_version at or below this one.
+	// An update with a lower base_version therefore lists all buckets and access keys.
+	TombstoneFloor uint64 `protobuf:"varint,10,opt,name=tombstone_floor,json=tombstoneFloor,proto3" json:"tombstone_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -486,6 +489,13 @@ func (x *Header) GetSettings() *Settings {
 func (x *Header) GetScrubRequestedMs() int64 {
 	if x != nil {
 		return x.ScrubRequestedMs
+	}
+	return 0
+}
+
+func (x *Header) GetTombstoneFloor() uint64 {
+	if x != nil {
+		return x.TombstoneFloor
 	}
 	return 0
 }
@@ -1165,7 +1175,9 @@ type Group struct {
 	DriveIds        []uint64               `protobuf:"fixed64,4,rep,packed,name=drive_ids,json=driveIds,proto3" json:"drive_ids,omitempty"`
 	State           Group_State            `protobuf:"varint,5,opt,name=state,proto3,enum=tristore.cluster.Group_State" json:"state,omitempty"`
 	// Set while a slot is copied to another drive. No extent is allocated meanwhile.
-	Move          *SlotMove `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
+	Move *SlotMove `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
+	// The bytes that the group should hold, relative to the others. Zero stands for 100.
+	SizePercent   uint32 `protobuf:"varint,7,opt,name=size_percent,json=sizePercent,proto3" json:"size_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1252,13 @@ func (x *Group) GetMove() *SlotMove {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *Group) GetSizePercent() uint32 {
+	if x != nil {
+		return x.SizePercent
+	}
+	return 0
 }
 
 // SlotMove is a slot change that keeps the old drive in the group until the destination holds a
@@ -2147,7 +2166,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\a \x03(\v2\x16.tristore.cluster.CellR\x05cells\x122\n" +
 	"\abuckets\x18\b \x03(\v2\x18.tristore.cluster.BucketR\abuckets\x12<\n" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
-	"accessKeys\"\x80\x03\n" +
+	"accessKeys\"\xa9\x03\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12,\n" +
@@ -2157,7 +2176,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11collectable_epoch\x18\x06 \x01(\x04R\x10collectableEpoch\x12-\n" +
 	"\x12index_bootstrapped\x18\a \x01(\bR\x11indexBootstrapped\x126\n" +
 	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\x12,\n" +
-	"\x12scrub_requested_ms\x18\t \x01(\x03R\x10scrubRequestedMs\"\x1a\n" +
+	"\x12scrub_requested_ms\x18\t \x01(\x03R\x10scrubRequestedMs\x12'\n" +
+	"\x0ftombstone_floor\x18\n" +
+	" \x01(\x04R\x0etombstoneFloor\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
 	"\bSettings\x12*\n" +
@@ -2238,7 +2259,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1f\n" +
 	"\vmount_point\x18\t \x01(\bR\n" +
-	"mountPoint\"\x92\x02\n" +
+	"mountPoint\"\xb5\x02\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -2247,7 +2268,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"generation\x12\x1b\n" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x123\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\x12.\n" +
-	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\",\n" +
+	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\x12!\n" +
+	"\fsize_percent\x18\a \x01(\rR\vsizePercent\",\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +

@@ -93,6 +93,7 @@ func (m *Header) CloneVT() *Header {
 	r.IndexBootstrapped = m.IndexBootstrapped
 	r.Settings = m.Settings.CloneVT()
 	r.ScrubRequestedMs = m.ScrubRequestedMs
+	r.TombstoneFloor = m.TombstoneFloor
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -278,6 +279,7 @@ func (m *Group) CloneVT() *Group {
 	r.Generation = m.Generation
 	r.State = m.State
 	r.Move = m.Move.CloneVT()
+	r.SizePercent = m.SizePercent
 	if rhs := m.DriveIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -719,6 +721,9 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.ScrubRequestedMs != that.ScrubRequestedMs {
 		return false
 	}
+	if this.TombstoneFloor != that.TombstoneFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1021,6 +1026,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		return false
 	}
 	if !this.Move.EqualVT(that.Move) {
+		return false
+	}
+	if this.SizePercent != that.SizePercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1576,6 +1584,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TombstoneFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneFloor))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ScrubRequestedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubRequestedMs))
@@ -2257,6 +2270,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SizePercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizePercent))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Move != nil {
 		size, err := m.Move.MarshalToSizedBufferVT(dAtA[:i])
@@ -3137,6 +3155,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.ScrubRequestedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubRequestedMs))
 	}
+	if m.TombstoneFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3404,6 +3425,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.Move != nil {
 		l = m.Move.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SizePercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizePercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4328,6 +4352,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubRequestedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneFloor", wireType)
+			}
+			m.TombstoneFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6057,6 +6100,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizePercent", wireType)
+			}
+			m.SizePercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizePercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

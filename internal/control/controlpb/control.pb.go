@@ -938,7 +938,7 @@ func (x *MapResponse) GetMapSource() *NodeAddress {
 type ExtentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	ExtentId      uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"` // If set, selects this row alone.
+	ExtentIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"` // If not empty, selects these rows alone.
 	GroupIds      []uint32               `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	Filter        uint32                 `protobuf:"varint,4,opt,name=filter,proto3" json:"filter,omitempty"` // A cluster.ExtentFilter.
 	AfterId       uint64                 `protobuf:"fixed64,5,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
@@ -984,11 +984,11 @@ func (x *ExtentsRequest) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *ExtentsRequest) GetExtentId() uint64 {
+func (x *ExtentsRequest) GetExtentIds() []uint64 {
 	if x != nil {
-		return x.ExtentId
+		return x.ExtentIds
 	}
-	return 0
+	return nil
 }
 
 func (x *ExtentsRequest) GetGroupIds() []uint32 {
@@ -1377,10 +1377,11 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"map_update\x18\x02 \x01(\fR\tmapUpdate\x12<\n" +
 	"\n" +
-	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\"\xb5\x01\n" +
+	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\"\xb7\x01\n" +
 	"\x0eExtentsRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
-	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x1b\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x02 \x03(\x06R\textentIds\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12\x16\n" +
 	"\x06filter\x18\x04 \x01(\rR\x06filter\x12\x19\n" +
 	"\bafter_id\x18\x05 \x01(\x06R\aafterId\x12\x14\n" +

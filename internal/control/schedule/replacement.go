@@ -33,7 +33,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 				lostSlots = lostSlots.Without(slot)
 			}
 		}
-		if erasure.IsGroupFenced(len(group.DriveIds), online) {
+		if o.canFenceGroup(group, online) {
 			candidates = append(candidates, candidate{group, cluster.ComputeGroupMargin(group, o.Summaries[group.Id], online), lostSlots})
 			if lostSlots != 0 {
 				hasLostSlots[group.Id] = true
@@ -65,6 +65,16 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		}
 	}
 	return changed
+}
+
+// canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed
+// drives, which count if the online slots can rebuild them.
+func (o *Observation) canFenceGroup(group *clusterpb.Group, online erasure.SlotSet) bool {
+	answering := online
+	if erasure.DefaultGeometry(len(group.DriveIds)).Margin(online) >= 0 {
+		answering = cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
+	}
+	return erasure.IsGroupFenced(len(group.DriveIds), answering)
 }
 
 // findLostDrives returns the drives whose slots should be rebuilt elsewhere.

@@ -16,7 +16,7 @@ import (
 const MaxBucketCount = 10_000
 
 // maxBucketBytes limits the encoded size of all buckets, with their CORS documents and the entries of
-// deleted ones. A starting node receives the whole map in one message of at most rpc.MaxMessageSize.
+// recently deleted ones. A starting node receives the whole map in one message of at most rpc.MaxMessageSize.
 const maxBucketBytes = 32 << 20
 
 type entity[Key comparable] interface {
@@ -34,7 +34,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("cell", current.Cells, change.Cells),
 		checkVersions("bucket", current.Buckets, change.Buckets),
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
-		checkHeader(current.Header, change.Header),
+		checkHeader(current.Header, change.Header, current.Version),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),
 		checkBucketBytes(current, change.Buckets),
@@ -68,7 +68,7 @@ func checkVersions[Key comparable, Entity entity[Key]](kind string, current map[
 	return nil
 }
 
-func checkHeader(current, next *clusterpb.Header) *controlpb.Result {
+func checkHeader(current, next *clusterpb.Header, mapVersion uint64) *controlpb.Result {
 	switch {
 	case next == nil:
 		return nil
@@ -77,6 +77,8 @@ func checkHeader(current, next *clusterpb.Header) *controlpb.Result {
 	case next.Incarnation != current.Incarnation || next.Settings == nil || next.Epoch < current.Epoch ||
 		next.CollectableEpoch >= next.Epoch || current.IndexBootstrapped && !next.IndexBootstrapped:
 		return reject(controlpb.Result_INVALID, "the header changes the incarnation, lacks settings, or reverts the epoch or the index bootstrap")
+	case next.TombstoneFloor < current.TombstoneFloor || next.TombstoneFloor > mapVersion:
+		return reject(controlpb.Result_INVALID, "the tombstone floor is %d, expected %d to %d", next.TombstoneFloor, current.TombstoneFloor, mapVersion)
 	}
 	return nil
 }
@@ -196,6 +198,19 @@ func (m *Machine) storeMapChange(writer Writer, change *clusterpb.MapUpdate) err
 	if err := errors.Join(append(errs, err)...); err != nil {
 		return err
 	}
+	if next.Header.TombstoneFloor != m.workingMap.Header.TombstoneFloor {
+		deleteDroppedRows(writer, 'b', m.workingMap.Buckets, next.Buckets, encodeID)
+		deleteDroppedRows(writer, 'k', m.workingMap.AccessKeys, next.AccessKeys, func(id string) []byte { return []byte(id) })
+	}
 	m.workingMap = next
 	return nil
+}
+
+// deleteDroppedRows deletes the rows of the entities that are in previous and not in next.
+func deleteDroppedRows[Key comparable, Entity any](writer Writer, kind byte, previous, next map[Key]*Entity, encodeID func(Key) []byte) {
+	for id := range previous {
+		if next[id] == nil {
+			writer.Delete(buildMapEntityKey(kind, encodeID(id)))
+		}
+	}
 }

@@ -276,6 +276,33 @@ func TestCORSDocumentsCannotMakeTheMapExceedOneMessage(t *testing.T) {
 	s.expectCode(controlpb.Result_OK, changeBucket(refused))
 }
 
+func TestDroppedTombstonesDoNotReturnAfterARestart(t *testing.T) {
+	s := newSmallStore(t)
+	s.check(s.storeMapChange(s, &clusterpb.MapUpdate{
+		Buckets:    []*clusterpb.Bucket{{Name: "live"}, {Name: "deleted", State: clusterpb.Bucket_DELETED}},
+		AccessKeys: []*clusterpb.AccessKey{{Id: "live"}, {Id: "revoked", Revoked: true}},
+	}))
+	setFloor := func(floor uint64) *controlpb.Command {
+		header := s.workingMap.Header.CloneVT()
+		header.TombstoneFloor = floor
+		return buildMapChange(&clusterpb.MapUpdate{Header: header})
+	}
+	s.expectCode(controlpb.Result_INVALID, setFloor(s.workingMap.Version+1))
+	s.expectCode(controlpb.Result_OK, setFloor(s.workingMap.Version))
+	s.expectCode(controlpb.Result_INVALID, setFloor(0))
+	for _, key := range [][]byte{buildMapEntityKey('b', binary.BigEndian.AppendUint64(nil, 2)), buildMapEntityKey('k', []byte("revoked"))} {
+		if _, found, _ := s.Get(key); found {
+			t.Errorf("row %q still exists", key)
+		}
+	}
+	if s.reload(); len(s.Map().Buckets) != 1 || s.Map().FindBucket("live") == nil || len(s.Map().AccessKeys) != 1 || s.Map().AccessKeys["live"] == nil {
+		t.Errorf("the map has buckets %v and keys %v, expected the live ones", s.Map().Buckets, s.Map().AccessKeys)
+	}
+	if actual := s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: "deleted"}}})).CreatedBucketId; actual != 3 {
+		t.Errorf("the next bucket has ID %d, expected 3", actual)
+	}
+}
+
 func collectIDs(rows []*clusterpb.Extent) (ids []uint64) {
 	for _, row := range rows {
 		ids = append(ids, row.Id)

@@ -140,6 +140,21 @@ func (t *Table) GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Exte
 	return t.modifyRow(ctx, extentID, func(*clusterpb.Extent) error { return nil })
 }
 
+// GetExtents implements cluster.ExtentTable.
+func (t *Table) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	if err := t.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer t.mutex.Unlock()
+	var rows []*clusterpb.Extent
+	for _, id := range extentIDs {
+		if row := t.rows[id]; row != nil {
+			rows = append(rows, row.CloneVT())
+		}
+	}
+	return rows, nil
+}
+
 // ListExtents implements cluster.ExtentTable. Of the collectable extents it returns the sealed ones
 // that were never judged.
 func (t *Table) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]*clusterpb.Extent, error) {

@@ -725,8 +725,10 @@ type Read struct {
 	Limit           uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	UploadId        []byte                 `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // For LIST_UPLOADS, the uploads of key up to this one are skipped.
 	AfterPartNumber uint32                 `protobuf:"varint,7,opt,name=after_part_number,json=afterPartNumber,proto3" json:"after_part_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For REFERENCES and SCAN_REFERENCES: if not empty, selects the locators in these extents. Sorted.
+	ExtentIds     []uint64 `protobuf:"fixed64,8,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -806,6 +808,13 @@ func (x *Read) GetAfterPartNumber() uint32 {
 		return x.AfterPartNumber
 	}
 	return 0
+}
+
+func (x *Read) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
 }
 
 type ReadBatch struct {
@@ -1092,11 +1101,14 @@ func (x *ListedUpload) GetUpload() *Upload {
 
 // KeyReferences is what the rows of one key refer to.
 type KeyReferences struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Locators      []*clusterpb.Locator   `protobuf:"bytes,3,rep,name=locators,proto3" json:"locators,omitempty"`
-	Uploads       []*Upload              `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"` // Only upload_id and initiated_ms are set.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Locators []*clusterpb.Locator   `protobuf:"bytes,3,rep,name=locators,proto3" json:"locators,omitempty"`
+	Uploads  []*Upload              `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"` // Only upload_id and initiated_ms are set.
+	// The parts have too many locators for one page, and locators has none of them. A scan that selects
+	// extents never omits parts.
+	PartsOmitted  bool `protobuf:"varint,5,opt,name=parts_omitted,json=partsOmitted,proto3" json:"parts_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1169,13 @@ func (x *KeyReferences) GetUploads() []*Upload {
 		return x.Uploads
 	}
 	return nil
+}
+
+func (x *KeyReferences) GetPartsOmitted() bool {
+	if x != nil {
+		return x.PartsOmitted
+	}
+	return false
 }
 
 // Response has one result per mutation or read, and the store's routes for WRONG_OWNER results
@@ -1791,7 +1810,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
-	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"\xed\x02\n" +
+	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"\x8c\x03\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1799,7 +1818,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12*\n" +
-	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\"\x8e\x01\n" +
+	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\b \x03(\x06R\textentIds\"\x8e\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -1834,12 +1855,13 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	" \x01(\v2\x15.tristore.index.RouteR\x05route\"P\n" +
 	"\fListedUpload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xa7\x01\n" +
+	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xcc\x01\n" +
 	"\rKeyReferences\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
-	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\"k\n" +
+	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
+	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"k\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\"\xcd\x01\n" +

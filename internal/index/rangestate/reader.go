@@ -42,7 +42,7 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 		result.Details.EpochFloor, err = loadEpochFloor(r.view)
 		return indexpb.Status_OK, err
 	case indexpb.Read_REFERENCES:
-		return indexpb.Status_OK, r.readReferences(read.Key, result.Details)
+		return indexpb.Status_OK, r.readReferences(read, result.Details)
 	case indexpb.Read_SCAN_REFERENCES:
 		return indexpb.Status_OK, r.scanReferences(read, result.Details)
 	}

@@ -6,26 +6,39 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// maxScannedBytes bounds the rows that one page of references decodes, apart from its last key.
+// maxScannedBytes bounds the rows that one page of references decodes, apart from its last key, and the
+// part rows of one key whose locators it returns.
 const maxScannedBytes = 4 << 20
 
 var errPageFull = errors.New("page is full")
 
-func (r *Reader) readReferences(key []byte, details *indexpb.Details) error {
-	object, err := loadObject(r.view, key)
+// selectLocators removes the locators outside the sorted extentIDs, unless that list is empty.
+func selectLocators(locators []*clusterpb.Locator, extentIDs []uint64) []*clusterpb.Locator {
+	if len(extentIDs) == 0 {
+		return locators
+	}
+	return slices.DeleteFunc(locators, func(locator *clusterpb.Locator) bool {
+		_, isSelected := slices.BinarySearch(extentIDs, locator.ExtentId)
+		return !isSelected
+	})
+}
+
+func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) error {
+	object, err := loadObject(r.view, read.Key)
 	if err != nil {
 		return err
 	}
-	details.NextKey, details.Locators = nil, object.GetLocators()
+	details.NextKey, details.Locators = nil, selectLocators(object.GetLocators(), read.ExtentIds)
 	if details.EpochFloor, err = loadEpochFloor(r.view); err != nil {
 		return err
 	}
-	return scanUploadRows(r.view, makePrefixSpan(makeUploadsPrefix(key)), func(_ []byte, part *indexpb.Part) error {
-		details.Locators = append(details.Locators, part.GetLocators()...)
+	return scanUploadRows(r.view, makePrefixSpan(makeUploadsPrefix(read.Key)), func(_ []byte, part *indexpb.Part) error {
+		details.Locators = append(details.Locators, selectLocators(part.GetLocators(), read.ExtentIds)...)
 		return nil
 	})
 }
@@ -33,64 +46,86 @@ func (r *Reader) readReferences(key []byte, details *indexpb.Details) error {
 // referencePage collects all rows of the keys in span, and shortens span when it is full.
 type referencePage struct {
 	span      indexkey.Span
+	extentIDs []uint64
 	keys      map[string]*indexpb.KeyReferences
 	limit     int
 	lastKey   []byte // Of the current pass, as are the counts.
 	keyCount  int
 	byteCount int
+	// The bytes and the locators of the part rows of lastKey.
+	partBytes, partLocatorCount int
 }
 
-// addRow returns the entry for a row of key, or errPageFull.
-func (p *referencePage) addRow(key, row []byte) (*indexpb.KeyReferences, error) {
+// countRow accounts for a row of key, or returns errPageFull.
+func (p *referencePage) countRow(key, row []byte) error {
 	if !bytes.Equal(key, p.lastKey) {
-		p.lastKey = bytes.Clone(key)
+		p.lastKey, p.partBytes, p.partLocatorCount = append(p.lastKey[:0], key...), 0, 0
 		if p.keyCount >= p.limit || p.byteCount >= maxScannedBytes {
-			p.span.End = p.lastKey
-			return nil, errPageFull
+			p.span.End = bytes.Clone(key)
+			return errPageFull
 		}
 		p.keyCount++
 	}
 	p.byteCount += len(row)
+	return nil
+}
+
+// addLocators returns the entry of key, or nil if the scan selects extents and no locator is in them.
+func (p *referencePage) addLocators(key []byte, locators []*clusterpb.Locator) *indexpb.KeyReferences {
+	if locators = selectLocators(locators, p.extentIDs); len(locators) == 0 && len(p.extentIDs) > 0 {
+		return nil
+	}
 	entry := p.keys[string(key)]
 	if entry == nil {
 		entry = &indexpb.KeyReferences{BucketId: indexkey.BucketID(key), Key: string(indexkey.Name(key))}
 		p.keys[string(key)] = entry
 	}
-	return entry, nil
+	entry.Locators = append(entry.Locators, locators...)
+	return entry
 }
 
 func (p *referencePage) addObjectRow(rowKey, row []byte) error {
-	entry, err := p.addRow(rowKey[1:], row)
-	if err != nil {
+	if err := p.countRow(rowKey[1:], row); err != nil {
 		return err
 	}
 	var object indexpb.Object
-	err = indexpb.DecodeRow(row, &object)
-	entry.Locators = object.Locators
+	err := indexpb.DecodeRow(row, &object)
+	p.addLocators(rowKey[1:], object.Locators)
 	return err
 }
 
 func (p *referencePage) addUploadRow(rowKey, row []byte) error {
 	key, isPart := parseUploadKey(rowKey)
-	entry, err := p.addRow(key, row)
-	if err != nil {
+	if err := p.countRow(key, row); err != nil {
 		return err
 	}
 	if isPart {
-		var part indexpb.Part
-		err = indexpb.DecodeRow(row, &part)
-		entry.Locators = append(entry.Locators, part.Locators...)
-		return err
+		return p.addPartRow(key, row)
 	}
 	var upload indexpb.Upload
-	err = indexpb.DecodeRow(row, &upload)
-	entry.Uploads = append(entry.Uploads, &indexpb.Upload{UploadId: upload.UploadId, InitiatedMs: upload.InitiatedMs})
+	err := indexpb.DecodeRow(row, &upload)
+	if entry := p.addLocators(key, nil); entry != nil {
+		entry.Uploads = append(entry.Uploads, &indexpb.Upload{UploadId: upload.UploadId, InitiatedMs: upload.InitiatedMs})
+	}
+	return err
+}
+
+func (p *referencePage) addPartRow(key, row []byte) error {
+	if p.partBytes += len(row); p.partBytes > maxScannedBytes && len(p.extentIDs) == 0 {
+		entry := p.addLocators(key, nil)
+		entry.Locators, entry.PartsOmitted, p.partLocatorCount = entry.Locators[:len(entry.Locators)-p.partLocatorCount], true, 0
+		return nil
+	}
+	var part indexpb.Part
+	err := indexpb.DecodeRow(row, &part)
+	p.partLocatorCount += len(part.Locators)
+	p.addLocators(key, part.Locators)
 	return err
 }
 
 func (r *Reader) scanReferences(read *indexpb.Read, details *indexpb.Details) error {
 	page := referencePage{
-		span: indexkey.Span{Start: read.Key, End: r.view.Descriptor().EndKey},
+		span: indexkey.Span{Start: read.Key, End: r.view.Descriptor().EndKey}, extentIDs: read.ExtentIds,
 		keys: make(map[string]*indexpb.KeyReferences), limit: max(1, getLimit(read)),
 	}
 	if err := r.view.Scan(makeObjectSpan(page.span), page.addObjectRow); err != nil && !errors.Is(err, errPageFull) {
