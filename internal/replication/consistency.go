@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -178,10 +180,14 @@ func (r *replica) handleChecksumResult(message *pb.Message) {
 
 // markDiverged stops the replica from applying, leading and sending snapshots until a snapshot has
 // replaced its rows. Its log is sound, so it continues to vote and to acknowledge entries.
+// The mark is durable, and the snapshot deletes it atomically with the rows.
 func (r *replica) markDiverged() {
 	if r.isDiverged {
 		return
 	}
+	batch := newBatch(r.host.store.database, nil)
+	batch.Set(makeStateKey(r.groupID, suffixDiverged), nil)
+	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
 	r.isDiverged, r.nextRetryTick = true, 0
 	r.host.metrics.divergedReplicas.Inc()
 	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")

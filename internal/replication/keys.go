@@ -17,6 +17,7 @@ const (
 	suffixDescriptor = 'd'
 	suffixHardState  = 'h'
 	suffixTruncated  = 't'
+	suffixDiverged   = 'v'
 )
 
 const groupPrefixLength = 9

@@ -127,10 +127,14 @@ func (h *Host) loadReplicas() error {
 		return err
 	}
 	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, _ []byte) error {
-		if key[groupPrefixLength] != suffixDescriptor {
-			return nil
+		groupID := binary.BigEndian.Uint64(key[1:])
+		switch key[groupPrefixLength] {
+		case suffixDescriptor:
+			return h.loadReplica(groupID)
+		case suffixDiverged: // sorts after the descriptor
+			h.directory.byGroupID[groupID].isDiverged = true
 		}
-		return h.loadReplica(binary.BigEndian.Uint64(key[1:]))
+		return nil
 	})
 }
 

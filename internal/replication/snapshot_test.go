@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
@@ -99,6 +101,31 @@ func TestDivergedReplicaIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDivergedReplicaStaysMarkedAfterPowerLoss(t *testing.T) {
+	const divergedNodeID = 5
+	configure := func(nodeID uint32, config *replication.Config) {
+		if nodeID == divergedNodeID {
+			config.Application.(*testApplication).mutateValue = func([]byte) []byte { return []byte("damaged") }
+		}
+	}
+	runCluster(t, clusterOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+		c.put("key", "sound")
+		// A store that is low on space refuses the snapshot that would repair it.
+		c.Disk(divergedNodeID).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
+		c.WaitUntil("space is low", c.Host(divergedNodeID).IsSpaceLow)
+		_, err := c.Host(1).CheckConsistency(t.Context(), rootGroupID)
+		requireNoError(t, err)
+		c.WaitUntil("the replica is marked", func() bool { return c.sumMetric("diverged_replicas_total") == 1 })
+		for _, expectedSnapshotCount := range []int{1, 0} {
+			c.ReplaceDisk(divergedNodeID, c.Disk(divergedNodeID).CrashClone(vfs.CrashCloneCfg{}))
+			c.Start(divergedNodeID)
+			c.moveLeader(rootGroupID, divergedNodeID)
+			c.requireValue("key", "sound")
+			requireEqual(t, "installed snapshot count", c.sumMetric("installed_snapshots_total", divergedNodeID), expectedSnapshotCount)
+		}
+	})
 }
 
 func TestLostChecksumResultIsRequestedAgain(t *testing.T) {
