@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	reopenInterval       = 5 * time.Second
+	reopenInterval       = 2 * time.Second
 	defaultCacheBytes    = 64 << 20
 	defaultMemTableBytes = 8 << 20
 )
@@ -107,7 +107,7 @@ func OpenServer(config ServerConfig) (*Server, error) {
 	return server, nil
 }
 
-// Err returns the cause of a failure of the control store that persists after reopening it, or nil.
+// Err returns the cause of a failure of the control store until it is reopened, or nil.
 func (s *Server) Err() error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
@@ -165,16 +165,26 @@ func (s *Server) run(ctx context.Context) {
 			return
 		}
 		s.logger.Error("the control store failed", "error", cause)
-		// The first host has registered the metrics, and a registry accepts each name once.
-		for err := s.openHost(nil); err != nil; err = s.openHost(nil) {
-			s.failure.Store(&cause)
-			s.logger.Error("reopen the control store", "error", err)
-			if !timing.Sleep(ctx, reopenInterval) {
-				return
-			}
+		s.failure.Store(&cause)
+		if !s.reopenHost(ctx) {
+			return
 		}
 		s.failure.Store(nil)
 	}
+}
+
+// reopenHost returns false if ctx ends first. It also waits before the first attempt: a store that
+// opens and fails again must not cause a busy loop, and a heartbeat must report its failure.
+func (s *Server) reopenHost(ctx context.Context) bool {
+	for timing.Sleep(ctx, reopenInterval) {
+		// The first host has registered the metrics, and a registry accepts each name once.
+		err := s.openHost(nil)
+		if err == nil {
+			return true
+		}
+		s.logger.Error("reopen the control store", "error", err)
+	}
+	return false
 }
 
 // serveHost runs one leader for each term in which the local replica leads, until ctx ends or the store fails.

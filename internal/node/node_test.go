@@ -3,7 +3,9 @@ package node_test
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -106,6 +108,26 @@ func TestFailedIndexDiskLeavesNodeServingAndIsReopened(t *testing.T) {
 		if status, text := sendAdminRequest(t, c, config.RootKey{}, "GET", node.MetricsPath, ""); status != http.StatusOK || !strings.Contains(text, `store="index"`) {
 			t.Fatalf("metrics after the reopening: status %d with %.200q", status, text)
 		}
+	})
+}
+
+func TestControlVoterWhoseStoreOpensAndFailsAgainIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{DrivesPerNode: 1, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError + 1})
+		listVoters := func() []uint32 { return c.Node(1).Control.Map().Header.ControlNodes }
+		failedID := listVoters()[0]
+		c.InjectIndexErrors(slices.Index(c.ListNodeIDs(c.ListNodes()...), failedID), func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "/control/") && strings.HasSuffix(operation.Path, ".log") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.WaitUntil(func() error {
+			if slices.Contains(listVoters(), failedID) {
+				return errors.New("the node with the failed store is still a control voter")
+			}
+			return nil
+		})
 	})
 }
 

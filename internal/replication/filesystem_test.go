@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -70,6 +72,39 @@ func TestStoreOpensAfterPowerLossAtEveryDirectorySync(t *testing.T) {
 		if err := openAndClose(crashed); err != nil {
 			t.Fatalf("crashed disk %d: %v", index, err)
 		}
+	}
+}
+
+func TestBackgroundErrorOfPebbleFailsStore(t *testing.T) {
+	disk := vfs.NewMem()
+	var isFailing atomic.Bool
+	config := Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: "/store", MemTableBytes: 256 << 10}
+	defer config.Transport.Close()
+	config.applyDefaults()
+	// Pebble reads the size of a table when it opens it for a compaction.
+	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileStat && filepath.Ext(operation.Path) == ".sst" {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	opened, err := openStore(&config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.close()
+	isFailing.Store(true)
+	for range opened.options.L0CompactionThreshold {
+		if err := errors.Join(opened.database.Set([]byte("key"), nil, nil), opened.database.Flush()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	select {
+	case <-opened.failure.failed:
+	case <-time.After(time.Minute):
+	}
+	if failure := opened.failure.get(); !errors.Is(failure, syscall.EIO) {
+		t.Fatalf("store failure %v, expected EIO", failure)
 	}
 }
 

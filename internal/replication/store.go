@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -77,7 +79,7 @@ func openDatabase(config *Config) (*store, error) {
 		if cause := s.failure.get(); cause != nil {
 			return nil, cause
 		}
-		if pebble.IsCorruptionError(err) {
+		if isDamage(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, err
@@ -89,6 +91,14 @@ func openDatabase(config *Config) (*store, error) {
 	s.hasQuarantine = err == nil
 	s.checkDrive()
 	return s, nil
+}
+
+// isDamage reports whether an error of pebble.Open shows a damaged or missing file. It lists the
+// causes, because a locked store, or one of a newer format, must never be moved aside.
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || // The format marker is missing.
+		strings.Contains(err.Error(), "object size mismatch") // Pebble has no error value for a truncated table.
 }
 
 func (s *store) joinPath(elements ...string) string {
@@ -108,6 +118,8 @@ func (s *store) makeOptions() *pebble.Options {
 		L0StopWritesThreshold:       200,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
+			// Pebble repeats a failed flush or compaction at once, without a limit.
+			BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.failure.set(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
@@ -124,12 +136,7 @@ func (s *store) loadIdentity() error {
 	err := s.readMessage(key, identity)
 	if errors.Is(err, pebble.ErrNotFound) {
 		identity = &pb.StoreIdentity{FormatVersion: storeFormatVersion, NodeId: nodeID, StoreId: newRandomID()}
-		batch := newBatch(s.database, nil)
-		batch.setMessage(key, identity)
-		if err = s.commit(batch, pebble.Sync); err == nil {
-			// The first WAL predates the format upgrade; the flush retires it.
-			err = s.database.Flush()
-		}
+		err = s.writeIdentity(key, identity)
 	}
 	switch {
 	case err != nil:
@@ -141,6 +148,23 @@ func (s *store) loadIdentity() error {
 	}
 	s.id = identity.StoreId
 	return nil
+}
+
+// writeIdentity requires an empty database. If the marker of the MANIFEST is lost, Pebble creates a
+// new database and replays the old WAL into it.
+func (s *store) writeIdentity(key []byte, identity *pb.StoreIdentity) error {
+	err := scanSpan(s.newIterator, Span{}, func(rowKey, _ []byte) error {
+		return fmt.Errorf("%w: it has key %x but no identity", ErrCorrupt, rowKey)
+	})
+	if err != nil {
+		return err
+	}
+	batch := newBatch(s.database, nil)
+	batch.setMessage(key, identity)
+	if err := s.commit(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return s.database.Flush() // The first WAL predates the format upgrade; the flush retires it.
 }
 
 func (s *store) resetSnapshotDirectory() error {

@@ -3,6 +3,8 @@ package replication_test
 import (
 	"errors"
 	"io"
+	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -125,6 +127,52 @@ func TestCorruptStoreIsQuarantinedAndReplaced(t *testing.T) {
 				c.requireConvergence(rootGroupID)
 			})
 		})
+	}
+}
+
+func TestStoreWithLostOrGarbledFileRecoversUnaided(t *testing.T) {
+	replaceContents := func(contents string) func(*vfs.MemFS, string) error {
+		return func(disk *vfs.MemFS, path string) error {
+			file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = file.Write([]byte(contents))
+			return errors.Join(err, file.Close())
+		}
+	}
+	damages := map[string]func(*vfs.MemFS, string) error{
+		"removed": (*vfs.MemFS).Remove, "emptied": replaceContents(""), "garbled": replaceContents(strings.Repeat("garbage\n", 100)),
+	}
+	for _, pattern := range []string{"MANIFEST-*", "marker.manifest.*", "marker.format-version.*", "marker.*", "OPTIONS-*", "*.sst", "*.log"} {
+		for name, damage := range damages {
+			if strings.HasPrefix(pattern, "marker.") && name != "removed" {
+				continue // A marker has only a name.
+			}
+			t.Run(pattern+" "+name, func(t *testing.T) {
+				runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+					c.put("flushed", "a")
+					c.Stop(5)
+					c.Start(5) // Flushes the WAL.
+					c.put("logged", "b")
+					c.split(rootGroupID, makeChild(2, "m", 0)) // The WAL then holds a whole replica.
+					c.requireConvergence(rootGroupID, 2)
+					c.Stop(5)
+					names, err := c.Disk(5).List(databaseDirectory)
+					requireNoError(t, err)
+					names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
+					requireEqual(t, "a file matches", len(names) > 0, true)
+					for _, name := range names {
+						requireNoError(t, damage(c.Disk(5), databaseDirectory+"/"+name))
+					}
+					c.Start(5)
+					c.requireConvergence(rootGroupID)
+					c.moveLeader(rootGroupID, 5)
+					c.requireValue("flushed", "a")
+					c.requireValue("logged", "b")
+				})
+			})
+		}
 	}
 }
 
