@@ -30,7 +30,10 @@ func (o OS) Path() string { return string(o) }
 func (o OS) resolve(name string) string { return filepath.Join(string(o), name) }
 
 // Open implements FS.
-func (o OS) Open(name string, mode Mode) (File, error) {
+func (o OS) Open(name string, mode Mode) (File, error) { return o.open(name, mode, directFlag) }
+
+// open takes directFlag as a parameter, so that tests reach the path of a filesystem without O_DIRECT.
+func (o OS) open(name string, mode Mode, directFlag int) (File, error) {
 	flags := unix.O_CLOEXEC | [...]int{
 		ModeReadCached: unix.O_RDONLY,
 		ModeRead:       unix.O_RDONLY | directFlag,
@@ -41,7 +44,8 @@ func (o OS) Open(name string, mode Mode) (File, error) {
 	err := file.call("open", func() (err error) {
 		file.descriptor, err = unix.Open(file.path, flags, 0o600)
 		if errors.Is(err, unix.EINVAL) {
-			file.descriptor, err = unix.Open(file.path, flags&^directFlag, 0o600)
+			flags, directFlag = flags&^directFlag, 0
+			file.descriptor, err = unix.Open(file.path, flags, 0o600)
 		}
 		return err
 	})
@@ -50,6 +54,12 @@ func (o OS) Open(name string, mode Mode) (File, error) {
 	}
 	if mode == ModeReadCached {
 		disableReadahead(file.descriptor)
+	}
+	if mode == ModeRead && directFlag == 0 {
+		// After a failed sync, such as with ENOSPC, the cache can hold clean pages that the medium lacks.
+		if err := file.call("evict", func() error { return evictCachedPages(file.descriptor) }); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
 	return file, nil
 }

@@ -17,3 +17,5 @@ func syncData(descriptor int) error {
 }
 
 func disableReadahead(int) {}
+
+func evictCachedPages(int) error { return nil }

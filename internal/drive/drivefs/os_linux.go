@@ -14,3 +14,8 @@ func syncData(descriptor int) error { return unix.Fdatasync(descriptor) }
 func disableReadahead(descriptor int) {
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // Advice affects only speed.
 }
+
+// evictCachedPages covers the whole file, because the kernel keeps a folio that a range covers in part.
+func evictCachedPages(descriptor int) error {
+	return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+}
