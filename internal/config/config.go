@@ -21,6 +21,9 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 )
 
+// FormatVersion is the version of the cluster file and of the root key file. A file without one has version 1.
+const FormatVersion = 1
+
 // Defaults of the cluster file.
 const (
 	DefaultRegion            = "us-east-1"
@@ -44,6 +47,7 @@ func AllRoles() []Role { return []Role{RoleGateway, RoleIndex, RoleStorage, Role
 
 // Cluster is the contents of a cluster file; docs/configuration.md describes each key.
 type Cluster struct {
+	FormatVersion     int    `toml:"format_version"`
 	Region            string `toml:"region,omitempty"`
 	SecurityDirectory string `toml:"security_directory,omitempty"`
 	MemoryLimit       Size   `toml:"memory_limit,omitempty"`
@@ -130,13 +134,29 @@ func Parse(contents []byte, baseDirectory string) (*Cluster, error) {
 
 // Decode returns a cluster file as it is written, without Complete.
 func Decode(contents []byte) (*Cluster, error) {
-	decoded := new(Cluster)
+	decoded := &Cluster{FormatVersion: 1}
 	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	// The version comes first, because another version can have any other keys.
+	header := struct {
+		FormatVersion *int `toml:"format_version"`
+	}{&decoded.FormatVersion}
+	if toml.Unmarshal(contents, &header) == nil {
+		if err := checkFormatVersion(*header.FormatVersion); err != nil {
+			return nil, err
+		}
+	}
 	decoder := toml.NewDecoder(bytes.NewReader(contents))
 	if err := decoder.DisallowUnknownFields().Decode(decoded); err != nil {
 		return nil, describeDecodeError(err, contents)
 	}
 	return decoded, nil
+}
+
+func checkFormatVersion(version int) error {
+	if version != FormatVersion {
+		return fmt.Errorf("format_version is %d, but this release reads only version %d", version, FormatVersion)
+	}
+	return nil
 }
 
 func describeDecodeError(err error, contents []byte) error {

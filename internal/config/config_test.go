@@ -67,6 +67,7 @@ func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
 		"letter case":     strings.NewReplacer("region", "Region", "2GiB", "2 gib", "drives", "DRIVES").Replace(buildValidFile()),
 		"trailing slash":  strings.ReplaceAll(buildValidFile(), "/data/1", "/data/1/"),
 		"size as integer": strings.ReplaceAll(buildValidFile(), `"2GiB"`, "2147483648"),
+		"format version":  "format_version = 1\n" + buildValidFile(),
 		"encoded":         string(encoded),
 	} {
 		if actual := mustParse(t, file, "/"); !reflect.DeepEqual(actual, expected) {
@@ -78,6 +79,7 @@ func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
 func TestInvalidFilesAreRefusedByName(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"region", "regoin", `line 1: unknown key "regoin"`},
+		{`region = "eu"`, "region = [1]\nnew_key = 1\nformat_version = 2", "format_version is 2, but this release reads only version 1"},
 		{"region ", "region\u00a0", "line 1: the character U+00A0"},
 		{"drives", "drive", `unknown key "nodes.drive"`},
 		{`"eu"`, "7", "region"},
@@ -110,6 +112,18 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		_, err := Parse([]byte(strings.Replace(buildValidFile(), test.original, test.replacement, 1)), "/")
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q in place of %q: error %v, expected %q", test.replacement, test.original, err, test.expected)
+		}
+	}
+}
+
+func TestRootKeyFileOfAnotherVersionIsRefused(t *testing.T) {
+	parsed := &Cluster{SecurityDirectory: t.TempDir()}
+	for versionField, isAccepted := range map[string]bool{"": true, `"format_version": 1, `: true, `"format_version": 2, `: false} {
+		if err := os.WriteFile(parsed.RootKeyPath(), []byte("{"+versionField+`"access_key": "a", "secret_key": "s"}`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if key, err := parsed.LoadRootKey(); (key == RootKey{"a", "s"}) != isAccepted || (err == nil) != isAccepted {
+			t.Errorf("with %q: key %v, error %v", versionField, key, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,12 @@ type RootKey struct {
 	SecretKey string `json:"secret_key"`
 }
 
+// rootKeyFile is the contents of root-key.json.
+type rootKeyFile struct {
+	FormatVersion int `json:"format_version"`
+	RootKey
+}
+
 // GenerateRootKey returns a random key with the lengths of an AWS key.
 func GenerateRootKey() RootKey {
 	return RootKey{AccessKey: "TS" + rand.Text()[:18], SecretKey: (rand.Text() + rand.Text())[:40]}
@@ -32,14 +39,15 @@ func (c *Cluster) LoadRootKey() (RootKey, error) {
 	if err != nil {
 		return RootKey{}, fmt.Errorf("load root key: %w", err)
 	}
-	var key RootKey
-	if err := json.Unmarshal(contents, &key); err != nil {
+	key := rootKeyFile{FormatVersion: 1}
+	err = json.Unmarshal(contents, &key)
+	if err = cmp.Or(checkFormatVersion(key.FormatVersion), err); err != nil {
 		return RootKey{}, fmt.Errorf("decode %s: %w", c.RootKeyPath(), err)
 	}
 	if key.AccessKey == "" || key.SecretKey == "" {
 		return RootKey{}, fmt.Errorf("%s lacks access_key or secret_key", c.RootKeyPath())
 	}
-	return key, nil
+	return key.RootKey, nil
 }
 
 // InitializeSecurity creates whatever the security directory lacks: the certificate authority, the
@@ -52,7 +60,7 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 	}
 	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
 		var encoded []byte
-		if encoded, err = json.Marshal(GenerateRootKey()); err == nil {
+		if encoded, err = json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()}); err == nil {
 			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
 		}
 	}

@@ -49,7 +49,7 @@ func (l Layout) BuildConfig() (*config.Cluster, error) {
 		return nil, fmt.Errorf("%d nodes per site, %d drives per node and %d index cells requested, expected each from 1 to %d",
 			nodesPerSite, drivesPerNode, l.IndexCells, maxCount)
 	}
-	file := &config.Cluster{S3: config.S3{Domain: "localhost"}}
+	file := &config.Cluster{FormatVersion: config.FormatVersion, S3: config.S3{Domain: "localhost"}}
 	var indexNodes []placement.Node
 	for number := 1; number <= nodesPerSite || len(placement.FormCells(indexNodes, 0)) < l.IndexCells; number++ {
 		for site := range placement.SiteCount {

@@ -12,11 +12,13 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// An upload ID is the initiation time, so that uploads list in that order, the checksum algorithm,
-// so that storing a part needs no read of the upload, and random bytes.
+// An upload ID is the initiation time, so that uploads list in that order, one byte with the format
+// version and the checksum algorithm, so that storing a part needs no read of the upload, and random bytes.
 const (
 	uploadIDSize            = 20
 	uploadIDAlgorithmOffset = 8
+	uploadIDVersion         = 0
+	uploadIDAlgorithmBits   = 4 // The version is in the bits above.
 )
 
 // CreateUpload starts a multipart upload and returns its ID.
@@ -24,7 +26,7 @@ func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload
 	now := s.config.Now()
 	uploadID := make([]byte, uploadIDSize)
 	binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
-	uploadID[uploadIDAlgorithmOffset] = byte(upload.Checksum.Algorithm)
+	uploadID[uploadIDAlgorithmOffset] = uploadIDVersion<<uploadIDAlgorithmBits | byte(upload.Checksum.Algorithm)
 	_, _ = rand.Read(uploadID[uploadIDAlgorithmOffset+1:]) // Documented never to fail.
 	row := &indexpb.Upload{
 		UploadId:          uploadID,
@@ -112,7 +114,7 @@ func ParseUploadAlgorithm(uploadID string) (checksum.Algorithm, error) {
 	if id == nil {
 		return checksum.None, ErrNoSuchUpload
 	}
-	algorithm := checksum.Algorithm(id[uploadIDAlgorithmOffset])
+	algorithm := checksum.Algorithm(id[uploadIDAlgorithmOffset] & (1<<uploadIDAlgorithmBits - 1))
 	if algorithm != checksum.None && algorithm.Size() == 0 {
 		return checksum.None, ErrNoSuchUpload
 	}
@@ -122,7 +124,7 @@ func ParseUploadAlgorithm(uploadID string) (checksum.Algorithm, error) {
 // parseUploadID returns nil for text that CreateUpload cannot have returned.
 func parseUploadID(text string) []byte {
 	id, err := hex.DecodeString(text)
-	if err != nil || len(id) != uploadIDSize {
+	if err != nil || len(id) != uploadIDSize || id[uploadIDAlgorithmOffset]>>uploadIDAlgorithmBits != uploadIDVersion {
 		return nil
 	}
 	return id
