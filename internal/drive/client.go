@@ -64,6 +64,19 @@ func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firs
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
 	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	return checkReadResult(shard, blockCount, payload, err)
+}
+
+// ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
+// the calling goroutine.
+func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
+	request := newShardRequest(class, shard, firstBlock, blockCount)
+	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
+		done(checkReadResult(shard, blockCount, payload, err))
+	})
+}
+
+func checkReadResult(shard Shard, blockCount uint32, payload rpc.Payload, err error) (*buffer.Buffer, error) {
 	if err == nil && len(payload.Bytes) != int(blockCount)*BlockSize {
 		payload.Release()
 		return nil, fmt.Errorf("%v: received %d bytes, expected %d blocks", shard, len(payload.Bytes), blockCount)

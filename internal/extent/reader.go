@@ -32,7 +32,7 @@ type Reader struct {
 	damage  *damageReporter
 	metrics readerMetrics
 
-	ctx    context.Context // Of drive requests, which outlive a read so that a stalled drive is noticed.
+	ctx    context.Context // Of background work.
 	cancel context.CancelFunc
 }
 
@@ -47,7 +47,7 @@ func NewReader(config ReaderConfig) *Reader {
 	return r
 }
 
-// Close cancels the Reader's drive requests and background work.
+// Close cancels the Reader's background work.
 func (r *Reader) Close() { r.cancel() }
 
 // Data is a verified byte range of a record. Bytes is read-only, and valid until Release.

@@ -38,35 +38,45 @@ type segmentRead struct {
 	unresolved []segment
 	windows    []blockWindow // By slot, for the resolved segments.
 	fetches    []*fetch
-	answers    chan *fetch
-	returned   chan struct{} // Closed when nobody receives answers any more.
+	answers    answerQueue
 	failed     erasure.SlotSet
 	decoded    []*buffer.Buffer
+	isDegraded bool // A segment was requested from other slots than its own.
 }
 
 // readSegments calls consume with windows that contain segments, which are in distinct slots. The
 // windows are valid only during the call. Decoded blocks have undefined trailers.
 func (r *Reader) readSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []segment, consume func([]blockWindow) error) error {
+	read, err := r.fetchSegments(ctx, extentID, geometry, segments)
+	if err != nil {
+		return err
+	}
+	defer read.release()
+	return consume(read.windows)
+}
+
+// fetchSegments returns a read whose windows contain segments. The caller releases it.
+func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []segment) (*segmentRead, error) {
 	clusterMap := r.config.Source.Map()
 	driveIDs := clusterMap.Groups[cluster.ExtentGroupID(extentID)].GetDriveIds()
 	if len(driveIDs) != geometry.Width() {
-		return fmt.Errorf("%w: the group of extent %#x has %d drives in the map, expected %d", ErrUnavailable, extentID, len(driveIDs), geometry.Width())
+		return nil, fmt.Errorf("%w: the group of extent %#x has %d drives in the map, expected %d", ErrUnavailable, extentID, len(driveIDs), geometry.Width())
 	}
 	read := &segmentRead{
 		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs,
-		unresolved: segments, windows: make([]blockWindow, geometry.Width()),
-		answers: make(chan *fetch, len(segments)), returned: make(chan struct{}),
+		unresolved: segments, windows: make([]blockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
+		answers: answerQueue{ready: make(chan struct{}, 1)},
 	}
-	defer read.release()
 	if err := read.run(ctx); err != nil {
-		return err
+		read.release()
+		return nil, err
 	}
 	for _, finished := range read.fetches {
 		if finished.isFinished && finished.err != nil {
 			r.damage.reportReadError(drive.LocateShard(clusterMap, extentID, finished.slot), finished.blocks, finished.err)
 		}
 	}
-	return consume(read.windows)
+	return read, nil
 }
 
 func (s *segmentRead) run(ctx context.Context) error {
@@ -88,6 +98,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	defer timer.Stop()
 	hasHedgeToken := false
 	for {
+		s.receiveAnswers()
 		if err := s.resolveSegments(); err != nil {
 			return err
 		}
@@ -97,12 +108,13 @@ func (s *segmentRead) run(ctx context.Context) error {
 			}
 			return nil
 		}
+		// Without a decoding in progress, each unresolved segment needs the answer of its own slot.
+		awaitedCount := len(s.unresolved)
+		if s.isDegraded {
+			awaitedCount = 1
+		}
 		select {
-		case answered := <-s.answers:
-			answered.isFinished = true
-			if answered.err != nil {
-				s.failed = s.failed.With(answered.slot)
-			}
+		case <-s.answers.waitFor(awaitedCount):
 		case <-timer.C:
 			if hasHedgeToken = hasHedgeToken || r.hedging.takeToken(); hasHedgeToken || delay >= maxHedgeDelay {
 				r.metrics.hedgedReads.Inc()
@@ -116,6 +128,15 @@ func (s *segmentRead) run(ctx context.Context) error {
 			timer.Reset(delay)
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
+		}
+	}
+}
+
+func (s *segmentRead) receiveAnswers() {
+	for _, answered := range s.answers.take() {
+		answered.isFinished = true
+		if answered.err != nil {
+			s.failed = s.failed.With(answered.slot)
 		}
 	}
 }
@@ -165,6 +186,7 @@ func (s *segmentRead) resolveSegments() error {
 		return nil
 	}
 
+	s.isDegraded = true
 	sources := make([]blockWindow, s.geometry.Width())
 	succeeded, timely, late := s.findFetches(columns, sources)
 	if s.geometry.Margin(succeeded) >= 0 {
@@ -217,21 +239,16 @@ func (s *segmentRead) startFetch(requested segment) {
 	r, started := s.reader, &fetch{segment: requested}
 	s.fetches = append(s.fetches, started)
 	shard := drive.Shard{Address: drive.LocateDrive(s.clusterMap, s.driveIDs[requested.slot]), ExtentID: s.extentID, Slot: requested.slot}
-	go func() {
-		ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
-		defer cancel()
-		startTime := r.health.startRequest(shard.DriveID)
-		started.result, started.err = r.config.Drives.Read(ctx, r.class, shard, requested.blocks.start, requested.blocks.count())
-		r.health.finishRequest(shard.DriveID, startTime, started.err)
-		if started.err == nil {
+	// The request outlives the read, so that a stalled drive is noticed.
+	startTime := r.health.startRequest(shard.DriveID)
+	r.config.Drives.ReadAsync(r.class, shard, requested.blocks.start, requested.blocks.count(), readTimeout, func(result *buffer.Buffer, err error) {
+		started.result, started.err = result, err
+		r.health.finishRequest(shard.DriveID, startTime, err)
+		if err == nil {
 			r.hedging.recordLatency(requested.slot, time.Since(startTime))
 		}
-		select {
-		case s.answers <- started:
-		case <-s.returned:
-			started.result.Release()
-		}
-	}()
+		s.answers.add(started)
+	})
 }
 
 func (s *segmentRead) joinErrors() error {
@@ -242,9 +259,10 @@ func (s *segmentRead) joinErrors() error {
 	return errors.Join(errs...)
 }
 
-// release frees the buffers. An answer that is left in the channel goes to the garbage collector.
+// release frees the buffers, also those of later answers.
 func (s *segmentRead) release() {
-	close(s.returned)
+	s.answers.close()
+	s.receiveAnswers()
 	for _, started := range s.fetches {
 		if started.isFinished {
 			started.result.Release()
