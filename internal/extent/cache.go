@@ -9,9 +9,22 @@ import (
 )
 
 const (
-	// maxCachedRecordSize keeps the download of one large object from evicting many small ones.
 	maxCachedRecordSize = 1 << 20
 	cacheEntryOverhead  = 256
+	// missHistoryLength is about the number of photos that the default cache holds.
+	missHistoryLength = 512
+)
+
+// CachePolicy says whether a read of a whole record adds it to the cache.
+type CachePolicy int
+
+const (
+	// CacheNever is for the records of a large object, which would evict many small ones.
+	CacheNever CachePolicy = iota
+	// CacheIfRepeated adds the record if that evicts nothing, or if it was missed recently too.
+	CacheIfRepeated
+	// CacheAlways is for a caller that expects another read.
+	CacheAlways
 )
 
 // cacheKey identifies immutable bytes: extent IDs are never reused, so no entry needs invalidation.
@@ -33,6 +46,8 @@ type recordCache struct {
 	entries   map[cacheKey]*list.Element
 	recency   list.List // Of cacheEntry, most recent first.
 	usedBytes int64
+	// missedSeeds has the checksum seeds, which are random, of recent misses. A collision only admits a record early.
+	missedSeeds [missHistoryLength]uint32
 }
 
 func newRecordCache(capacityBytes int64) *recordCache {
@@ -57,12 +72,24 @@ func (c *recordCache) get(locator *clusterpb.Locator) *buffer.Buffer {
 	return element.Value.(cacheEntry).data.Retain()
 }
 
-// add takes its own reference to data if it keeps the record.
+// admit notes a miss, and reports whether to add the record.
+func (c *recordCache) admit(locator *clusterpb.Locator, policy CachePolicy) bool {
+	cost := int64(locator.Length) + cacheEntryOverhead
+	if policy == CacheNever || locator.Length > maxCachedRecordSize || cost > c.capacityBytes {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	missedSeed := &c.missedSeeds[locator.ChecksumSeed%missHistoryLength]
+	isRepeated := *missedSeed == locator.ChecksumSeed
+	*missedSeed = locator.ChecksumSeed
+	// A buffer may be a quarter larger than its record.
+	return policy == CacheAlways || isRepeated || c.usedBytes+cost+cost/4 <= c.capacityBytes
+}
+
+// add takes its own reference to data, the bytes of an admitted record.
 func (c *recordCache) add(locator *clusterpb.Locator, data *buffer.Buffer) {
 	key, cost := newCacheKey(locator), computeCacheCost(data)
-	if len(data.Bytes) > maxCachedRecordSize || cost > c.capacityBytes {
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.entries[key] != nil {

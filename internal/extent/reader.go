@@ -59,71 +59,65 @@ type Data struct {
 // Release frees the bytes. The zero Data is ignored.
 func (d Data) Release() { d.owner.Release() }
 
-// Read returns length object bytes of the record at locator, starting at offset.
+// Read returns length object bytes of the record at locator, starting at offset. A whole record enters the cache.
 func (r *Reader) Read(ctx context.Context, locator *clusterpb.Locator, offset, length int) (Data, error) {
-	if offset < 0 || length < 0 || offset+length > int(locator.Length) {
-		return Data{}, fmt.Errorf("read %d bytes at offset %d of a record of %d bytes", length, offset, locator.Length)
+	download, err := r.Fetch(ctx, locator, offset, length, CacheAlways)
+	if err == nil && download.blocks != nil {
+		err = download.verifyRemainder(ctx, nil)
 	}
-	if length == 0 {
-		return Data{}, nil
-	}
-	r.metrics.reads.Inc()
-	if cached := r.cache.get(locator); cached != nil {
-		r.metrics.cacheHits.Inc()
-		return Data{cached.Bytes[offset : offset+length], cached}, nil
-	}
-	firstChunk := offset / ChunkSize
-	chunks, err := r.readChunks(ctx, locator, firstChunk, countChunks(offset+length), nil)
 	if err != nil {
 		return Data{}, err
 	}
-	if len(chunks.Bytes) == int(locator.Length) {
-		r.cache.add(locator, chunks)
-	}
-	return Data{chunks.Bytes[offset-firstChunk*ChunkSize:][:length], chunks}, nil
+	return download.verified, nil
 }
 
 // ReadRecord returns a whole record with its stored checksums, ready for Upload.Append. The caller
 // releases Record.Data.
 func (r *Reader) ReadRecord(ctx context.Context, entry DirectoryEntry) (Record, error) {
-	checksums := make([]uint32, countChunks(min(int(entry.Locator.Length), MaxRecordSize)))
-	data, err := r.readChunks(ctx, entry.Locator, 0, len(checksums), checksums)
+	locator := entry.Locator
+	layout, err := parseLocator(locator)
 	if err != nil {
 		return Record{}, err
 	}
-	return Record{entry.Owner, data, Checksums{entry.Locator.ChecksumSeed, checksums}}, nil
-}
-
-// readChunks returns the verified object bytes of the chunks from firstChunk to before endChunk. If
-// checksums is not nil, it receives their checksums by chunk index.
-func (r *Reader) readChunks(ctx context.Context, locator *clusterpb.Locator, firstChunk, endChunk int, checksums []uint32) (*buffer.Buffer, error) {
-	layout, err := parseLocator(locator)
-	if err != nil {
-		return nil, err
-	}
-	length := min(endChunk*ChunkSize, int(locator.Length)) - firstChunk*ChunkSize
-	output := buffer.Get(length)
-	err = r.readPayload(ctx, locator.ExtentId, layout, int(locator.Offset)+firstChunk*storedChunkSize, computeStoredSize(length), func(cursor *payloadCursor) error {
-		var stored [checksumSize]byte
-		for index := firstChunk; index < endChunk; index++ {
-			chunk := getChunk(output.Bytes, index-firstChunk)
-			cursor.read(chunk)
-			cursor.read(stored[:])
-			actual, expected := computeChunkChecksum(locator.ChecksumSeed, index, chunk), binary.LittleEndian.Uint32(stored[:])
-			if actual != expected {
-				return fmt.Errorf("%w: chunk %d of the record at offset %d has checksum %08x, expected %08x", ErrCorrupt, index, locator.Offset, actual, expected)
-			}
-			if checksums != nil {
-				checksums[index] = expected
-			}
-		}
-		return nil
+	data, checksums := buffer.Get(int(locator.Length)), make([]uint32, countChunks(int(locator.Length)))
+	payloadOffset, payloadLength := locateChunks(locator, 0, len(checksums))
+	err = r.readPayload(ctx, locator.ExtentId, layout, payloadOffset, payloadLength, func(cursor *payloadCursor) error {
+		return copyChunks(data.Bytes, cursor, locator, 0, checksums)
 	})
 	if err != nil {
-		output.Release()
-		return nil, err
+		data.Release()
+		return Record{}, err
 	}
-	return output, nil
+	return Record{entry.Owner, data, Checksums{locator.ChecksumSeed, checksums}}, nil
+}
+
+// measureChunks returns the number of object bytes in the chunks from firstChunk to before endChunk.
+func measureChunks(locator *clusterpb.Locator, firstChunk, endChunk int) int {
+	return min(endChunk*ChunkSize, int(locator.Length)) - firstChunk*ChunkSize
+}
+
+// locateChunks returns the part of the stripe's payload that holds those chunks with their checksums.
+func locateChunks(locator *clusterpb.Locator, firstChunk, endChunk int) (payloadOffset, payloadLength int) {
+	return int(locator.Offset) + firstChunk*storedChunkSize, computeStoredSize(measureChunks(locator, firstChunk, endChunk))
+}
+
+// copyChunks fills output with the verified chunks from firstChunk on, at which cursor is. If checksums
+// is not nil, it receives their checksums by chunk index.
+func copyChunks(output []byte, cursor *payloadCursor, locator *clusterpb.Locator, firstChunk int, checksums []uint32) error {
+	var stored [checksumSize]byte
+	for index := firstChunk; index < firstChunk+countChunks(len(output)); index++ {
+		chunk := getChunk(output, index-firstChunk)
+		cursor.read(chunk)
+		cursor.read(stored[:])
+		actual, expected := computeChunkChecksum(locator.ChecksumSeed, index, chunk), binary.LittleEndian.Uint32(stored[:])
+		if actual != expected {
+			return fmt.Errorf("%w: chunk %d of the record at offset %d has checksum %08x, expected %08x", ErrCorrupt, index, locator.Offset, actual, expected)
+		}
+		if checksums != nil {
+			checksums[index] = expected
+		}
+	}
+	return nil
 }
 
 func parseLocator(locator *clusterpb.Locator) (stripeLayout, error) {
@@ -147,10 +141,15 @@ func (r *Reader) readPayload(ctx context.Context, extentID uint64, layout stripe
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	if err = r.checkExtentExists(ctx, extentID); err != nil {
+	return r.recoverPayload(ctx, extentID, layout, offset, length, consume)
+}
+
+// recoverPayload is readPayload from the whole stripe.
+func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout stripeLayout, offset, length int, consume func(*payloadCursor) error) error {
+	if err := r.checkExtentExists(ctx, extentID); err != nil {
 		return err
 	}
-	err = r.recoverSegments(ctx, extentID, layout, layout.findSegments(offset, length), func(windows []blockWindow) error {
+	err := r.recoverSegments(ctx, extentID, layout, layout.findSegments(offset, length), func(windows []blockWindow) error {
 		return consume(&payloadCursor{layout, windows, offset})
 	})
 	if err == nil {

@@ -13,8 +13,8 @@ import (
 const (
 	// headCapacityBytes holds the head of a usual response; a longer one allocates.
 	headCapacityBytes = 1 << 10
-	// directWriteBytes is the size from which a Write is sent from the caller's memory. Smaller
-	// writes are copied and joined, up to maxWriteBytes.
+	// directWriteBytes is the size from which a Write is sent from the caller's memory. The writes
+	// of a smaller body are copied and joined.
 	directWriteBytes = 48 << 10
 )
 
@@ -56,7 +56,11 @@ func (r *response) WriteHeader(status int) {
 	if len(lengths) > 0 && allowsBody && c.request.Method != http.MethodHead {
 		r.remainingBytes, r.err = strconv.ParseInt(lengths[0], 10, 64)
 	}
-	r.storage = buffer.Get(headCapacityBytes + int(min(max(r.remainingBytes, 0), maxWriteBytes)))
+	joinedBytes := 0
+	if r.remainingBytes < directWriteBytes {
+		joinedBytes = int(max(r.remainingBytes, 0))
+	}
+	r.storage = buffer.Get(headCapacityBytes + joinedBytes)
 	head := strconv.AppendInt(append(r.storage.Bytes[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	head = append(head, r.getDateLine()...)

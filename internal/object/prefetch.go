@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -43,6 +44,6 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 func (s *Store) runPrefetch(ctx context.Context, p *prefetch) {
 	defer close(p.done)
 	if memory, ok := s.downloadMemory.tryReserveLookahead(int(p.locator.Length)); ok {
-		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length)}, memory).release()
+		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length), extent.CacheAlways}, memory).release()
 	}
 }

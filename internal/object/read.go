@@ -80,10 +80,15 @@ func (s *Store) OpenRange(ctx context.Context, object *Object, offset, length in
 type segment struct {
 	locator        *clusterpb.Locator
 	offset, length int
+	cachePolicy    extent.CachePolicy
 }
 
 func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segment {
 	var segments []segment
+	cachePolicy := extent.CacheNever
+	if len(locators) == 1 {
+		cachePolicy = extent.CacheIfRepeated
+	}
 	for _, locator := range locators {
 		if length == 0 {
 			break
@@ -93,7 +98,7 @@ func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segme
 			continue
 		}
 		segmentLength := min(length, int64(locator.Length)-offset)
-		segments = append(segments, segment{locator, int(offset), int(segmentLength)})
+		segments = append(segments, segment{locator, int(offset), int(segmentLength), cachePolicy})
 		offset, length = 0, length-segmentLength
 	}
 	return segments
@@ -101,13 +106,20 @@ func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segme
 
 // segmentRead is the outcome of reading a segment, with the memory that it occupies.
 type segmentRead struct {
-	data   extent.Data
-	err    error
-	memory reservation
+	download *extent.Download
+	err      error
+	memory   reservation
+}
+
+func (r segmentRead) send(ctx context.Context, w io.Writer) (byteCount int, err error) {
+	if err = r.err; err == nil {
+		byteCount, err = r.download.Send(ctx, w)
+	}
+	return byteCount, translateError(err)
 }
 
 func (r segmentRead) release() {
-	r.data.Release()
+	r.download.Release()
 	r.memory.release()
 }
 
@@ -135,15 +147,11 @@ func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segme
 			lookahead = s.extendLookahead(ctx, nil, segments[1:])
 			read = s.readSegment(ctx, segments[0], memory)
 		}
-		err := translateError(read.err)
-		if err == nil {
-			_, err = w.Write(read.data.Bytes)
-		}
+		byteCount, err := read.send(ctx, w)
 		read.release()
-		if err != nil {
+		if written += int64(byteCount); err != nil {
 			return written, err
 		}
-		written += int64(segments[0].length)
 	}
 	return written, nil
 }
@@ -157,8 +165,8 @@ func (s *Store) reserveFirstSegment(ctx context.Context, segments []segment, wri
 		if memory, ok := s.downloadMemory.tryReserveLookahead(first.length); ok {
 			return segments, memory, nil
 		}
-		segments = slices.Replace(segments, 0, 1, segment{first.locator, first.offset, shortSegmentSize},
-			segment{first.locator, first.offset + shortSegmentSize, first.length - shortSegmentSize})
+		segments = slices.Replace(segments, 0, 1, segment{first.locator, first.offset, shortSegmentSize, first.cachePolicy},
+			segment{first.locator, first.offset + shortSegmentSize, first.length - shortSegmentSize, first.cachePolicy})
 	}
 	memory, err := s.downloadMemory.reserve(ctx, segments[0].length, writtenBytes == 0)
 	return segments, memory, err
@@ -182,6 +190,6 @@ func (s *Store) extendLookahead(ctx context.Context, lookahead []chan segmentRea
 func (s *Store) readSegment(ctx context.Context, segment segment, memory reservation) segmentRead {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	data, err := s.config.Reader.Read(ctx, segment.locator, segment.offset, segment.length)
-	return segmentRead{data: data, err: err, memory: memory}
+	download, err := s.config.Reader.Fetch(ctx, segment.locator, segment.offset, segment.length, segment.cachePolicy)
+	return segmentRead{download: download, err: err, memory: memory}
 }
