@@ -12,7 +12,7 @@ const (
 	// minPeekLatency is the time that every Get must have taken for a peek to be worth its messages.
 	// The minimum reflects the distance between the sites, and not the load.
 	minPeekLatency = 5 * time.Millisecond
-	peekTimeout    = 100 * time.Millisecond
+	peekTimeout    = 250 * time.Millisecond
 )
 
 func (c *Client) recordGetLatency(latency time.Duration) {
@@ -27,23 +27,48 @@ func (c *Client) IsPeekUseful() bool {
 	return c.fastestGet.Load() >= int64(minPeekLatency) && !c.isCongested()
 }
 
-// Peek asks a replica in this site, once and without blocking, for its copy of the object of key.
-// If there is one, it calls onObject, which must not block. The object may be of any earlier
-// version: it can only be a hint for work that Get then confirms.
+// Peek asks a replica in this site, without blocking, for its copy of the object of key. If that has
+// none, as after a recent write, it asks the leader, which answers a round trip before it confirms a
+// Get. It calls onObject, which must not block, at most once. The object may be of any earlier version:
+// it can only be a hint for work that Get then confirms.
 func (c *Client) Peek(key Key, onObject func(*indexpb.Object)) {
 	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()}
-	nodes, replicaIDs := c.config.Source.Map().Nodes, c.routes.find(read.Key).GetNodeIds()
+	route := c.routes.find(read.Key)
+	localID, leaderID := c.chooseLocalReplica(route), route.GetLeaderNodeId()
+	peekAtLeader := func() {
+		if leaderID != 0 && leaderID != localID {
+			c.peekAtNode(leaderID, read, onObject, func() {})
+		}
+	}
+	if localID == 0 {
+		peekAtLeader()
+	} else {
+		c.peekAtNode(localID, read, onObject, peekAtLeader)
+	}
+}
+
+// chooseLocalReplica returns a random reachable node of route in this site, or 0.
+func (c *Client) chooseLocalReplica(route *indexpb.Route) uint32 {
+	nodes, replicaIDs := c.config.Source.Map().Nodes, route.GetNodeIds()
 	site, offset := nodes[c.config.Transport.NodeID()].GetSite(), rand.IntN(len(replicaIDs)+1)
 	for i := range replicaIDs {
 		nodeID := replicaIDs[(offset+i)%len(replicaIDs)]
-		if node := nodes[nodeID]; node.GetSite() != site || node.GetDown() || !c.config.Transport.IsReachable(nodeID) {
-			continue
+		if node := nodes[nodeID]; node.GetSite() == site && !node.GetDown() && c.config.Transport.IsReachable(nodeID) {
+			return nodeID
 		}
-		indexpb.PeekMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, read, rpc.Payload{}, peekTimeout, func(result *indexpb.Result, _ rpc.Payload, _ error) {
-			if object := new(indexpb.Object); len(result.GetRow()) > 0 && indexpb.DecodeRow(result.Row, object) == nil {
-				onObject(object)
-			}
-		})
-		return
 	}
+	return 0
+}
+
+// peekAtNode calls onAbsent if the node answers without an object, and nothing if the call fails.
+func (c *Client) peekAtNode(nodeID uint32, read *indexpb.Read, onObject func(*indexpb.Object), onAbsent func()) {
+	indexpb.PeekMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, read, rpc.Payload{}, peekTimeout, func(result *indexpb.Result, _ rpc.Payload, err error) {
+		switch object := new(indexpb.Object); {
+		case err != nil:
+		case len(result.Row) == 0:
+			onAbsent()
+		case indexpb.DecodeRow(result.Row, object) == nil:
+			onObject(object)
+		}
+	})
 }

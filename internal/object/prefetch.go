@@ -18,7 +18,7 @@ type prefetch struct {
 
 // GetForDownload is Get for a caller that will read the object from its start before ctx ends.
 // Where sites are far apart, it reads the first record while the index confirms the version, at the
-// locator that a replica in this site has. See journal/read-prefetch.md.
+// locator that an unconfirmed read returns. See journal/read-prefetch.md.
 func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, error) {
 	if !s.config.Index.IsPeekUseful() {
 		return s.Get(ctx, address)
