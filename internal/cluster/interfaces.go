@@ -59,8 +59,8 @@ const (
 	// DegradedExtents are sealed and have missing slots.
 	DegradedExtents
 	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
-	// never judged, last judged before the audit period, at the compaction threshold or in a
-	// two-site geometry, or are quarantined for longer than the quarantine period.
+	// never judged, last judged before the audit period, at the compaction threshold or in need of
+	// re-encoding, or are quarantined for longer than the quarantine period.
 	CollectableExtents
 	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
 	UnscrubbedExtents

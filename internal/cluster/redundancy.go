@@ -95,3 +95,10 @@ func DescribeStoredSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) (
 	}
 	return geometry, geometry.Slots() &^ erasure.SlotSet(class.MissingSlots)
 }
+
+// NeedsReencoding reports whether only a rewrite of its records gives a sealed extent's objects the
+// full margin: it was written without a site, or with wrong parity.
+func NeedsReencoding(row *clusterpb.Extent) bool {
+	_, lacksSite := erasure.Geometry(row.Geometry).ExcludedSite()
+	return lacksSite || row.HasWrongParity
+}

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -110,33 +111,61 @@ func (c *slotContents) classifyUnits() (classes unitClasses) {
 	return classes
 }
 
-// decodeSegment makes the blocks of needed correct in c.buffers. Without k correct units it decodes
+// isCodeWord reports whether the units in slots agree with each other.
+func (c *slotContents) isCodeWord(slots erasure.SlotSet) bool {
+	codeWord := make([][]byte, c.geometry.Width())
+	for block := c.blocks.start; block < c.blocks.end; block++ {
+		for slot := range slots.All() {
+			codeWord[slot] = c.getBlock(slot, block)[:drive.BlockPayloadSize]
+		}
+		if !c.geometry.IsCodeWord(codeWord, slots) {
+			return false
+		}
+	}
+	return true
+}
+
+// tryDecodings calls decodeAndVerify with classes. If that fails and the correct units disagree, their
+// writer has encoded one of them wrongly, and it is called again without each one until it succeeds.
+func (c *slotContents) tryDecodings(classes unitClasses, decodeAndVerify func(unitClasses) error) error {
+	err := decodeAndVerify(classes)
+	if errors.Is(err, ErrCorrupt) && !c.isCodeWord(classes.correct) {
+		for slot := range classes.correct.All() {
+			if decodeAndVerify(unitClasses{correct: classes.correct.Without(slot)}) == nil {
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+// decodeSegment returns a new window with the blocks of needed. Without k correct units it decodes
 // each block from the slots in which that block is valid, which tolerates damage in more slots than
 // the code has parity.
-func (c *slotContents) decodeSegment(needed segment, classes unitClasses) error {
-	if c.buffers[needed.slot] == nil {
-		c.buffers[needed.slot] = buffer.Get(int(c.blocks.count()) * drive.BlockSize)
-	}
+func (c *slotContents) decodeSegment(needed segment, classes unitClasses) (blockWindow, error) {
+	decoded := blockWindow{needed.blocks.start, make([]byte, int(needed.blocks.count())*drive.BlockSize)}
 	codeWord := make([][]byte, c.geometry.Width())
 	for block := needed.blocks.start; block < needed.blocks.end; block++ {
 		sources := classes.correct
 		if c.geometry.Margin(sources) < 0 {
 			sources = c.survey.assessBlock(block-c.blocks.start).valid &^ classes.wrong
 		}
+		codeWord[needed.slot] = decoded.slice(blockRange{block, block + 1})
 		if sources.Contains(needed.slot) {
+			copy(codeWord[needed.slot], c.getBlock(needed.slot, block))
 			continue
 		}
 		if c.geometry.Margin(sources) < 0 {
-			return c.explainShortage(block, sources, c.geometry.DataShards())
+			return decoded, c.explainShortage(block, sources, c.geometry.DataShards())
 		}
-		for slot := range sources.With(needed.slot).All() {
+		for slot := range sources.All() {
 			codeWord[slot] = c.getBlock(slot, block)
 		}
 		if err := c.geometry.Reconstruct(codeWord, sources, erasure.SlotSetOf(needed.slot)); err != nil {
-			return err
+			return decoded, err
 		}
 	}
-	return nil
+	return decoded, nil
 }
 
 // recoverSegments is the last resort of a read. It reads the whole stripe from all slots, which exposes
@@ -151,13 +180,17 @@ func (r *Reader) recoverSegments(ctx context.Context, extentID uint64, layout st
 		r.damage.reportReadError(shard, layout.blocks, contents.survey.states[slot].Err(layout.blocks.start))
 	}
 
-	windows := make([]blockWindow, layout.geometry.Width())
-	for _, needed := range segments {
-		if err := contents.decodeSegment(needed, classes); err != nil {
-			return err
+	err := contents.tryDecodings(classes, func(classes unitClasses) (err error) {
+		windows := make([]blockWindow, layout.geometry.Width())
+		for _, needed := range segments {
+			if windows[needed.slot], err = contents.decodeSegment(needed, classes); err != nil {
+				return err
+			}
 		}
-		windows[needed.slot] = blockWindow{layout.blocks.start, contents.buffers[needed.slot].Bytes}
+		return consume(windows)
+	})
+	if err == nil {
+		r.metrics.degradedReads.Inc()
 	}
-	r.metrics.degradedReads.Inc()
-	return consume(windows)
+	return err
 }

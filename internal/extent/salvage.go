@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,14 +27,17 @@ func (r *Reader) RecoverUnit(ctx context.Context, class drive.Class, row *cluste
 	defer contents.release()
 	classes := contents.classifyUnits()
 	r.damage.report(row.Id, classes.wrong.Without(slot))
-	if err := contents.decodeSegment(segment{slot, contents.blocks}, classes); err != nil {
-		return nil, nextBlock, err
-	}
-	unit = bytes.Clone(contents.buffers[slot].Bytes)
-	if err := header.FinishUnit(slot, unit); err != nil {
-		return nil, nextBlock, err
-	}
-	return unit, nextBlock, nil
+	err = contents.tryDecodings(classes, func(classes unitClasses) error {
+		decoded, err := contents.decodeSegment(segment{slot, contents.blocks}, classes)
+		if err == nil {
+			err = header.FinishUnit(slot, decoded.bytes)
+		}
+		if err == nil {
+			unit = decoded.bytes
+		}
+		return err
+	})
+	return unit, nextBlock, err
 }
 
 // readStripeFromAllSlots returns the stripe at block. nextBlock is as for RecoverUnit.
@@ -113,14 +115,7 @@ func (r *Reader) InspectExtent(ctx context.Context, row *clusterpb.Extent) (Insp
 func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, header UnitHeader, contents *slotContents, inspection *Inspection) error {
 	classes := contents.classifyUnits()
 	inspection.DamagedSlots |= classes.wrong | classes.incomplete
-	isConsistent, codeWord := true, make([][]byte, header.Geometry.Width())
-	for block := contents.blocks.start; block < contents.blocks.end && isConsistent; block++ {
-		for slot := range classes.correct.All() {
-			codeWord[slot] = contents.getBlock(slot, block)[:drive.BlockPayloadSize]
-		}
-		isConsistent = header.Geometry.IsCodeWord(codeWord, classes.correct)
-	}
-	if !isConsistent {
+	if !contents.isCodeWord(classes.correct) {
 		inspection.InconsistentStripeCount++
 	} else if header.Geometry.Margin(classes.correct) >= 0 {
 		return nil

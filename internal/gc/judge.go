@@ -22,13 +22,13 @@ type usage struct {
 }
 
 // reclaimRecords judges a sealed extent, rewrites its referenced records if it is mostly garbage
-// or lacks a site, and quarantines it if nothing refers to it. It returns the updated row.
+// or needs re-encoding, and quarantines it if nothing refers to it. It returns the updated row.
 func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
 	clusterMap := c.config.Source.Map()
 	settings := clusterMap.Settings()
 	canRewrite := hasWritableGroup(clusterMap)
-	_, lacksSite := erasure.Geometry(row.Geometry).ExcludedSite()
-	if lacksSite && !canRewrite && row.JudgedMs != 0 && row.GarbageBytes < row.RecordBytes {
+	needsReencoding := cluster.NeedsReencoding(row)
+	if needsReencoding && !canRewrite && row.JudgedMs != 0 && row.GarbageBytes < row.RecordBytes {
 		return row, nil
 	}
 	measured, err := c.judgeExtent(ctx, row, nil)
@@ -37,7 +37,7 @@ func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (
 	}
 	garbageBytes := measured.recordBytes - measured.referencedBytes
 	isSparse := garbageBytes*100 >= measured.recordBytes*uint64(settings.CompactionGarbagePercent)
-	if measured.referencedBytes > 0 && canRewrite && (isSparse || lacksSite) {
+	if measured.referencedBytes > 0 && canRewrite && (isSparse || needsReencoding) {
 		if _, err := c.judgeExtent(ctx, row, c.rewriteRecords); err != nil {
 			return nil, err
 		}

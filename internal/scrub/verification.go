@@ -82,14 +82,15 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		return nil
 	}
 	result := s.verifySlots(ctx, row, slots&online)
+	var inspection extent.Inspection
 	var inspectionErr error
 	if result.hasMismatch {
-		var inspection extent.Inspection
 		inspection, inspectionErr = s.inspectExtent(ctx, row)
 		result.damaged |= inspection.DamagedSlots & slots
 	}
 	isFinished := inspectionErr == nil && (result.unanswered == 0 || isOverdue && result.unanswered != slots&online)
-	if !isFinished && result.damaged == 0 {
+	hasWrongParity := inspection.InconsistentStripeCount > 0
+	if !isFinished && result.damaged == 0 && !hasWrongParity {
 		return inspectionErr
 	}
 
@@ -97,6 +98,8 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	defer cancel()
 	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
 		modified.MissingSlots |= uint64(result.damaged)
+		// Repair can only reproduce what the writer wrote, so the collector moves the records.
+		modified.HasWrongParity = modified.HasWrongParity || hasWrongParity
 		if isFinished {
 			modified.ScrubbedMs = max(s.config.Now().UnixMilli(), requestedMs+1) // Control has another clock.
 		}
@@ -160,7 +163,7 @@ func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (ex
 	}
 	if inspection.InconsistentStripeCount > 0 {
 		s.metrics.inconsistentStripes.Add(float64(inspection.InconsistentStripeCount))
-		logger.Error("stripes were written with wrong parity; check the memory of the gateways", "stripe_count", inspection.InconsistentStripeCount)
+		logger.Error("stripes were written with wrong parity and will be rewritten; check the memory of the gateways", "stripe_count", inspection.InconsistentStripeCount)
 	}
 	return inspection, nil
 }

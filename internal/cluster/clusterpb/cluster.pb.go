@@ -1663,8 +1663,9 @@ type Extent struct {
 	ScrubbedMs      int64                  `protobuf:"varint,13,opt,name=scrubbed_ms,json=scrubbedMs,proto3" json:"scrubbed_ms,omitempty"`
 	JudgedMs        int64                  `protobuf:"varint,14,opt,name=judged_ms,json=judgedMs,proto3" json:"judged_ms,omitempty"` // When the collector last compared the extent with the index.
 	QuarantinedMs   int64                  `protobuf:"varint,15,opt,name=quarantined_ms,json=quarantinedMs,proto3" json:"quarantined_ms,omitempty"`
-	Unrecoverable   bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                     // Repair found a stripe that it cannot decode.
-	CopiedMoveId    uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"` // The SlotMove whose destination holds a complete, synced shard file.
+	Unrecoverable   bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                           // Repair found a stripe that it cannot decode.
+	CopiedMoveId    uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
+	HasWrongParity  bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1816,6 +1817,13 @@ func (x *Extent) GetCopiedMoveId() uint64 {
 		return x.CopiedMoveId
 	}
 	return 0
+}
+
+func (x *Extent) GetHasWrongParity() bool {
+	if x != nil {
+		return x.HasWrongParity
+	}
+	return false
 }
 
 // GroupSummary aggregates the extent rows of one placement group.
@@ -2311,7 +2319,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
-	"\x05write\x18\x04 \x01(\bR\x05write\"\xf0\x04\n" +
+	"\x05write\x18\x04 \x01(\bR\x05write\"\x9a\x05\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -2332,7 +2340,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tjudged_ms\x18\x0e \x01(\x03R\bjudgedMs\x12%\n" +
 	"\x0equarantined_ms\x18\x0f \x01(\x03R\rquarantinedMs\x12$\n" +
 	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\x12$\n" +
-	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\".\n" +
+	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\x12(\n" +
+	"\x10has_wrong_parity\x18\x12 \x01(\bR\x0ehasWrongParity\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +

@@ -437,6 +437,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.QuarantinedMs = m.QuarantinedMs
 	r.Unrecoverable = m.Unrecoverable
 	r.CopiedMoveId = m.CopiedMoveId
+	r.HasWrongParity = m.HasWrongParity
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1271,6 +1272,9 @@ func (this *Extent) EqualVT(that *Extent) bool {
 		return false
 	}
 	if this.CopiedMoveId != that.CopiedMoveId {
+		return false
+	}
+	if this.HasWrongParity != that.HasWrongParity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2697,6 +2701,18 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasWrongParity {
+		i--
+		if m.HasWrongParity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CopiedMoveId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedMoveId))
 		i--
@@ -3629,6 +3645,9 @@ func (m *Extent) SizeVT() (n int) {
 	}
 	if m.CopiedMoveId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiedMoveId))
+	}
+	if m.HasWrongParity {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7379,6 +7398,26 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWrongParity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWrongParity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -40,7 +39,7 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 	case clusterpb.Extent_QUARANTINED:
 		addKey(quarantineIndex, row.QuarantinedMs)
 	case clusterpb.Extent_SEALED:
-		if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite {
+		if cluster.NeedsReencoding(row) {
 			addKey(judgmentIndex, 0)
 		} else {
 			addKey(judgmentIndex, row.JudgedMs)
