@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/test/apimodel"
 	"github.com/tristore/tristore/test/fixture"
 )
 
@@ -47,11 +49,12 @@ type testCluster struct {
 	// expectedExits holds the names of the nodes that the test is stopping.
 	expectedExits sync.Map
 
-	histories []history.History
-	outages   []history.Outage
+	histories     []history.History
+	outages       []history.Outage
+	modelWorkload *apimodel.Workload
 }
 
-// startCluster starts 3 sites of 4 nodes with 3 drives each. The exit of a node that the test did not stop fails the test.
+// startCluster starts 3 sites of 4 nodes with 3 drives each, or 4 for a wide code. The exit of a node that the test did not stop fails the test.
 func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	c := &testCluster{t: t}
 	var err error
@@ -61,8 +64,12 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	basePort, release, err := fixture.ReservePorts(firstPort)
 	c.requireSuccess(err)
 	t.Cleanup(release)
+	layout := devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings}
+	if settings["group_width"] = fmt.Sprint(*groupWidth); *groupWidth > 12 {
+		layout.DrivesPerNode = 4
+	}
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Layout:        devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings},
+		Layout:        layout,
 		DataDirectory: c.directory,
 		Executable:    executable,
 		OnNodeExit: func(name string, state *os.ProcessState) {
@@ -79,7 +86,19 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	for index, described := range description.Nodes {
 		c.members = append(c.members, &member{NodeDescription: described, site: index % siteCount, running: true})
 	}
+	c.modelWorkload = apimodel.New(apimodel.Config{Endpoints: c.target.Endpoints, Region: c.target.Region,
+		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey, Timeout: requestTimeout, MeanInterval: modelRequestInterval})
+	c.waitUntil(recoveryTimeout, c.modelWorkload.CreateBucket)
 	return c
+}
+
+// newS3Client returns a client of all gateways, which is closed when the test ends.
+func (c *testCluster) newS3Client() *s3client.Client {
+	client, err := s3client.New(s3client.Config{Endpoints: c.target.Endpoints, Region: c.target.Region, Bucket: c.target.Bucket,
+		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey, Timeout: requestTimeout})
+	c.requireSuccess(err)
+	c.t.Cleanup(client.Close)
+	return client
 }
 
 func (c *testCluster) removeDirectory() {

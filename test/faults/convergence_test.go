@@ -18,12 +18,8 @@ import (
 	"github.com/tristore/tristore/internal/history"
 )
 
-const (
-	// convergenceTimeout bounds each stage of recovery after the last fault.
-	convergenceTimeout = 3 * time.Minute
-	// groupWidth is the number of shards of the 6+6 code, which the test cluster's size selects.
-	groupWidth = 12
-)
+// convergenceTimeout bounds each stage of recovery after the last fault.
+const convergenceTimeout = 3 * time.Minute
 
 // callAdmin calls the API behind `tristore admin`, retrying errors.
 func callAdmin[Request, Response any](c *testCluster, endpoint adminapi.Endpoint[Request, Response], request Request) (response Response) {
@@ -85,7 +81,7 @@ func (c *testCluster) checkShardFiles() error {
 		extents[extentID] = extentFiles{files.slots | 1<<slot, len(content)}
 	}
 	for extentID, files := range extents {
-		if bits.OnesCount64(files.slots) != groupWidth {
+		if bits.OnesCount64(files.slots) != *groupWidth {
 			return fmt.Errorf("extent %016x of %d bytes per slot has files for slots %012b only", extentID, files.size, files.slots)
 		}
 	}
@@ -118,11 +114,9 @@ func (c *testCluster) verifyConvergence() {
 func (c *testCluster) verifyNoOrphans() {
 	c.t.Helper()
 	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"range_write_limit": "0"}})
-	client, err := s3client.New(s3client.Config{Endpoints: c.target.Endpoints, Region: c.target.Region, Bucket: c.target.Bucket,
-		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey, Timeout: requestTimeout})
-	c.requireSuccess(err)
-	defer client.Close()
+	client := c.newS3Client()
 	c.waitUntil(convergenceTimeout, func() error { return deleteAllObjects(client) })
+	c.waitUntil(convergenceTimeout, c.modelWorkload.DeleteKeys)
 	c.waitUntil(convergenceTimeout, func() error {
 		if paths := c.listShardFiles(); len(paths) > 0 {
 			return fmt.Errorf("%d shard files remain after every object was deleted, such as %s", len(paths), paths[0])

@@ -13,12 +13,20 @@ import (
 
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/bench/workload"
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // requestTimeout exceeds the gateways' own deadlines, so that a hung request differs from a refused one.
 const requestTimeout = 45 * time.Second
+
+// The pace of the requests that run beside each load, whatever its rate.
+const (
+	modelRequestInterval  = 100 * time.Millisecond
+	delimiterPageInterval = 200 * time.Millisecond
+)
 
 // newWorkload returns small PUTs of new keys under one date, with reads, deletes, overwrites of contended keys and paginated LISTs.
 func newWorkload() workload.Specification {
@@ -34,6 +42,7 @@ type load struct {
 
 	measurements *result.Result
 	histories    []history.History
+	listings     history.History
 	err          error
 }
 
@@ -60,8 +69,28 @@ func (c *testCluster) startLoad(specification workload.Specification, putRate fl
 			return err
 		})
 	})
+	client := c.newS3Client()
+	started.done.Go(func() { started.listings = listWithDelimiter(ctx, client, c.target.Endpoints) })
+	started.done.Go(func() { c.modelWorkload.Run(ctx) })
 	c.t.Cleanup(started.done.Wait)
 	return started
+}
+
+// listWithDelimiter paginates through the bucket until ctx ends. The delimiter is a digit of the keys'
+// random suffixes, so a page mixes objects with common prefixes of every size, which span ranges.
+func listWithDelimiter(ctx context.Context, client *s3client.Client, endpoints []string) history.History {
+	const delimiter, pageSize = "a", 50
+	recorder, cursor := history.NewRecorder(history.Header{Endpoints: endpoints}), s3client.Cursor{Delimiter: delimiter}
+	for timing.Sleep(ctx, delimiterPageInterval) {
+		start := recorder.Now()
+		response, page := client.List(&cursor, pageSize)
+		recorder.Record(history.Operation{Kind: history.List, Start: start, End: recorder.Now(),
+			Outcome: response.Outcome, Status: response.Status, Endpoint: response.Endpoint, Page: page})
+		if page != nil && !page.Truncated {
+			cursor = s3client.Cursor{Delimiter: delimiter}
+		}
+	}
+	return recorder.History()
 }
 
 // stop waits for the requests in flight, adds the history to the cluster's record, and returns the figures of the load.
@@ -71,7 +100,7 @@ func (l *load) stop() result.StepSummary {
 	l.cancel()
 	l.done.Wait()
 	c.requireSuccess(l.err)
-	c.histories = append(c.histories, l.histories...)
+	c.histories = append(append(c.histories, l.histories...), l.listings)
 	c.requireSuccess(l.measurements.WriteFile(c.resolvePath(l.measurements.Start.Local().Format("150405.000000") + ".result")))
 	summary := l.measurements.Summarize()
 	var text strings.Builder
@@ -107,6 +136,9 @@ func (c *testCluster) verifyHistory() {
 	if err := report.Err(); err != nil {
 		c.requireSuccess(fmt.Errorf("the history violates the promises:\n%w", err))
 	}
+	c.waitUntil(recoveryTimeout, c.modelWorkload.ReadBack)
+	c.requireSuccess(c.modelWorkload.Check())
+	c.logEvent("model checked: %v", c.modelWorkload.AnswerCounts())
 	c.logEvent("history checked: %d operations, %d keys read back, %d key observations by LIST, %d operations in outages, %d ambiguous reads",
 		report.OperationCount, report.ReadBackKeyCount, report.ListObservationCount, report.OutageOperationCount, report.AmbiguousReadCount)
 }

@@ -18,6 +18,7 @@ var (
 	scheduleCount = flag.Int("faults.schedules", 0, "number of random fault schedules to run")
 	firstSeed     = flag.Uint64("faults.seed", 1, "seed of the first random fault schedule")
 	cellCount     = flag.Int("faults.cells", 1, "number of index cells; with 2, index-only nodes are added and ranges move between cells")
+	groupWidth    = flag.Int("faults.width", 12, "shards of each placement group: 12, 24 or 36, for the 6+6, 12+12 or 18+18 code")
 	workDirectory = flag.String("faults.directory", "", "parent of the clusters' directories, in which those of failed tests are kept (default: a temporary directory)")
 )
 

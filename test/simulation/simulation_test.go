@@ -2,17 +2,20 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"regexp"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/apimodel"
 )
 
 var (
@@ -26,11 +29,12 @@ const faultDuration = 20 * time.Second
 
 // simulation is one run of one schedule.
 type simulation struct {
-	t        *testing.T
-	cluster  *testcluster.Cluster
-	injector *injector
-	workload *workload
-	plan     *schedule
+	t             *testing.T
+	cluster       *testcluster.Cluster
+	injector      *injector
+	workload      *workload
+	modelWorkload *apimodel.Workload
+	plan          *schedule
 }
 
 func TestSchedules(t *testing.T) {
@@ -87,6 +91,8 @@ func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
 	s.workload = newWorkload(s.cluster, options.Seed)
+	s.modelWorkload = newModelWorkload(s.cluster, options.Seed)
+	s.cluster.WaitUntil(s.modelWorkload.CreateBucket)
 	return s
 }
 
@@ -98,11 +104,11 @@ func runSchedule(t *testing.T, seed uint64) {
 	plan := drawSchedule(s.injector, random)
 	s.plan = plan
 
-	requestsDone := make(chan struct{})
-	go func() {
-		defer close(requestsDone)
-		s.workload.sendRequests(faultDuration)
-	}()
+	var workloads sync.WaitGroup
+	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)
+	defer cancel()
+	workloads.Go(func() { s.workload.sendRequests(faultDuration) })
+	workloads.Go(func() { s.modelWorkload.Run(ctx) })
 	start := s.workload.recorder.Now()
 	s.injector.runEvents(plan.events, faultDuration)
 	checkOptions := history.Options{RequireReadBack: true}
@@ -115,7 +121,7 @@ func runSchedule(t *testing.T, seed uint64) {
 		checkOptions.Outages = []history.Outage{outage}
 	}
 	s.injector.endFaults()
-	<-requestsDone
+	workloads.Wait()
 	s.verify(checkOptions)
 }
 
@@ -127,9 +133,14 @@ func (s *simulation) verify(checkOptions history.Options) {
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
 	s.waitUntil("the audit completes", s.checkAudit)
 	report := s.readBack(checkOptions)
+	s.waitUntil("every key of the model reads back", s.modelWorkload.ReadBack)
+	if err := s.modelWorkload.Check(); err != nil {
+		s.t.Fatalf("FAILURE: %v", err)
+	}
 	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
+	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
 	s.waitUntil("the drives are empty", s.checkDrivesEmpty)
-	logEvent(s.t, "outcomes %v", report.OutcomeCounts)
+	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.AnswerCounts())
 	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
 		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")
 	}

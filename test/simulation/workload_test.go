@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/history/payload"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/apimodel"
 )
 
 const (
@@ -61,6 +62,20 @@ func (w *workload) drawSize() int64 {
 	}
 }
 
+// newModelWorkload returns the conditional writes, copies and range reads that run beside the workload.
+func newModelWorkload(cluster *testcluster.Cluster, seed uint64) *apimodel.Workload {
+	config := apimodel.Config{
+		Region: cluster.Config.Region, AccessKey: cluster.RootKey.AccessKey, SecretKey: cluster.RootKey.SecretKey,
+		Dial: cluster.Dial, Timeout: 30 * time.Second, MeanInterval: 250 * time.Millisecond, Seed: seed,
+	}
+	for _, member := range cluster.Config.Nodes {
+		if member.S3Address != "" {
+			config.Endpoints = append(config.Endpoints, "http://"+member.S3Address)
+		}
+	}
+	return apimodel.New(config)
+}
+
 // sendRequests starts requests for the given time, and waits for their ends.
 func (w *workload) sendRequests(duration time.Duration) {
 	var requests sync.WaitGroup
@@ -83,7 +98,9 @@ func (w *workload) sendRequests(duration time.Duration) {
 			requests.Go(func() { w.delete(gateway, key) })
 		case draw < 57:
 			prefix := choose(w.random, "", formatPrefix(draw))
-			requests.Go(func() { w.list(gateway, prefix) })
+			requests.Go(func() { w.list(gateway, prefix, "") })
+			// "/" rolls up the dates, and "1" rolls up some keys and leaves others between them.
+			requests.Go(func() { w.list(gateway, "2027/01/", []string{"/", "1"}[draw%2]) })
 		case draw < 62:
 			requests.Go(func() {
 				w.record(history.Operation{Kind: history.Head, Key: key}, gateway, func(*history.Operation) s3client.Response {
@@ -147,9 +164,9 @@ func (w *workload) delete(gateway int, key string) s3client.Response {
 }
 
 // list reads a few pages, each from another gateway.
-func (w *workload) list(gateway int, prefix string) {
+func (w *workload) list(gateway int, prefix, delimiter string) {
 	const maxPageCount = 4
-	cursor := &s3client.Cursor{Prefix: prefix}
+	cursor := &s3client.Cursor{Prefix: prefix, Delimiter: delimiter}
 	for range maxPageCount {
 		gateway = (gateway + 1) % len(w.clients)
 		var page *history.Page

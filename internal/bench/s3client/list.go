@@ -13,7 +13,7 @@ import (
 
 // Cursor is the position of a ListObjectsV2 listing.
 type Cursor struct {
-	Prefix string
+	Prefix, Delimiter string
 	// After is the last key returned. It is sent as start-after until there is a continuation token.
 	After string
 	token string
@@ -22,6 +22,9 @@ type Cursor struct {
 // List reads the next page of at most maxKeys objects. On outcome OK it returns the page and advances cursor.
 func (c *Client) List(cursor *Cursor, maxKeys int) (Response, *history.Page) {
 	query := "list-type=2&max-keys=" + strconv.Itoa(maxKeys) + "&prefix=" + escapeQueryValue(cursor.Prefix)
+	if cursor.Delimiter != "" {
+		query = "delimiter=" + escapeQueryValue(cursor.Delimiter) + "&" + query
+	}
 	if cursor.token != "" {
 		query = "continuation-token=" + escapeQueryValue(cursor.token) + "&" + query
 	} else if cursor.After != "" {
@@ -32,6 +35,9 @@ func (c *Client) List(cursor *Cursor, maxKeys int) (Response, *history.Page) {
 		return result.Response, nil
 	}
 	page, token, err := parseListing(result.document, maxKeys)
+	if err == nil && cursor.Delimiter != "" {
+		page.Delimiter, page.CommonPrefixes = cursor.Delimiter, parseCommonPrefixes(result.document)
+	}
 	if err != nil {
 		result.Outcome, result.Err = history.Corrupt, fmt.Errorf("malformed listing: %w", err)
 		return result.Response, nil
@@ -74,6 +80,14 @@ func parseListing(document string, maxKeys int) (page *history.Page, token strin
 		return nil, "", fmt.Errorf("%d objects, max-keys %d", len(page.Entries), maxKeys)
 	}
 	return page, html.UnescapeString(token), nil
+}
+
+func parseCommonPrefixes(document string) (prefixes []string) {
+	for _, element := range strings.Split(document, "<CommonPrefixes>")[1:] {
+		prefix, _ := findElement(element, "Prefix")
+		prefixes = append(prefixes, html.UnescapeString(prefix))
+	}
+	return prefixes
 }
 
 // findElement returns the text, still escaped, of the first element with the given name and no attributes.
