@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
@@ -31,6 +33,8 @@ type Reader struct {
 	cache   *recordCache
 	damage  *damageReporter
 	metrics readerMetrics
+	// fastestRemoteRead is of the drives in other sites, in nanoseconds; zero before the first.
+	fastestRemoteRead atomic.Int64
 
 	ctx    context.Context // Of background work.
 	cancel context.CancelFunc
@@ -49,6 +53,18 @@ func NewReader(config ReaderConfig) *Reader {
 
 // Close cancels the Reader's background work.
 func (r *Reader) Close() { r.cancel() }
+
+// FastestRemoteRead returns the shortest time in which a drive of another site has answered, or zero.
+// Unlike a mean, it shows the distance between the sites under any load.
+func (r *Reader) FastestRemoteRead() time.Duration { return time.Duration(r.fastestRemoteRead.Load()) }
+
+func (r *Reader) recordLatency(slot int, latency time.Duration) {
+	r.hedging.recordLatency(slot, latency)
+	// A lost update is repeated by a later read.
+	if fastest := r.FastestRemoteRead(); erasure.SlotSite(slot) != r.config.Site && (fastest == 0 || latency < fastest) {
+		r.fastestRemoteRead.Store(max(1, int64(latency)))
+	}
+}
 
 // Data is a verified byte range of a record. Bytes is read-only, and valid until Release.
 type Data struct {

@@ -193,6 +193,19 @@ func TestSlowDriveIsHedged(t *testing.T) {
 	})
 }
 
+func TestFastestRemoteReadShowsTheDistanceBetweenSites(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record, reader := f.writeSealedRecords(300_000)[0], f.startReader(ReaderConfig{})
+		f.requireReadable(reader, record)
+		requireEqual(t, "drives of the own site do not count", reader.FastestRemoteRead() >= siteRoundTrip, true)
+		for _, latency := range []time.Duration{time.Millisecond, siteRoundTrip} {
+			f.Network.SetLatency(func(_, _ uint32) time.Duration { return latency }, 0)
+			f.requireReadable(reader, record)
+			requireEqual(t, "fastest remote read", reader.FastestRemoteRead(), 2*time.Millisecond)
+		}
+	})
+}
+
 func TestHedgesThatLoseAreLimited(t *testing.T) {
 	var policy hedgingPolicy
 	hedgeCount := 0

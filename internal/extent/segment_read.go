@@ -245,7 +245,7 @@ func (s *segmentRead) startFetch(requested segment) {
 		started.result, started.err = result, err
 		r.health.finishRequest(shard.DriveID, startTime, err)
 		if err == nil {
-			r.hedging.recordLatency(requested.slot, time.Since(startTime))
+			r.recordLatency(requested.slot, time.Since(startTime))
 		}
 		s.answers.add(started)
 	})

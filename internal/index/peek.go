@@ -10,7 +10,6 @@ import (
 
 const (
 	// minPeekLatency is the time that every Get must have taken for a peek to be worth its messages.
-	// The minimum reflects the distance between the sites, and not the load.
 	minPeekLatency = 5 * time.Millisecond
 	peekTimeout    = 250 * time.Millisecond
 )

@@ -3,11 +3,16 @@ package object
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
+
+// minPrefetchGain is the time that every read from another site must have taken. The index's latency
+// does not suffice: batches make all of its answers slow on a gateway that has always been busy.
+const minPrefetchGain = 5 * time.Millisecond
 
 // prefetch is a read of one record into the reader's cache. The cache is keyed by locator, so the
 // bytes reach a client only through a linearizable row that has the same one.
@@ -20,7 +25,7 @@ type prefetch struct {
 // Where sites are far apart, it reads the first record while the index confirms the version, at the
 // locator that an unconfirmed read returns. See journal/read-prefetch.md.
 func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, error) {
-	if !s.config.Index.IsPeekUseful() {
+	if s.config.Reader.FastestRemoteRead() < minPrefetchGain || !s.config.Index.IsPeekUseful() {
 		return s.Get(ctx, address)
 	}
 	var started atomic.Pointer[prefetch]
