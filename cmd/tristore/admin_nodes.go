@@ -41,8 +41,15 @@ func newNodesCommand(flags *adminFlags) *cobra.Command {
 					cmp.Or(strings.Join(votes, ", "), "-"), len(node.Drives), strings.Join(notes, "; "))
 			}
 			rows.flush()
+			printCacheNotice(output, list)
 		},
 	}.attach(flags, &cobra.Command{Use: "nodes", Short: "List the nodes"})
+}
+
+func printCacheNotice(output io.Writer, list adminapi.NodeList) {
+	if list.Cached {
+		fmt.Fprintln(output, "\nNo control leader answers. These are the last known states; more nodes may be down.")
+	}
 }
 
 func newDrivesCommand(flags *adminFlags) *cobra.Command {
@@ -57,6 +64,7 @@ func newDrivesCommand(flags *adminFlags) *cobra.Command {
 				}
 			}
 			rows.flush()
+			printCacheNotice(output, list)
 		},
 	}.attach(flags, &cobra.Command{Use: "drives", Short: "List the data drives"})
 }

@@ -139,6 +139,21 @@ func TestStatusFollowsFailuresDownToUnreadableData(t *testing.T) {
 	})
 }
 
+func TestNodesThatNewControlLeaderHasNotHeardAreNotHealthy(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		oldLeader := call(f, adminapi.GetStatus, adminapi.Empty{}).Control.Leader
+		lostSite := slices.Index(f.listNames(f.ListNodes()...), oldLeader) % 3
+		survivor := (lostSite + 1) % 3
+		f.client.URLs = []string{"http://" + f.Config.Nodes[survivor].AdminAddress}
+		f.Kill(f.ListSite(lostSite)...)
+		status := f.waitForStatus("a new leader", func(status adminapi.Status) bool { return status.Control.Reachable })
+		verdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNames(survivor)})
+		if status.Health == adminapi.SeverityOK || verdict.Safe {
+			f.t.Errorf("health is %s without a site, and stopping one more voter gives %+v", status.Health, verdict)
+		}
+	})
+}
+
 func TestDrainKeepsFullRedundancyUntilRemoval(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		targets := f.listNames(1)
@@ -272,6 +287,10 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 		f.Start(restarted)
 		time.Sleep(10 * time.Second)
 		f.waitForFinding("CONTROL_UNAVAILABLE")
+		f.waitForFinding("INDEX_UNAVAILABLE")
+		if !call(f, adminapi.ListNodes, adminapi.Empty{}).Cached {
+			f.t.Error("the list of nodes is not marked as cached")
+		}
 
 		nodeID := f.ListNodeIDs(restarted)[0]
 		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID); err == nil {

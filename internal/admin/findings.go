@@ -104,6 +104,9 @@ func (s *snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 	for _, node := range nodes {
 		addNodeFindings(&findings, node)
 	}
+	for _, node := range s.listUnreportedNodes() {
+		findings.addIf(true, nodeDown, "%s (none since the control leader changed)", node.Name)
+	}
 	s.addVoterFindings(&findings)
 	s.addGroupFindings(&findings)
 	findings.addIf(status.Scrub.OldestSeconds > scrubOverduePeriods*status.Scrub.PeriodSeconds, scrubOverdue, "%.0f seconds", status.Scrub.OldestSeconds)
@@ -135,7 +138,9 @@ func (s *snapshot) addVoterFindings(findings *findingList) {
 	for _, status := range s.ranges {
 		name, liveCount := "range "+adminapi.FormatID(status.Route.GetRangeId()), s.countLiveIndexVoters(status)
 		checkVoters(name, liveCount)
-		findings.addIf(liveCount < quorumSize || status.Route.GetLeaderNodeId() == 0 && liveCount == quorumSize, indexUnavailable, "%s", name)
+		// Without control, liveCount is as old as the cached map.
+		mayLackQuorum := liveCount == quorumSize || s.status == nil
+		findings.addIf(liveCount < quorumSize || status.Route.GetLeaderNodeId() == 0 && mayLackQuorum, indexUnavailable, "%s", name)
 		findings.addIf(status.SplitObstacle != "", rangeCannotSplit, "%s: %s", name, status.SplitObstacle)
 	}
 }

@@ -20,7 +20,8 @@ const (
 )
 
 func (s *Service) listNodes(ctx context.Context, _ adminapi.Empty) (adminapi.NodeList, error) {
-	return adminapi.NodeList{Nodes: s.takeSnapshot(ctx).describeNodes()}, nil
+	current := s.takeSnapshot(ctx)
+	return adminapi.NodeList{Nodes: current.describeNodes(), Cached: current.status == nil}, nil
 }
 
 // describeNodes returns every node. A removed drive appears only while it has slots or is reported.

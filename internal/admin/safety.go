@@ -19,6 +19,9 @@ func (s *Service) checkStop(ctx context.Context, request adminapi.TargetRequest)
 	if err != nil {
 		return adminapi.Verdict{}, err
 	}
+	for _, node := range current.listUnreportedNodes() {
+		stopped.nodes[node.Id] = node.CloneVT()
+	}
 	for _, node := range stopped.nodes {
 		node.Down = true
 	}

@@ -81,6 +81,14 @@ func (s *snapshot) listSortedNodes() []*clusterpb.Node {
 	})
 }
 
+// listUnreportedNodes returns the nodes that are up in the map, but have sent no heartbeat to the
+// current control leader. A new leader marks them down only after node_down_timeout.
+func (s *snapshot) listUnreportedNodes() []*clusterpb.Node {
+	return slices.DeleteFunc(s.listSortedNodes(), func(node *clusterpb.Node) bool {
+		return s.status == nil || node.Down || node.State == clusterpb.Node_REMOVED || s.heartbeats[node.Id] != nil
+	})
+}
+
 // listControlVoters returns the actual voters, or the desired ones if control did not answer.
 func (s *snapshot) listControlVoters() []uint32 {
 	if s.status == nil {

@@ -5,6 +5,8 @@ import "time"
 // NodeList holds every node, ordered by site and name.
 type NodeList struct {
 	Nodes []Node `json:"nodes"`
+	// Cached is set if no control leader answered. Nodes then has the last known states.
+	Cached bool `json:"cached"`
 }
 
 // Node describes one process.
