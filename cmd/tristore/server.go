@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/goruntime"
 	"github.com/tristore/tristore/internal/node"
 )
 
@@ -78,12 +79,13 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err := erasure.SelfTest(); err != nil {
 		return err
 	}
-	configureHeap(self.MemoryLimit)
+	goruntime.ConfigureHeap(int64(self.MemoryLimit))
 	running, err := node.Start(cluster, self, environment)
 	if err != nil {
 		return err
 	}
 	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
+	go goruntime.ScaleProcessors(ctx)
 	<-ctx.Done()
 	logger.Info("node is shutting down")
 	if err := running.Shutdown(values.drainTimeout); err != nil {
