@@ -11,7 +11,6 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/goruntime"
 	"github.com/tristore/tristore/internal/node"
 )
 
@@ -79,13 +78,12 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err := erasure.SelfTest(); err != nil {
 		return err
 	}
-	goruntime.ConfigureHeap(int64(self.MemoryLimit))
+	configureHeap(self.MemoryLimit)
 	running, err := node.Start(cluster, self, environment)
 	if err != nil {
 		return err
 	}
 	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
-	go goruntime.ScaleProcessors(ctx)
 	<-ctx.Done()
 	logger.Info("node is shutting down")
 	if err := running.Shutdown(values.drainTimeout); err != nil {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -26,6 +27,14 @@ func (p *process) hasExited() bool {
 	default:
 		return false
 	}
+}
+
+// computeProcessorShare returns the GOMAXPROCS of each of nodeCount nodes that share processorCount
+// processors. A node that assumes the whole machine wakes an idle thread for almost every goroutine
+// (journal/single-machine-roofline.md). One large transfer can use minProcessorCount.
+func computeProcessorShare(processorCount, nodeCount int) int {
+	const minProcessorCount = 4
+	return min(processorCount, max(minProcessorCount, (processorCount+nodeCount-1)/nodeCount))
 }
 
 // startWithTimerSlack starts command with a larger timer slack, which it inherits from this thread.
@@ -62,6 +71,9 @@ func (c *Cluster) StartNode(name string) error {
 	defer logFile.Close()
 	command := exec.Command(c.options.Executable, "server", "--config", c.ConfigPath(), "--node", name)
 	command.Stdout, command.Stderr = logFile, logFile
+	// A later entry takes precedence, so GOMAXPROCS in the environment overrides the share.
+	processorCount := computeProcessorShare(runtime.GOMAXPROCS(0), len(c.Config.Nodes))
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...)
 	// The terminal's SIGINT reaches only the parent, and no node outlives a killed parent.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := startWithTimerSlack(command); err != nil {

@@ -1,22 +1,23 @@
-// Package goruntime tunes the Go runtime of a server process.
-package goruntime
+package main
 
 import (
 	"os"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tristore/tristore/internal/config"
 )
 
 // maxHugePageHeapBytes keeps adviseHugePages below the size at which the kernel refuses one mapping.
 const maxHugePageHeapBytes = 2 << 30
 
-// ConfigureHeap lets the heap use the node's memory before it collects: every collection empties
+// configureHeap lets the heap use the node's memory before it collects: every collection empties
 // buffer pools. GOGC and GOMEMLIMIT take precedence.
-func ConfigureHeap(memoryLimit int64) {
+func configureHeap(memoryLimit config.Size) {
 	// The rest covers the executable's pages and the runtime's overshoot.
 	const heapPercent, growthPercent = 85, 300
-	heapBytes := memoryLimit / 100 * heapPercent
+	heapBytes := int64(memoryLimit) / 100 * heapPercent
 	adviseHugePages(min(heapBytes, maxHugePageHeapBytes))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
