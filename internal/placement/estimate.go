@@ -54,21 +54,25 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	if err != nil {
 		return Estimate{}, err
 	}
-	maxSlotCount := 1
-	for _, drive := range layout.drives {
-		maxSlotCount = max(maxSlotCount, len(drive.groups))
+	var totalSize, maxGroupSize, maxDriveSize float64
+	for _, group := range groups {
+		totalSize, maxGroupSize = totalSize+group.computeSize(), max(maxGroupSize, group.computeSize())
 	}
-	dataShards, slotBytes := width/2, float64(scenario.DriveBytes)/float64(maxSlotCount)
+	for _, drive := range layout.drives {
+		maxDriveSize = max(maxDriveSize, drive.totalSize)
+	}
+	// slotBytes is the content of a slot of size 1 when the first drive is full.
+	dataShards, slotBytes := width/2, float64(scenario.DriveBytes)/maxDriveSize
 	liveDriveCount := len(drives) * (SiteCount - 1) / SiteCount
 	failedDriveCount := min(scenario.FailedDriveCount, liveDriveCount)
 	// Each slot goes to its own drive, and costs reads of dataShards slots spread over the survivors.
 	computeRebuildTime := func(lostCount, survivorCount int) time.Duration {
-		slotsPerSurvivor := float64(lostCount*maxSlotCount*(dataShards+1)) / float64(max(1, survivorCount))
-		return time.Duration(slotBytes * max(1, slotsPerSurvivor) / scenario.RepairBytesPerSecond * float64(time.Second))
+		slotsPerSurvivor := maxDriveSize * float64(lostCount*(dataShards+1)) / float64(max(1, survivorCount))
+		return time.Duration(slotBytes * max(maxGroupSize, slotsPerSurvivor) / scenario.RepairBytesPerSecond * float64(time.Second))
 	}
 	return Estimate{
 		GroupWidth: width, GroupCount: len(groups), CellCount: len(FormCells(indexNodes, 0)),
-		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * float64(len(groups)*dataShards)),
+		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * totalSize * float64(dataShards)),
 		FormulaRisk:         ComputeRisk(width, dataShards, len(groups), liveDriveCount, failedDriveCount),
 		SimulatedRisk:       layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
 		DriveRebuildTime:    computeRebuildTime(1, len(drives)-1),

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -26,7 +27,24 @@ type Group struct {
 	ID        uint32
 	Drives    []uint64 // by slot
 	SlotBytes uint64   // bytes stored in each slot
+	// SizePercent is the share of new data that the group receives, relative to the other groups.
+	SizePercent uint32
 }
+
+// The sizes of new groups differ, because slots move whole. With equal sizes and a mean of 4.1 slots
+// per drive, some drives keep 5 (journal/placement.md).
+const (
+	minSizePercent = 75
+	maxSizePercent = 125
+)
+
+// chooseSizePercent spreads any run of consecutive IDs over the range of sizes.
+func chooseSizePercent(groupID uint32) uint32 {
+	const stride = 31 // The golden section of the 51 sizes.
+	return minSizePercent + groupID*stride%(maxSizePercent-minSizePercent+1)
+}
+
+func (g *Group) computeSize() float64 { return float64(g.SizePercent) / 100 }
 
 // failureDomain is a machine or a rack.
 type failureDomain struct {
@@ -39,6 +57,7 @@ type driveState struct {
 	machine, rack *failureDomain
 	groups        []*Group
 	storedBytes   float64
+	totalSize     float64 // of groups
 	// jitter, in [0, 1), orders drives that have equal slot counts. It is redrawn after every
 	// assignment, so that two drives do not share all of their groups.
 	jitter  float64
@@ -58,6 +77,8 @@ type Layout struct {
 	drives map[uint64]*driveState
 	groups map[uint32]*Group
 	sites  [SiteCount]siteState
+	// The relative deviations from a site's mean load that need no move, and no exchange of two slots.
+	moveTolerance, exchangeTolerance float64
 }
 
 // NewLayout returns the model of groups on drives. Groups may name drives that are not listed.
@@ -67,7 +88,7 @@ func NewLayout(drives []Drive, groups []Group, random *rand.Rand) *Layout {
 		name string
 	}
 	layout := &Layout{
-		random: random,
+		random: random, moveTolerance: moveTolerance, exchangeTolerance: exchangeTolerance,
 		drives: make(map[uint64]*driveState, len(drives)),
 		groups: make(map[uint32]*Group, len(groups)),
 	}
@@ -106,7 +127,7 @@ func getOrCreateDomain[Key comparable](domains map[Key]*failureDomain, key Key) 
 }
 
 func (l *Layout) addGroup(group Group) {
-	added := &Group{ID: group.ID, Drives: make([]uint64, len(group.Drives)), SlotBytes: group.SlotBytes}
+	added := &Group{ID: group.ID, Drives: make([]uint64, len(group.Drives)), SlotBytes: group.SlotBytes, SizePercent: group.SizePercent}
 	l.groups[group.ID] = added
 	for slot, driveID := range group.Drives {
 		l.assignSlot(added, slot, driveID)
@@ -118,11 +139,13 @@ func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
 	if previous := l.drives[group.Drives[slot]]; previous != nil {
 		previous.groups = slices.DeleteFunc(previous.groups, func(other *Group) bool { return other == group })
 		previous.storedBytes -= float64(group.SlotBytes)
+		previous.totalSize -= group.computeSize()
 	}
 	group.Drives[slot] = driveID
 	if drive := l.drives[driveID]; drive != nil {
 		drive.groups = append(drive.groups, group)
 		drive.storedBytes += float64(group.SlotBytes)
+		drive.totalSize += group.computeSize()
 		drive.jitter = l.random.Float64()
 	}
 }
@@ -140,32 +163,51 @@ func (l *Layout) CountMissingGroups(width int) int {
 	return max(0, slotCount/width)
 }
 
-// CreateGroups adds count groups with consecutive IDs from firstID and returns them. It prefers the
-// drives with the fewest slots per byte of capacity. The error wraps ErrNoCandidate if a site has
-// too few eligible drives.
+// CreateGroups adds count groups with consecutive IDs from firstID and returns them. It evens out the
+// total size of each drive's groups per byte of capacity, whatever they store now. The error wraps
+// ErrNoCandidate if a site has too few eligible drives.
 func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error) {
-	for index := range count {
-		group := Group{ID: firstID + uint32(index), Drives: make([]uint64, width)}
+	if count == 0 {
+		return nil, nil
+	}
+	empty := l.copyWithoutData()
+	for index := range uint32(count) {
+		group := Group{ID: firstID + index, Drives: make([]uint64, width), SizePercent: chooseSizePercent(firstID + index)}
 		for slot := range width {
-			drive, _ := l.chooseDrive(&group, slot, func(drive *driveState) float64 {
-				return (float64(len(drive.groups)) + drive.jitter) / float64(drive.CapacityBytes)
+			drive, _ := empty.chooseDrive(&group, slot, func(drive *driveState) float64 {
+				return (drive.totalSize + drive.jitter) / float64(drive.CapacityBytes)
 			})
 			if drive == nil {
 				return nil, fmt.Errorf("create group %d of width %d: slot %d in site %d: %w", group.ID, width, slot, slot%SiteCount, ErrNoCandidate)
 			}
 			group.Drives[slot] = drive.ID
 		}
-		l.addGroup(group)
+		empty.addGroup(group)
 	}
 	// The spread constraints leave the last groups few choices. Moving empty slots corrects that.
-	for len(l.PlanMoves(count, func(groupID uint32) bool { return groupID >= firstID })) > 0 {
+	for len(empty.PlanMoves(count, func(groupID uint32) bool { return groupID >= firstID })) > 0 {
 	}
 	groups := make([]Group, count)
 	for index := range groups {
-		id := firstID + uint32(index)
-		groups[index] = Group{ID: id, Drives: slices.Clone(l.groups[id].Drives)}
+		groups[index] = *empty.groups[firstID+uint32(index)]
+		l.addGroup(groups[index])
 	}
 	return groups, nil
+}
+
+// copyWithoutData returns the model with empty groups, whose slots move at no cost.
+func (l *Layout) copyWithoutData() *Layout {
+	var drives []Drive
+	for _, id := range slices.Sorted(maps.Keys(l.drives)) {
+		drives = append(drives, l.drives[id].Drive)
+	}
+	var groups []Group
+	for _, id := range slices.Sorted(maps.Keys(l.groups)) {
+		groups = append(groups, Group{ID: id, Drives: l.groups[id].Drives, SizePercent: l.groups[id].SizePercent})
+	}
+	empty := NewLayout(drives, groups, l.random)
+	empty.moveTolerance, empty.exchangeTolerance = emptyTolerance, emptyTolerance
+	return empty
 }
 
 // ReplaceSlot assigns a slot of an existing group to another drive and returns that drive. It
@@ -173,7 +215,7 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 	group := l.groups[groupID]
-	drive, _ := l.chooseDestination(group, slot)
+	drive, _ := l.chooseDestination(group, slot, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
 	if drive == nil {
 		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
 	}
@@ -182,11 +224,9 @@ func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 }
 
 // chooseDestination returns the drive that has the lowest load after it receives the slot.
-func (l *Layout) chooseDestination(group *Group, slot int) (*driveState, spreadPenalty) {
-	site := &l.sites[slot%SiteCount]
-	reservedBytes := site.computeSlotReservation()
+func (l *Layout) chooseDestination(group *Group, slot int, reservedBytes float64) (*driveState, spreadPenalty) {
 	return l.chooseDrive(group, slot, func(drive *driveState) float64 {
-		return drive.computeLoad(reservedBytes, float64(group.SlotBytes)+reservedBytes*(1+drive.jitter/2))
+		return drive.computeLoad(reservedBytes, group.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
 	})
 }
 
@@ -231,6 +271,11 @@ func (l *Layout) markMembers(group *Group, slot int) (unmark func()) {
 	return func() { update(false, -1) }
 }
 
+// canReceive requires that markMembers has marked the group.
+func (d *driveState) canReceive(group *Group) bool {
+	return !d.inGroup && !d.Full && d.storedBytes+float64(group.SlotBytes) <= float64(d.CapacityBytes)
+}
+
 // chooseDrive returns, among the eligible drives outside the group that have space for the slot,
 // the one with the lowest spread penalty and then the lowest cost. It returns nil if there is none.
 func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
@@ -243,7 +288,7 @@ func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveStat
 		if bestPenalty == 0 && cost >= bestCost {
 			continue
 		}
-		if drive.inGroup || drive.Full || drive.storedBytes+float64(group.SlotBytes) > float64(drive.CapacityBytes) {
+		if !drive.canReceive(group) {
 			continue
 		}
 		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)

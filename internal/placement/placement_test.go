@@ -50,10 +50,11 @@ func createGroups(t *testing.T, drives []Drive, width int) *Layout {
 	return layout
 }
 
-func exportGroups(layout *Layout, slotBytes uint64) []Group {
+// exportGroups fills each group in proportion to its size.
+func exportGroups(layout *Layout, meanSlotBytes uint64) []Group {
 	groups := make([]Group, len(layout.groups))
 	for id, group := range layout.groups {
-		groups[id-1] = Group{ID: id, Drives: group.Drives, SlotBytes: slotBytes}
+		groups[id-1] = Group{ID: id, Drives: group.Drives, SlotBytes: meanSlotBytes * uint64(group.SizePercent) / 100, SizePercent: group.SizePercent}
 	}
 	return groups
 }
@@ -72,6 +73,20 @@ func checkSpread(t *testing.T, layout *Layout, machineLimit, rackLimit int) {
 				t.Fatalf("group %d slot %d: site %d; %d slots on the drive, %d on the machine, %d in the rack",
 					group.ID, slot, drive.Site, slotCounts[drive], slotCounts[drive.machine], slotCounts[drive.rack])
 			}
+		}
+	}
+}
+
+// checkEvenness verifies that each drive's amount per byte of capacity is within tolerance of the mean.
+func checkEvenness(t *testing.T, layout *Layout, tolerance float64, getAmount func(*driveState) float64) {
+	t.Helper()
+	var totalAmount, totalCapacity float64
+	for _, drive := range layout.drives {
+		totalAmount, totalCapacity = totalAmount+getAmount(drive), totalCapacity+float64(drive.CapacityBytes)
+	}
+	for _, drive := range layout.drives {
+		if deviation := getAmount(drive)/float64(drive.CapacityBytes)/(totalAmount/totalCapacity) - 1; math.Abs(deviation) > tolerance {
+			t.Fatalf("drive %x of %d deviates by %.3f with %d slots, expected at most %.3f", drive.ID, len(layout.drives), deviation, len(drive.groups), tolerance)
 		}
 	}
 }
@@ -122,10 +137,9 @@ func TestGroupsAreSpreadAndEven(t *testing.T) {
 		topology := buildTopology(test.nodesPerSite, test.drivesPerNode, test.racks)
 		layout := createGroups(t, buildDrives(topology, getEqualCapacity), topology.DefaultGroupWidth())
 		checkSpread(t, layout, test.machineLimit, test.rackLimit)
-		for _, drive := range layout.drives {
-			if len(drive.groups) != GroupsPerDrive {
-				t.Fatalf("%+v: drive %x is in %d groups", test, drive.ID, len(drive.groups))
-			}
+		checkEvenness(t, layout, 0.03, func(drive *driveState) float64 { return drive.totalSize })
+		if expected := len(layout.drives) * GroupsPerDrive / topology.DefaultGroupWidth(); len(layout.groups) != expected {
+			t.Errorf("%+v: %d groups, expected %d", test, len(layout.groups), expected)
 		}
 		if moves := layout.PlanMoves(10, func(uint32) bool { return true }); len(moves) > 0 {
 			t.Errorf("%+v: a new layout needs moves %v", test, moves)
@@ -133,13 +147,9 @@ func TestGroupsAreSpreadAndEven(t *testing.T) {
 	}
 }
 
-func TestSlotCountsFollowCapacity(t *testing.T) {
+func TestGroupSizesFollowCapacity(t *testing.T) {
 	drives := buildDrives(buildTopology(24, 4, 1), func(node Node) uint64 { return terabyte * uint64(1+2*(node.ID%2)) })
-	for _, drive := range createGroups(t, drives, MediumWidth).drives {
-		if expected := int(drive.CapacityBytes / terabyte * GroupsPerDrive / 2); len(drive.groups) != expected {
-			t.Fatalf("a drive of %d bytes is in %d groups, expected %d", drive.CapacityBytes, len(drive.groups), expected)
-		}
-	}
+	checkEvenness(t, createGroups(t, drives, MediumWidth), 0.03, func(drive *driveState) float64 { return drive.totalSize })
 }
 
 func TestReplaceSlotKeepsSpreadAndSkipsIneligibleDrives(t *testing.T) {
@@ -168,23 +178,36 @@ func TestReplaceSlotFailsWithoutSpareDrive(t *testing.T) {
 }
 
 func TestGrowthRebalancesWithinTenPercent(t *testing.T) {
-	for _, nodesPerSite := range []int{25, 28, 32, 36, 48} {
+	const initialNodesPerSite, slotBytes = 24, 0.08 * terabyte
+	for nodesPerSite := initialNodesPerSite + 1; nodesPerSite <= 2*initialNodesPerSite; nodesPerSite++ {
 		drives := buildDrives(buildTopology(nodesPerSite, 4, 1), getEqualCapacity)
-		initial := createGroups(t, drives[:24*4*SiteCount], MediumWidth)
-		layout := NewLayout(drives, exportGroups(initial, terabyte/10), newRandom())
+		initial := createGroups(t, drives[:initialNodesPerSite*4*SiteCount], MediumWidth)
+		layout := NewLayout(drives, exportGroups(initial, slotBytes), newRandom())
 		moveCount := 0
 		for moves := []Move{{}}; len(moves) > 0; moveCount += len(moves) {
 			moves = layout.PlanMoves(20, func(uint32) bool { return true })
 		}
 		checkSpread(t, layout, 1, 8)
-		meanSlotCount := float64(GroupsPerDrive*24) / float64(nodesPerSite)
-		for _, drive := range layout.drives {
-			if math.Abs(float64(len(drive.groups))-meanSlotCount) >= 1 {
-				t.Fatalf("%d nodes per site: drive %x has %d slots, the mean is %.2f", nodesPerSite, drive.ID, len(drive.groups), meanSlotCount)
-			}
+		checkEvenness(t, layout, 0.1, func(drive *driveState) float64 { return drive.storedBytes })
+		meanSlotCount := float64(GroupsPerDrive*initialNodesPerSite) / float64(nodesPerSite)
+		if minimum := float64((nodesPerSite-initialNodesPerSite)*4*SiteCount) * meanSlotCount; float64(moveCount) > 2*minimum {
+			t.Errorf("%d nodes per site: %d moves, expected at most twice the minimum of %.0f", nodesPerSite, moveCount, minimum)
 		}
-		if limit := (nodesPerSite - 24) * 4 * SiteCount * int(math.Ceil(meanSlotCount)); moveCount > limit {
-			t.Errorf("%d nodes per site: %d moves, expected at most %d", nodesPerSite, moveCount, limit)
+	}
+}
+
+func TestExchangeNeedsSpaceForBothSlots(t *testing.T) {
+	for capacityBytes, expectedMoveCount := range map[uint64]int{400: 2, 270: 0} {
+		var drives []Drive
+		for id := range uint64(2) {
+			drives = append(drives, Drive{ID: id + 1, Machine: Node{ID: uint32(id + 1)}.IdentifyMachine(), CapacityBytes: capacityBytes, Eligible: true})
+		}
+		var groups []Group
+		for index, slotBytes := range []uint64{120, 120, 80, 80} {
+			groups = append(groups, Group{ID: uint32(index + 1), Drives: []uint64{uint64(1 + index/2), 0, 0}, SlotBytes: slotBytes, SizePercent: 100})
+		}
+		if moves := NewLayout(drives, groups, newRandom()).PlanMoves(4, func(uint32) bool { return true }); len(moves) != expectedMoveCount {
+			t.Errorf("drives of %d bytes: the moves are %v, expected %d", capacityBytes, moves, expectedMoveCount)
 		}
 	}
 }
@@ -237,5 +260,15 @@ func TestSimulatedRiskAgreesWithTheFormula(t *testing.T) {
 	expected := ComputeRisk(NarrowWidth, NarrowWidth/2, len(layout.groups), 400, 10)
 	if math.Abs(actual.UnreadableFraction/expected.UnreadableFraction-1) > 0.15 || math.Abs(actual.AnyUnreadable/expected.AnyUnreadable-1) > 0.15 {
 		t.Errorf("simulated risk is %+v, expected %+v", actual, expected)
+	}
+}
+
+func BenchmarkCreateGroupsOn9000Drives(b *testing.B) {
+	drives := buildDrives(buildTopology(300, 10, 12), getEqualCapacity)
+	for b.Loop() {
+		layout := NewLayout(drives, nil, newRandom())
+		if _, err := layout.CreateGroups(1, layout.CountMissingGroups(WideWidth), WideWidth); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -2,19 +2,24 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
 const (
-	// slotReservationFraction is the fraction of a mean slot's capacity that is added to the stored
-	// bytes of every slot when drive loads are compared. It stands for future writes: a nearly empty
-	// cluster is balanced by slot count, and a burst of writes to a few groups moves no data.
-	slotReservationFraction = 0.1
-	// loadTolerance is the relative deviation from the site's mean load that needs no move.
-	loadTolerance = 0.05
-	// minimumMoveGain is the fraction of a slot's weight by which a move must reduce the higher of
-	// the two loads. It keeps a slot from moving back after small changes in stored bytes.
+	// reservedFill is the fill up to which future writes count when drive loads are compared. A nearly
+	// empty site is thus balanced by the sizes of its groups, and a burst of writes to a few groups moves
+	// no data. A fuller one is balanced by bytes alone.
+	reservedFill = 0.1
+	// The values of Layout's tolerances. An exchange copies two slots for a small gain, so it starts later.
+	moveTolerance     = 0.05
+	exchangeTolerance = 0.07
+	emptyTolerance    = 0.02
+	// minimumMoveGain is the fraction of the transferred weight by which a move or an exchange must
+	// reduce the higher of the two loads. It keeps a slot from moving back after small changes in stored bytes.
 	minimumMoveGain = 0.25
+	// minimumTransfer is the fraction of the tolerance by which the load of a drive must change.
+	minimumTransfer = 0.5
 )
 
 // Move is the reassignment of one slot.
@@ -24,81 +29,144 @@ type Move struct {
 	Destination uint64
 }
 
-// computeSlotReservation returns the bytes that every slot weighs in addition to its stored bytes.
-func (s *siteState) computeSlotReservation() float64 {
-	return slotReservationFraction * s.eligibleBytes / float64(max(1, len(s.eligibleDrives))*GroupsPerDrive)
+// computeSlotReservation returns the bytes per slot of mean size that add up to fill.
+func (s *siteState) computeSlotReservation(fill float64) float64 {
+	return fill * s.eligibleBytes / float64(max(1, len(s.eligibleDrives))*GroupsPerDrive)
+}
+
+// computeWeight returns the stored and the reserved bytes of one slot.
+func (g *Group) computeWeight(reservedBytes float64) float64 {
+	return float64(g.SlotBytes) + reservedBytes*g.computeSize()
 }
 
 // computeLoad returns the weight of the drive's slots plus addedBytes, per byte of capacity.
 func (d *driveState) computeLoad(reservedBytes, addedBytes float64) float64 {
-	return (d.storedBytes + reservedBytes*float64(len(d.groups)) + addedBytes) / float64(d.CapacityBytes)
+	return (d.storedBytes + reservedBytes*d.totalSize + addedBytes) / float64(d.CapacityBytes)
 }
 
 // PlanMoves returns up to limit moves, at most one per group, that bring the load of the eligible
 // drives closer to the mean of their site, and applies them to the model. No move reduces a group's
 // spread over machines and racks. Only groups for which isMovable returns true are considered.
 func (l *Layout) PlanMoves(limit int, isMovable func(groupID uint32) bool) []Move {
-	var moves []Move
-	moved := map[uint32]bool{}
-	for siteIndex := range l.sites {
-		site := &l.sites[siteIndex]
-		reservedBytes := site.computeSlotReservation()
-		sources := slices.Clone(site.eligibleDrives)
-		slices.SortStableFunc(sources, func(a, b *driveState) int {
-			return cmp.Compare(b.computeLoad(reservedBytes, 0), a.computeLoad(reservedBytes, 0))
-		})
-		meanLoad := 0.0
-		for _, drive := range sources {
-			meanLoad += drive.computeLoad(reservedBytes, 0) * float64(drive.CapacityBytes) / site.eligibleBytes
+	plan := &movePlan{layout: l, limit: limit, isMovable: isMovable, movable: map[uint32]bool{}}
+	for index := range l.sites {
+		if len(plan.moves) >= limit || len(l.sites[index].eligibleDrives) == 0 {
+			continue
 		}
-		for _, source := range sources {
-			if len(moves) == limit {
-				return moves
-			}
-			lowestLoad := sources[len(sources)-1].computeLoad(reservedBytes, 0)
-			sourceLoad := source.computeLoad(reservedBytes, 0)
-			if sourceLoad <= meanLoad || sourceLoad <= meanLoad*(1+loadTolerance) && lowestLoad >= meanLoad*(1-loadTolerance) {
-				break
-			}
-			move, found := l.findMove(source, sources, func(groupID uint32) bool { return !moved[groupID] && isMovable(groupID) })
-			if found {
-				l.assignSlot(l.groups[move.Group], move.Slot, move.Destination)
-				moved[move.Group] = true
-				moves = append(moves, move)
-			}
+		balancer, moveCount := newSiteBalancer(plan, &l.sites[index]), len(plan.moves)
+		if balancer.planSingleMoves(); len(plan.moves) == moveCount {
+			balancer.planExchanges()
 		}
 	}
-	return moves
+	return plan.moves
 }
 
-// findMove returns the move of a slot of source that leaves the lowest load on the two drives.
-// drivesByLoad holds the eligible drives of the site, in approximately descending order of load.
-func (l *Layout) findMove(source *driveState, drivesByLoad []*driveState, isMovable func(groupID uint32) bool) (best Move, found bool) {
-	site := &l.sites[source.Site]
-	reservedBytes := site.computeSlotReservation()
-	leastLoaded := drivesByLoad[len(drivesByLoad)-1]
-	bestLoad := source.computeLoad(reservedBytes, 0)
+// movePlan is the result of PlanMoves so far.
+type movePlan struct {
+	layout    *Layout
+	limit     int
+	isMovable func(groupID uint32) bool
+	movable   map[uint32]bool // The results of isMovable, and false for the groups of moves.
+	moves     []Move
+}
+
+func (p *movePlan) canMove(group *Group) bool {
+	canMove, isKnown := p.movable[group.ID]
+	if !isKnown {
+		canMove = p.isMovable(group.ID)
+		p.movable[group.ID] = canMove
+	}
+	return canMove
+}
+
+func (p *movePlan) addMoves(moves []Move) {
+	for _, move := range moves {
+		p.layout.assignSlot(p.layout.groups[move.Group], move.Slot, move.Destination)
+		p.movable[move.Group] = false
+		p.moves = append(p.moves, move)
+	}
+}
+
+// siteBalancer plans the moves of one site.
+type siteBalancer struct {
+	*movePlan
+	site *siteState
+	// drives holds the eligible drives in descending order of their load before the plan.
+	drives                  []*driveState
+	reservedBytes, meanLoad float64
+}
+
+func newSiteBalancer(plan *movePlan, site *siteState) *siteBalancer {
+	b := &siteBalancer{movePlan: plan, site: site, drives: slices.Clone(site.eligibleDrives)}
+	fill := 0.0
+	for _, drive := range b.drives {
+		fill += drive.storedBytes / site.eligibleBytes
+	}
+	b.reservedBytes = site.computeSlotReservation(max(0, reservedFill-fill))
+	slices.SortStableFunc(b.drives, func(first, second *driveState) int {
+		return cmp.Compare(b.computeLoad(second, 0), b.computeLoad(first, 0))
+	})
+	for _, drive := range b.drives {
+		b.meanLoad += b.computeLoad(drive, 0) * float64(drive.CapacityBytes) / site.eligibleBytes
+	}
+	return b
+}
+
+func (b *siteBalancer) computeLoad(drive *driveState, addedBytes float64) float64 {
+	return drive.computeLoad(b.reservedBytes, addedBytes)
+}
+
+func (b *siteBalancer) computeDeviation(drive *driveState) float64 {
+	return b.computeLoad(drive, 0)/b.meanLoad - 1
+}
+
+// rateTransfer returns the higher of the two loads after weight has gone from source to destination,
+// or infinity if that gains too little.
+func (b *siteBalancer) rateTransfer(source, destination *driveState, weight float64) float64 {
+	minimumWeight := minimumTransfer * b.layout.moveTolerance * b.meanLoad * float64(min(source.CapacityBytes, destination.CapacityBytes))
+	load := b.computeLoad(destination, weight)
+	if weight < minimumWeight || load >= b.computeLoad(source, -weight*minimumMoveGain) {
+		return math.Inf(1)
+	}
+	return max(load, b.computeLoad(source, -weight))
+}
+
+func (b *siteBalancer) planSingleMoves() {
+	tolerance := b.layout.moveTolerance
+	for _, source := range b.drives {
+		deviation := b.computeDeviation(source)
+		isNeeded := deviation > tolerance || deviation > 0 && b.computeDeviation(b.drives[len(b.drives)-1]) < -tolerance
+		if !isNeeded || len(b.moves) == b.limit {
+			return
+		}
+		b.addMoves(b.findMove(source))
+	}
+}
+
+// findMove returns the move of a slot of source, if any, that leaves the lowest load on the two drives.
+func (b *siteBalancer) findMove(source *driveState) (best []Move) {
+	leastLoaded, bestLoad := b.drives[len(b.drives)-1], math.Inf(1)
 	for _, group := range source.groups {
-		weight := float64(group.SlotBytes) + reservedBytes
-		loadLimit := min(bestLoad, source.computeLoad(reservedBytes, -weight*minimumMoveGain))
+		weight := group.computeWeight(b.reservedBytes)
 		// This test avoids a scan of the site for each slot of a layout that cannot be improved.
-		if leastLoaded.computeLoad(reservedBytes, weight) >= loadLimit || !isMovable(group.ID) {
+		if b.rateTransfer(source, leastLoaded, weight) >= bestLoad || !b.canMove(group) {
 			continue
 		}
 		slot := slices.Index(group.Drives, source.ID)
-		destination, penalty := l.chooseDestination(group, slot)
-		if destination == nil || penalty > l.computeCurrentPenalty(group, slot) {
+		destination, _ := b.layout.chooseDestination(group, slot, b.reservedBytes)
+		if destination == nil {
 			continue
 		}
-		if load := destination.computeLoad(reservedBytes, weight); load < loadLimit {
-			bestLoad = max(load, source.computeLoad(reservedBytes, -weight))
-			best, found = Move{Group: group.ID, Slot: slot, Destination: destination.ID}, true
+		if load := b.rateTransfer(source, destination, weight); load < bestLoad && b.keepsSpread(group, source, destination) {
+			best, bestLoad = []Move{{Group: group.ID, Slot: slot, Destination: destination.ID}}, load
 		}
 	}
-	return best, found
+	return best
 }
 
-func (l *Layout) computeCurrentPenalty(group *Group, slot int) spreadPenalty {
-	defer l.markMembers(group, slot)()
-	return l.sites[slot%SiteCount].computePenalty(l.drives[group.Drives[slot]], len(group.Drives)/SiteCount)
+// keepsSpread reports whether destination can take the group's slot on source with no higher spread penalty.
+func (b *siteBalancer) keepsSpread(group *Group, source, destination *driveState) bool {
+	defer b.layout.markMembers(group, slices.Index(group.Drives, source.ID))()
+	slotsPerSite := len(group.Drives) / SiteCount
+	return destination.canReceive(group) && b.site.computePenalty(destination, slotsPerSite) <= b.site.computePenalty(source, slotsPerSite)
 }

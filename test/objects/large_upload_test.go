@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"flag"
 	"slices"
 	"testing"
 
@@ -11,11 +10,9 @@ import (
 	"github.com/tristore/tristore/internal/object"
 )
 
-var largePartCount = flag.Int("large-parts", 210, "parts of 5 GiB in the large upload; the locators of 2,000 exceed one message")
-
 func TestLargeUploadIsCollectedAndAuditedInBoundedMessages(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		const locatorsPerPart = 1280
+		const partCount, locatorsPerPart = 210, 1280 // 1 TiB in parts of 5 GiB
 		client, key := f.Node(0).Index, index.Key{BucketID: f.BucketID, Name: "video"}
 		requireError(t, f.putThrough(f.Node(1).Store, "filler", generateBytes(1, 1000)), nil)
 		f.putObject(key.Name, generateBytes(2, 1000))
@@ -24,14 +21,14 @@ func TestLargeUploadIsCollectedAndAuditedInBoundedMessages(t *testing.T) {
 		requireError(t, err, nil)
 		uploads, _, err := client.ListUploads(t.Context(), index.ListQuery{BucketID: f.BucketID, Limit: 1}, nil)
 		requireError(t, err, nil)
-		for i := range *largePartCount {
+		for i := range partCount {
 			part := &indexpb.Part{Number: uint32(i + 1), Locators: slices.Repeat([]*clusterpb.Locator{filler}, locatorsPerPart)}
 			_, err := client.PutPart(t.Context(), key, f.Node(0).Control.Map().Header.Epoch, uploads[0].Upload.UploadId, part)
 			requireError(t, err, nil)
 		}
 		f.waitUntilCollected()
 		f.requireContent(2, key.Name, generateBytes(2, 1000))
-		expectedBytes := uint64(*largePartCount*locatorsPerPart+2) * 1000
+		expectedBytes := uint64(partCount*locatorsPerPart+2) * 1000
 		if report := f.audit(); report.KeyCount != 2 || report.DanglingCount != 0 || report.ReferencedBytes != expectedBytes {
 			t.Errorf("the report is %+v, expected 2 keys with %d bytes", report, expectedBytes)
 		}

@@ -40,7 +40,7 @@ type writableGroup struct {
 	impairedSlots int  // offline or slow, outside dark sites
 	isFull        bool // only the reserve of one of its drives is free
 	fill          float64
-	slotBytes     float64
+	slotBytes     float64 // divided by the group's relative size
 }
 
 // Allocator chooses the groups of new extents. It is valid for one map version, accounts for its
@@ -71,7 +71,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	darkSites := o.Map.FindDarkSites()
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
-		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary) * drive.BlockSize)}
+		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary)*drive.BlockSize) * 100 / float64(getSizePercent(group))}
 		online, openExtentCount := cluster.SelectSlots(group, o.Map.IsDriveOnline), countOpenExtents(summary)
 		for slot, driveID := range group.DriveIds {
 			if loads[driveID] == nil {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -23,6 +24,8 @@ func isDriveEligible(m *cluster.Map, entity *clusterpb.Drive) bool {
 	return entity.State == clusterpb.Drive_ACTIVE && node.State == clusterpb.Node_ACTIVE && !node.Down
 }
 
+func getSizePercent(group *clusterpb.Group) uint32 { return cmp.Or(group.SizePercent, 100) }
+
 // BuildLayout returns the placement model of the map. The moves of the groups for which
 // includesMove returns true count as complete.
 func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, includesMove func(groupID uint32) bool, random *rand.Rand) *placement.Layout {
@@ -41,7 +44,9 @@ func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, i
 			driveIDs = slices.Clone(driveIDs)
 			driveIDs[group.Move.Slot] = group.Move.DestinationDriveId
 		}
-		groups = append(groups, placement.Group{ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize})
+		groups = append(groups, placement.Group{
+			ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize, SizePercent: getSizePercent(group),
+		})
 	}
 	return placement.NewLayout(drives, groups, random)
 }

@@ -57,7 +57,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	// A site with too few eligible drives gets no group until it has more; the health report says so.
 	created, _ := layout.CreateGroups(uint32(len(o.Map.Groups)+1), layout.CountMissingGroups(width), width)
 	for _, group := range created {
-		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives})
+		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
 	return changed
 }

@@ -151,40 +151,41 @@ func (m *model) writeUntilFill(fill float64) {
 }
 
 func TestGrowthEvensOutBytes(t *testing.T) {
-	const target = 0.1
-	for _, added := range []struct {
+	const target, initialNodesPerSite, drivesPerNode = 0.1, 16, 3
+	type growth struct {
+		initialFill  float64
 		nodesPerSite int
 		driveBytes   uint64
-		// The limits of the deviation after the moves, and after 10% more data.
-		maxDeviation, maxDeviationSoon float64
-	}{
-		{1, testDriveBytes, target, target},
-		{4, testDriveBytes, target, target},
-		{16, testDriveBytes, target, target},
-		{8, 2 * testDriveBytes, target, target},
-		// Known misses of the target, stated in docs/operations.md. Moves cannot divide a slot: at a mean
-		// of 5.33 slots some drives keep 6, and at a mean of 4.13 some keep 5.
-		{8, testDriveBytes, 0.135, target},
-		{15, testDriveBytes, 0.21, 0.12},
-	} {
-		m := newModel(t, 16, 3)
-		m.writeUntilFill(0.7)
-		fillBefore, deviationBefore := m.measureFill()
-		m.addNodes(added.nodesPerSite, 3, added.driveBytes)
-		movedBytes := m.completeGrowth()
-		fill, deviation := m.measureFill()
-		minimumBytes := (fillBefore - fill) * 144 * testDriveBytes
-		m.writeUntilFill(min(0.7, fill*1.1))
-		movedBytes += m.completeGrowth()
-		_, deviationSoon := m.measureFill()
-		m.writeUntilFill(0.7)
-		movedBytes += m.completeGrowth()
-		_, deviationAfter := m.measureFill()
-		t.Logf("%+v: deviation %.1f%% before, %.1f%% after the moves, %.1f%% after 10%% more data, %.1f%% at 70%% fill again; moved %.2f times the minimum; %d groups",
-			added, 100*deviationBefore, 100*deviation, 100*deviationSoon, 100*deviationAfter, float64(movedBytes)/minimumBytes, len(m.Map.Groups))
-		if deviation > added.maxDeviation || deviationSoon > added.maxDeviationSoon || max(deviationBefore, deviationAfter) > target || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
-			t.Errorf("%+v: a deviation exceeds its limit, or there are more than 8 groups per drive", added)
-		}
+	}
+	cases := []growth{{0.7, 8, 2 * testDriveBytes}, {0.7, 8, testDriveBytes / 2}, {0.3, 8, testDriveBytes}, {0.3, 15, testDriveBytes}}
+	for nodesPerSite := 1; nodesPerSite <= initialNodesPerSite; nodesPerSite++ {
+		cases = append(cases, growth{0.7, nodesPerSite, testDriveBytes})
+	}
+	for _, added := range cases {
+		t.Run(fmt.Sprintf("%+v", added), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, initialNodesPerSite, drivesPerNode)
+			m.writeUntilFill(added.initialFill)
+			movedBytes := m.completeGrowth()
+			fillBefore, deviationBefore := m.measureFill()
+			m.addNodes(added.nodesPerSite, drivesPerNode, added.driveBytes)
+			firstMovedBytes := m.completeGrowth()
+			fill, deviation := m.measureFill()
+			minimumBytes := (fillBefore - fill) * initialNodesPerSite * drivesPerNode * cluster.SiteCount * testDriveBytes
+			// The rebalancer runs beside the writes, as it does in a cluster.
+			var deviationLater float64
+			for ; fill < 0.7; fill, _ = m.measureFill() {
+				m.writeUntilFill(min(0.7, fill*1.03))
+				movedBytes += m.completeGrowth()
+				_, current := m.measureFill()
+				deviationLater = max(deviationLater, current)
+			}
+			t.Logf("deviation %.1f%% before, %.1f%% after moving %.2f times the minimum, at most %.1f%% up to 70%% fill after moving %.2f times more; %d groups",
+				100*deviationBefore, 100*deviation, float64(firstMovedBytes)/minimumBytes, 100*deviationLater, float64(movedBytes)/minimumBytes, len(m.Map.Groups))
+			if max(deviationBefore, deviation, deviationLater) > target || len(m.Map.Groups) > len(m.Map.Drives)*8/24 {
+				t.Error("a deviation exceeds 10%, or there are more than 8 groups per drive")
+			}
+		})
 	}
 }
 
