@@ -10,15 +10,19 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
-	requestTimeout = 10 * time.Second
-	pollInterval   = 50 * time.Millisecond
+	requestTimeout     = 10 * time.Second
+	concurrentRequests = 32
+	pollInterval       = 50 * time.Millisecond
 )
 
 // newHTTPClient returns a client that uses no proxy and trusts the cluster's S3 certificate.
@@ -32,34 +36,44 @@ func newHTTPClient(s3 config.S3) (*http.Client, error) {
 
 // waitUntilServing waits for every node, creates the bucket, and lists it through every gateway.
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
-	var steps []func() error
+	var readinessChecks, listings []func() error
 	for _, member := range c.Config.Nodes {
 		if member.AdminAddress != "" {
-			steps = append(steps, func() error { return c.CheckReady(ctx, member.Name) })
+			readinessChecks = append(readinessChecks, func() error { return c.CheckReady(ctx, member.Name) })
 		}
 	}
-	steps = append(steps, func() error { return c.applySettings(ctx) })
 	endpoints := c.Describe().Endpoints
-	steps = append(steps, func() error {
+	createBucket := func() error {
 		return c.sendS3Request(ctx, http.MethodPut, endpoints[0]+"/"+Bucket, http.StatusOK, http.StatusConflict)
-	})
+	}
 	for _, endpoint := range endpoints {
-		steps = append(steps, func() error {
+		listings = append(listings, func() error {
 			return c.sendS3Request(ctx, http.MethodGet, endpoint+"/"+Bucket+"?max-keys=1", http.StatusOK)
 		})
 	}
-	for _, step := range steps {
-		for err := step(); err != nil; err = step() {
-			for _, member := range c.Config.Nodes {
-				if err := c.checkRunning(member.Name); err != nil {
-					return err
-				}
+	for _, steps := range [][]func() error{readinessChecks, {func() error { return c.applySettings(ctx) }}, {createBucket}, listings} {
+		var running errgroup.Group
+		running.SetLimit(concurrentRequests)
+		for _, step := range steps {
+			running.Go(func() error { return c.repeatUntilSuccess(ctx, step) })
+		}
+		if err := running.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatUntilSuccess gives up when ctx ends or a node exits.
+func (c *Cluster) repeatUntilSuccess(ctx context.Context, step func() error) error {
+	for err := step(); err != nil; err = step() {
+		for _, member := range c.Config.Nodes {
+			if err := c.checkRunning(member.Name); err != nil {
+				return err
 			}
-			select {
-			case <-time.After(pollInterval):
-			case <-ctx.Done():
-				return fmt.Errorf("wait for the cluster: %w; last answer: %w", ctx.Err(), err)
-			}
+		}
+		if !timing.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("wait for the cluster: %w; last answer: %w", ctx.Err(), err)
 		}
 	}
 	return nil

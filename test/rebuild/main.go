@@ -10,17 +10,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
-	"log"
-	"os"
-	"os/signal"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // The orders of the two faults.
@@ -51,12 +47,7 @@ type options struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.Executable, "executable", "tristore", "path of the tristore binary")
-	flag.StringVar(&o.DataDirectory, "data-dir", "", "directory to create for the cluster, and to delete afterwards")
-	flag.IntVar(&o.BasePort, "base-port", devcluster.DefaultBasePort, "port before the cluster's ports")
-	flag.IntVar(&o.NodesPerSite, "nodes-per-site", 12, "processes per site")
-	flag.IntVar(&o.DrivesPerNode, "drives-per-node", 250, "drive directories per process")
-	o.SiteRTT = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
+	harness.AddFlags(&o.Options, 12, 250)
 	flag.StringVar(&o.timing, "timing", timingAtOnce, "at-once, mid-rebuild or deferred")
 	flag.IntVar(&o.width, "width", 36, "slots per placement group: 36 is 18+18, 12 is 6+6")
 	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
@@ -68,40 +59,13 @@ func main() {
 	flag.Int64Var(&o.diskSlowdown, "disk-slowdown", 0, "after the preload, make every drive this many times slower than a hard disk; 0 is no limit")
 	flag.IntVar(&o.preloadGatewayCount, "preload-gateways", 24, "gateways that receive the preload; fewer write larger stripes")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the choice of drives")
-	flag.Parse()
-	log.SetFlags(log.Ltime)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, o)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	harness.RunMain(&o.Options, func(ctx context.Context) error { return run(ctx, o) })
 }
 
-func run(ctx context.Context, o options) (err error) {
+func run(ctx context.Context, o options) error {
 	if o.timing != timingAtOnce && o.timing != timingMidRebuild && o.timing != timingDeferred {
 		return fmt.Errorf("-timing is %q, expected %s, %s or %s", o.timing, timingAtOnce, timingMidRebuild, timingDeferred)
 	}
-	if err := os.Mkdir(o.DataDirectory, 0o700); err != nil {
-		return fmt.Errorf("create -data-dir: %w", err)
-	}
-	defer func() {
-		if err == nil {
-			err = os.RemoveAll(o.DataDirectory)
-		} else {
-			err = errors.Join(err, fmt.Errorf("%s was kept for inspection", o.DataDirectory))
-		}
-	}()
 	o.Settings = map[string]string{"group_width": strconv.Itoa(o.width), "extent_max_bytes": strconv.FormatInt(o.extentBytes, 10)}
-	processes, err := devcluster.Start(ctx, o.Options)
-	if err != nil {
-		return err
-	}
-	defer processes.Stop()
-	log.Printf("started %d processes", len(processes.Config.Nodes))
-	observer, err := connectObserver(processes)
-	if err != nil {
-		return err
-	}
-	defer observer.close()
-	return (&scenario{options: o, processes: processes, observer: observer}).run(ctx)
+	return harness.RunCluster(ctx, o.Options, func(c *harness.Cluster) error { return (&scenario{options: o, Cluster: c}).run(ctx) })
 }

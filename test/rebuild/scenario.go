@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,11 +23,13 @@ import (
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const (
 	writtenBytesMetric = "tristore_repair_written_bytes_total"
 
+	preloadWorkload  = "put"
 	stoppedSite      = 2
 	progressInterval = 500 * time.Millisecond
 	maxFillBytes     = 1 << 30
@@ -39,9 +40,7 @@ const (
 
 type scenario struct {
 	options
-	processes *devcluster.Cluster
-	observer  *observer
-	history   bytes.Buffer
+	*harness.Cluster
 	isDeleted map[uint64]bool
 	samples   []sample
 }
@@ -68,7 +67,7 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	if s.diskSlowdown > 0 {
-		if err := s.setDiskSpeed(ctx, s.processes.Describe().Nodes, s.computeDiskSpeed()); err != nil {
+		if err := s.setDiskSpeed(ctx, s.Describe().Nodes, s.computeDiskSpeed()); err != nil {
 			return err
 		}
 	}
@@ -90,10 +89,10 @@ func (s *scenario) run(ctx context.Context) error {
 			return err
 		}
 		if measured != nil {
-			logLatencies("outage without repair", measured, time.Second, s.window)
+			harness.LogLatencies("outage without repair", measured, time.Second, s.window)
 		}
 		if s.diskSlowdown == 0 {
-			readBackErr = s.checkReadBack(ctx)
+			readBackErr = s.CheckReadBack(ctx, s.listNodes(false))
 		}
 		startRepair = func() error { return s.suspendRepair(ctx, 0) }
 	}
@@ -103,7 +102,7 @@ func (s *scenario) run(ctx context.Context) error {
 	if err := s.setDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}); err != nil {
 		return err
 	}
-	if readBackErr = errors.Join(readBackErr, s.checkReadBack(ctx)); readBackErr == nil {
+	if readBackErr = errors.Join(readBackErr, s.CheckReadBack(ctx, s.listNodes(false))); readBackErr == nil {
 		return nil
 	}
 	// Show whether the objects were lost, or only unreadable during the outage.
@@ -111,7 +110,7 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	time.Sleep(4 * settleTime)
-	return errors.Join(readBackErr, s.checkReadBack(ctx))
+	return errors.Join(readBackErr, s.CheckReadBack(ctx, s.listNodes(false)))
 }
 
 // preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
@@ -139,12 +138,12 @@ func (s *scenario) preload(ctx context.Context) error {
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	p, err := s.observer.measureProgress(ctx, nil)
+	p, err := s.measureProgress(ctx, nil)
 	if err != nil {
 		return err
 	}
-	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.observer.Map().Drives), len(p.hasData), len(s.observer.Map().Groups), p.extentCount, p.storedBytes/1e6)
-	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.Control.Map().Drives), len(p.hasData), len(s.Control.Map().Groups), p.extentCount, p.storedBytes/1e6)
+	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
 		return &clusterpb.MapUpdate{Header: header}, nil
@@ -156,11 +155,11 @@ func (s *scenario) preload(ctx context.Context) error {
 func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Bool) error {
 	defer isFinished.Store(true)
 	for shouldReopen := false; !shouldReopen; time.Sleep(progressInterval / 2) {
-		p, err := s.observer.measureProgress(ctx, nil)
+		p, err := s.measureProgress(ctx, nil)
 		if err != nil {
 			return err
 		}
-		if err := s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		if err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 			shouldReopen = isFinished.Load() || len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
 			update := &clusterpb.MapUpdate{}
 			for groupID := range p.hasData {
@@ -183,8 +182,8 @@ func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Boo
 }
 
 func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
-	siteName := s.processes.Config.SiteNames()[stoppedSite]
-	return slices.DeleteFunc(s.processes.Describe().Nodes, func(member devcluster.NodeDescription) bool { return (member.Site == siteName) != inStoppedSite })
+	siteName := s.Config.SiteNames()[stoppedSite]
+	return slices.DeleteFunc(s.Describe().Nodes, func(member devcluster.NodeDescription) bool { return (member.Site == siteName) != inStoppedSite })
 }
 
 func (s *scenario) computeDiskSpeed() drivefs.Speed {
@@ -207,7 +206,7 @@ func (s *scenario) setDiskSpeed(ctx context.Context, nodes []devcluster.NodeDesc
 		for _, path := range member.Drives {
 			faults.Drives[path] = node.DriveFault{SeekTimeMs: speed.SeekTime.Milliseconds(), BytesPerSecond: speed.BytesPerSecond}
 		}
-		if err := s.processes.SetFaults(ctx, member.Name, faults); err != nil {
+		if err := s.SetFaults(ctx, member.Name, faults); err != nil {
 			return err
 		}
 	}
@@ -216,14 +215,14 @@ func (s *scenario) setDiskSpeed(ctx context.Context, nodes []devcluster.NodeDesc
 
 func (s *scenario) signalStoppedSite(signal syscall.Signal) (err error) {
 	for _, member := range s.listNodes(true) {
-		err = errors.Join(err, s.processes.SignalNode(member.Name, signal))
+		err = errors.Join(err, s.SignalNode(member.Name, signal))
 	}
 	log.Printf("site %d: %v", stoppedSite+1, signal)
 	return err
 }
 
 func (s *scenario) deleteDrives() error {
-	clusterMap := s.observer.Map()
+	clusterMap := s.Control.Map()
 	drives := slices.SortedFunc(maps.Values(clusterMap.Drives), func(a, b *clusterpb.Drive) int { return cmp.Compare(a.Path, b.Path) })
 	drives = slices.DeleteFunc(drives, func(d *clusterpb.Drive) bool { return clusterMap.Nodes[d.NodeId].Site == stoppedSite })
 	if s.failedDriveCount > len(drives) {
@@ -244,7 +243,7 @@ func (s *scenario) deleteDrives() error {
 
 // suspendRepair puts every node in maintenance, during which control replaces no drive.
 func (s *scenario) suspendRepair(ctx context.Context, duration time.Duration) error {
-	return s.observer.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		update := &clusterpb.MapUpdate{}
 		for _, member := range m.Nodes {
 			member = member.CloneVT()
@@ -253,6 +252,15 @@ func (s *scenario) suspendRepair(ctx context.Context, duration time.Duration) er
 		}
 		return update, nil
 	})
+}
+
+// runClients sends a workload to the gateways of the two live sites.
+func (s *scenario) runClients(ctx context.Context, name string, step bench.Step, maxBytes int64) (*result.Result, error) {
+	nodes := s.listNodes(false)
+	if name == preloadWorkload {
+		nodes = nodes[:min(len(nodes), s.preloadGatewayCount)]
+	}
+	return s.RunLoad(ctx, harness.Load{Nodes: nodes, Workload: name, SizeScale: s.sizeScale, Step: step, MaxBytes: maxBytes})
 }
 
 // runLoad runs the main workload for one window. It returns nil without client load.
@@ -280,7 +288,7 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 	if err := errors.Join(err, load.Wait()); err != nil {
 		return err
 	}
-	totals, err := sumMetrics(ctx, s.listNodes(false))
+	totals, err := harness.SumMetrics(ctx, s.listNodes(false))
 	if err != nil {
 		return err
 	}
@@ -292,9 +300,9 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
 	}
 	if measured != nil {
-		logLatencies("whole window", measured, time.Second, s.window)
+		harness.LogLatencies("whole window", measured, time.Second, s.window)
 		if first := firstTime.Sub(measured.Start); first < s.window {
-			logLatencies("outage with repair", measured, max(first, 0), endTime.Sub(measured.Start))
+			harness.LogLatencies("outage with repair", measured, max(first, 0), endTime.Sub(measured.Start))
 		}
 	}
 	return nil
@@ -307,7 +315,7 @@ func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Ti
 	var previous progress
 	hasStarted, maxDeletedSlotCount := false, 0
 	for firstTime = time.Now(); ; time.Sleep(progressInterval) {
-		p, err := s.observer.measureProgress(ctx, s.isDeleted)
+		p, err := s.measureProgress(ctx, s.isDeleted)
 		if err != nil {
 			return firstTime, endTime, fmt.Errorf("follow repair with %d bytes pending: %w", previous.pendingBytes, err)
 		}
@@ -315,7 +323,7 @@ func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Ti
 			log.Printf("%d kB pending; extents by margin: %v", p.pendingBytes/1e3, p.marginCounts)
 		}
 		if s.putRate == 0 { // Reading the metrics of every node would disturb the clients.
-			totals, err := sumMetrics(ctx, s.listNodes(false))
+			totals, err := harness.SumMetrics(ctx, s.listNodes(false))
 			if err != nil {
 				return firstTime, endTime, err
 			}

@@ -1,0 +1,89 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/workload"
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/history"
+)
+
+const (
+	clientTimeout = 30 * time.Second
+	partSize      = 8 << 20
+)
+
+// Load is one step of a workload of "tristore bench".
+type Load struct {
+	// Nodes receive the requests, if they are gateways.
+	Nodes     []devcluster.NodeDescription
+	Workload  string
+	SizeScale float64
+	Step      bench.Step
+	MaxBytes  int64
+}
+
+func (c *Cluster) buildTarget(nodes []devcluster.NodeDescription) bench.Target {
+	target := bench.Target{Region: c.Config.Region, Bucket: devcluster.Bucket, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
+	for _, member := range nodes {
+		if member.Endpoint != "" {
+			target.Endpoints = append(target.Endpoints, member.Endpoint)
+		}
+	}
+	return target
+}
+
+// RunLoad runs load, and appends its operations to the history. Calls must not overlap.
+func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error) {
+	specification, err := workload.LookupPreset(load.Workload)
+	if err != nil {
+		return nil, err
+	}
+	specification.SizeScale, specification.UniformReads = load.SizeScale, true
+	return bench.Run(ctx, bench.Config{
+		Target: c.buildTarget(load.Nodes), Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1,
+		MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: clientTimeout, PartSize: partSize, History: &c.history,
+	})
+}
+
+// LogLatencies logs the results of small PUTs and GETs from first to end.
+func LogLatencies(period string, measured *result.Result, first, end time.Duration) {
+	firstSecond, endSecond := int(first/time.Second), min(int((end+time.Second-1)/time.Second), len(measured.Timeline))
+	for _, class := range measured.SummarizeStep(measured.NewWindow(firstSecond, endSecond-firstSecond)).Classes {
+		if class.Class == result.SmallPut.String() || class.Class == result.SmallGet.String() {
+			log.Printf("%s (seconds %d to %d): %s: %d of %d succeeded, p50 %.0f ms, p99 %.0f ms",
+				period, firstSecond, endSecond, class.Class, class.SuccessCount, class.OfferedCount, class.P50Milliseconds, class.P99Milliseconds)
+		}
+	}
+}
+
+// CheckReadBack reads every key that was written through nodes, and checks the whole history.
+func (c *Cluster) CheckReadBack(ctx context.Context, nodes []devcluster.NodeDescription) error {
+	histories, err := history.Read(bytes.NewReader(c.history.Bytes()))
+	if err != nil {
+		return err
+	}
+	var segment bytes.Buffer
+	config := bench.ReadBackConfig{Target: c.buildTarget(nodes), Concurrency: bench.DefaultReadBackConcurrency, Timeout: clientTimeout, RetryTimeout: 10 * time.Second}
+	if err := bench.ReadBack(ctx, config, histories, &segment); err != nil {
+		return err
+	}
+	readBack, err := history.Read(&segment)
+	if err != nil {
+		return err
+	}
+	report := history.Check(history.Options{RequireReadBack: true}, append(histories, readBack...)...)
+	log.Printf("read back %d of %d keys; %d operations, %d violations", report.ReadBackKeyCount, report.KeyCount, report.OperationCount, report.CountViolations())
+	if err := report.Err(); err != nil {
+		report.WriteText(os.Stdout)
+		return fmt.Errorf("check history: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+// Package harness has what the measurements on real processes share: a development cluster, a
+// connection to its control group, and clients whose history is checked.
+package harness
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// Cluster is a running development cluster.
+type Cluster struct {
+	*devcluster.Cluster
+	// Control reads and changes the control state.
+	Control *control.Client
+	history bytes.Buffer
+}
+
+// AddFlags defines the flags that set options.
+func AddFlags(options *devcluster.Options, nodesPerSite, drivesPerNode int) {
+	flag.StringVar(&options.Executable, "executable", "tristore", "path of the tristore binary")
+	flag.StringVar(&options.DataDirectory, "data-dir", "", "directory to create for the cluster, and to delete afterwards")
+	flag.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "port before the cluster's ports")
+	flag.IntVar(&options.NodesPerSite, "nodes-per-site", nodesPerSite, "processes per site")
+	flag.IntVar(&options.DrivesPerNode, "drives-per-node", drivesPerNode, "drive directories per process")
+	options.SiteRTT = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
+}
+
+// RunMain parses the flags, creates the data directory and calls run. It deletes the directory if run
+// succeeds, and otherwise exits with status 1.
+func RunMain(options *devcluster.Options, run func(context.Context) error) {
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	if err := os.Mkdir(options.DataDirectory, 0o700); err != nil {
+		log.Fatalf("create -data-dir: %v", err)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	if stop(); err != nil {
+		log.Fatal(errors.Join(err, fmt.Errorf("%s was kept for inspection", options.DataDirectory)))
+	}
+	if err := os.RemoveAll(options.DataDirectory); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// WriteConfig stores the cluster file that RunCluster will use in place of the default one.
+func WriteConfig(dataDirectory string, file *config.Cluster) error {
+	contents, err := file.Encode()
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(filepath.Join(dataDirectory, "cluster.toml"), contents)
+}
+
+// RunCluster starts a cluster, calls scenario and stops the cluster.
+func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*Cluster) error) error {
+	startTime := time.Now()
+	processes, err := devcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer processes.Stop()
+	c := &Cluster{Cluster: processes}
+	log.Printf("started %d processes in %.1f s", len(c.Config.Nodes), time.Since(startTime).Seconds())
+	credentials, err := pki.LoadCredentials(c.Config.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.DiscardHandler)
+	c.Control, err = control.NewClient(control.ClientConfig{Node: &clusterpb.Node{Id: pki.AdminNodeID, Name: pki.AdminName}, Seeds: c.Config.BuildMapNodes(), Logger: logger})
+	if err != nil {
+		return err
+	}
+	transport := rpc.New(rpc.Config{NodeID: pki.AdminNodeID, Resolve: c.Control.ResolveAddress, Credentials: credentials, Logger: logger})
+	defer transport.Close()
+	c.Control.Start(transport)
+	defer c.Control.Close()
+	if _, err := c.Control.RefreshMap(ctx); err != nil {
+		return err
+	}
+	return scenario(c)
+}

@@ -1,0 +1,36 @@
+package harness
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/node"
+)
+
+// SumMetrics returns the totals of the metrics of nodes, by name and labels.
+func SumMetrics(ctx context.Context, nodes []devcluster.NodeDescription) (map[string]float64, error) {
+	totals := map[string]float64{}
+	for _, member := range nodes {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, member.AdminEndpoint+node.MetricsPath, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil, fmt.Errorf("read the metrics of %s: %w", member.Name, err)
+		}
+		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+			name, text, _ := strings.Cut(lines.Text(), " ")
+			if value, err := strconv.ParseFloat(text, 64); err == nil {
+				totals[name] += value
+			}
+		}
+		response.Body.Close()
+	}
+	return totals, nil
+}
