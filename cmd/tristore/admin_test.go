@@ -92,7 +92,7 @@ func TestPlan(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal([]byte(output), &report)); err != nil {
 		t.Fatal(err)
 	}
-	if report.Code != "18+18" || report.GroupCount != 80 || report.UsableBytes != 180e12 || report.SimulatedProbability != 1 {
+	if report.Code != "18+18" || report.GroupCount != 80 || report.UsableBytes < 175e12 || report.UsableBytes > 180e12 || report.SimulatedProbability != 1 {
 		t.Errorf("the plan is %+v", report)
 	}
 	for arguments, expected := range map[string]string{"--nodes-per-site 2": "index role", "--group-width 7": "group width is 7", "--trials 0": "--trials", "--drives-per-node 0": "positive"} {

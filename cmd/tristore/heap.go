@@ -32,8 +32,16 @@ func configureHeap(memoryLimit config.Size) {
 // page, which slows a fast disk (journal/single-machine-roofline.md).
 //
 // The runtime has no such option. The advice outlives the allocation, because the runtime keeps its
-// mappings and reuses the lowest addresses first. The bytes are never touched, so they cost no memory.
+// mappings and reuses the lowest addresses first. The bytes are never touched, so they cost no memory,
+// except that the runtime zeroes a whole allocation if any of its pages was used before. Chunks bound that.
 func adviseHugePages(byteCount int64) {
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE) // Advice affects only speed.
+	const chunkBytes = 4 << 20
+	chunks := make([][]byte, byteCount/chunkBytes)
+	for index := range chunks {
+		chunks[index] = make([]byte, chunkBytes)
+	}
+	for _, chunk := range chunks {
+		_ = unix.Madvise(chunk, unix.MADV_HUGEPAGE) // Advice affects only speed.
+	}
 	debug.FreeOSMemory()
 }

@@ -92,6 +92,9 @@ type ExtentTable interface {
 	GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error)
 	// ListExtents returns fewer than query.Limit rows only at the end of the selection.
 	ListExtents(ctx context.Context, query ExtentQuery) ([]*clusterpb.Extent, error)
+	// IsRepairIdle reports that, a few seconds ago, the groups that this node maintains had no abandoned
+	// and no degraded extent. It makes no call, and is false if that is unknown.
+	IsRepairIdle() bool
 	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and
 	// returns the new row. The epoch, geometry and block count cannot change.
 	UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,10 +61,11 @@ type Client struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	currentMap  atomic.Pointer[cluster.Map]
-	incarnation atomic.Uint64
-	report      atomic.Pointer[func() Report]
-	updates     updateCache
+	currentMap   atomic.Pointer[cluster.Map]
+	incarnation  atomic.Uint64
+	report       atomic.Pointer[func() Report]
+	isRepairIdle atomic.Bool
+	updates      updateCache
 
 	requestOrigin   uint64
 	requestSequence atomic.Uint64
@@ -73,6 +75,8 @@ type Client struct {
 	mapSources    chan uint32
 	// discoveryToken is held by the one goroutine that searches for the leader.
 	discoveryToken chan struct{}
+	// leaderlessSince is the start of the first of the consecutive failed searches. discoveryToken guards it.
+	leaderlessSince time.Time
 	// incarnationToken is held while the incarnation is compared and recorded.
 	incarnationToken chan struct{}
 

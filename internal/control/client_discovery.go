@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -21,6 +23,9 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// attemptTimeout bounds one attempt of a call. An attempt also ends when another leader is found.
 	attemptTimeout = 15 * time.Second
+	// wideSearchDelay is how long searches ask only the voters. Each probe leaves a connection, so an election
+	// would otherwise connect every node to every node with the control role.
+	wideSearchDelay = 5 * time.Second
 )
 
 var errNoLeader = errors.New("no control leader is reachable")
@@ -47,10 +52,14 @@ func (c *Client) getLeader(ctx context.Context) (*leaderHandle, error) {
 	if leader := c.getTrustedLeader(); leader != nil {
 		return leader, nil
 	}
-	nodeID := c.searchLeader(ctx)
+	if c.leaderlessSince.IsZero() {
+		c.leaderlessSince = time.Now()
+	}
+	nodeID := c.searchLeader(ctx, c.listCandidates(time.Since(c.leaderlessSince) >= wideSearchDelay))
 	if nodeID == 0 {
 		return nil, errNoLeader
 	}
+	c.leaderlessSince = time.Time{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.leader == nil || c.leader.nodeID != nodeID {
@@ -80,14 +89,21 @@ func (c *Client) suspectLeader(leader *leaderHandle) {
 	leader.isSuspect = true
 }
 
-// listCandidates returns the voters, starting at one that depends on the local node, then the
-// other nodes with the control role.
-func (c *Client) listCandidates() []uint32 {
+// listCandidates returns the voters, starting at one that depends on the local node. Without a map, they
+// are those that a new cluster would have. If isWide, the other nodes with the control role follow.
+func (c *Client) listCandidates(isWide bool) []uint32 {
 	m := c.Map()
 	voters := m.Header.ControlNodes
+	if len(voters) == 0 {
+		initial, _ := placement.ChooseVoters(c.listControlSeeds()) // Too few seeds leave no voter.
+		voters = placement.CollectIDs(initial)
+	}
 	var candidates []uint32
 	for index := range voters {
 		candidates = append(candidates, voters[(int(c.config.Node.Id)+index)%len(voters)])
+	}
+	if !isWide && len(voters) > 0 {
+		return candidates
 	}
 	for _, seed := range c.config.Seeds {
 		if seed.Roles.GetControl() && m.Nodes[seed.Id] == nil {
@@ -102,14 +118,22 @@ func (c *Client) listCandidates() []uint32 {
 	return candidates
 }
 
-// searchLeader probes the candidates, and the leaders that they name, until one claims to lead.
+func (c *Client) listControlSeeds() (nodes []placement.Node) {
+	for _, seed := range c.config.Seeds {
+		if seed.Roles.GetControl() {
+			nodes = append(nodes, schedule.DescribeNode(seed))
+		}
+	}
+	return nodes
+}
+
+// searchLeader probes the nodes of queue, and the leaders that they name, until one claims to lead.
 // It returns zero if none does.
-func (c *Client) searchLeader(ctx context.Context) uint32 {
+func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 	type answer struct {
 		nodeID   uint32
 		response *controlpb.FindLeaderResponse
 	}
-	queue := c.listCandidates()
 	// Each candidate causes at most two probes: its own, and that of the leader that it names.
 	answers := make(chan answer, 2*len(queue))
 	probed := map[uint32]bool{}

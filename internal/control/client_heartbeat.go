@@ -95,8 +95,12 @@ func (c *Client) sendHeartbeat() error {
 	if err != nil {
 		return err
 	}
+	c.isRepairIdle.Store(response.RepairIdle)
 	return c.acceptResponse(response)
 }
+
+// IsRepairIdle implements cluster.ExtentTable.
+func (c *Client) IsRepairIdle() bool { return c.isRepairIdle.Load() }
 
 func formatFailure(err error) string {
 	if err == nil {

@@ -104,15 +104,18 @@ func TestLeaderSiteOutageMisjudgesNoNodeAndRebuildsNothing(t *testing.T) {
 }
 
 func TestFailedDriveIsReplacedOnlyAfterAFence(t *testing.T) {
-	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
+	// A move after the replacement would fence further groups.
+	configure := func(settings *clusterpb.Settings) { settings.MaxConcurrentMoves = 0 }
+	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
 		observer := c.nodes[12]
 		c.sealInEveryGroup(observer)
 		c.allocate(observer, 24)
 		before, failedID := observer.Map(), c.nodes[5].report.Drives[0].Id
+		slotCount := schedule.CountSlots(before)[failedID]
 		c.setFenceError(errors.New("too few drives answered"))
 		c.modifyReport(5, func(report *Report) { report.Drives[0].Failure = "sync failed" })
 		time.Sleep(4 * time.Second)
-		if m := observer.Map(); m.IsDriveUsable(failedID) || schedule.CountSlots(m)[failedID] != 8 {
+		if m := observer.Map(); m.IsDriveUsable(failedID) || schedule.CountSlots(m)[failedID] != slotCount || slotCount == 0 {
 			t.Fatalf("without a fence, the drive is %v with %d slots", m.Drives[failedID], schedule.CountSlots(m)[failedID])
 		}
 		// The next leader resumes the change.
@@ -130,8 +133,8 @@ func TestFailedDriveIsReplacedOnlyAfterAFence(t *testing.T) {
 			}
 		}
 		degraded, abandoned := c.listExtents(observer, cluster.DegradedExtents), c.listExtents(observer, cluster.AbandonedExtents)
-		if len(degraded) != 8 || len(abandoned) != 8 {
-			t.Errorf("%d extents are degraded and %d abandoned, expected 8 and 8", len(degraded), len(abandoned))
+		if len(degraded) != slotCount || len(abandoned) != slotCount {
+			t.Errorf("%d extents are degraded and %d abandoned, expected %d of each", len(degraded), len(abandoned), slotCount)
 		}
 	})
 }
@@ -143,13 +146,14 @@ func TestDeadNodeLosesVotesAtOnceAndSlotsAfterTheDelay(t *testing.T) {
 	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
 		const deadID, spareID = 2, 11
 		observer, driveID := c.nodes[12], c.nodes[deadID].report.Drives[0].Id
+		slotCount := schedule.CountSlots(observer.Map())[driveID]
 		c.stop(deadID)
 		c.waitUntil("the spare to vote", func() bool {
 			status, err := observer.GetStatus(t.Context())
 			c.check(err)
 			return slices.Contains(status.VoterNodeIds, spareID) && !slices.Contains(status.VoterNodeIds, deadID)
 		})
-		if m := observer.Map(); m.Cells[1].NodeIds[1] != spareID || schedule.CountSlots(m)[driveID] != 8 {
+		if m := observer.Map(); m.Cells[1].NodeIds[1] != spareID || schedule.CountSlots(m)[driveID] != slotCount || slotCount == 0 {
 			t.Errorf("the cell is %v, and the silent drive has %d slots", m.Cells[1], schedule.CountSlots(m)[driveID])
 		}
 		c.waitUntil("the rebuild", func() bool { return schedule.CountSlots(observer.Map())[driveID] == 0 })
@@ -159,6 +163,7 @@ func TestDeadNodeLosesVotesAtOnceAndSlotsAfterTheDelay(t *testing.T) {
 func TestDrainKeepsTheOldDriveUntilEveryExtentIsCopied(t *testing.T) {
 	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
 		observer, driveID := c.nodes[12], c.nodes[4].report.Drives[1].Id
+		expectedSlotCount := schedule.CountSlots(observer.Map())[driveID]
 		c.sealInEveryGroup(observer)
 		c.check(observer.ChangeMap(t.Context(), func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 			drive := m.Drives[driveID].CloneVT()
@@ -166,7 +171,7 @@ func TestDrainKeepsTheOldDriveUntilEveryExtentIsCopied(t *testing.T) {
 			return &clusterpb.MapUpdate{Drives: []*clusterpb.Drive{drive}}, nil
 		}))
 		time.Sleep(5 * time.Second)
-		if slotCount := schedule.CountSlots(observer.Map())[driveID]; slotCount != 8 {
+		if slotCount := schedule.CountSlots(observer.Map())[driveID]; slotCount != expectedSlotCount || slotCount == 0 {
 			t.Fatalf("the drive has %d slots before any copy", slotCount)
 		}
 		c.allocate(observer, 1)
@@ -283,8 +288,14 @@ func TestAddedNodesJoinFormACellAndGetSlots(t *testing.T) {
 		c.start(c.addNodes(3, 3)...)
 		c.waitUntil("the growth", func() bool {
 			m := c.nodes[21].Map()
+			sizePercents := map[uint64]uint32{}
+			for _, group := range m.Groups {
+				for _, driveID := range group.DriveIds {
+					sizePercents[driveID] += group.SizePercent
+				}
+			}
 			for driveID := range m.Drives {
-				if slotCount := schedule.CountSlots(m)[driveID]; slotCount < 7 || slotCount > 9 {
+				if sizePercents[driveID] < 720 || sizePercents[driveID] > 880 {
 					return false
 				}
 			}

@@ -34,12 +34,13 @@ type testOptions struct {
 // testNode runs a client and, with the control role, a server. Its drives exist as reports only.
 type testNode struct {
 	*Client
-	description *clusterpb.Node
-	disk        *vfs.MemFS
-	writerID    uint64
-	transport   *rpc.Transport
-	server      *Server
-	sentBytes   atomic.Int64
+	description     *clusterpb.Node
+	disk            *vfs.MemFS
+	writerID        uint64
+	transport       *rpc.Transport
+	server          *Server
+	sentBytes       atomic.Int64
+	dialedAddresses sync.Map
 
 	reportMutex sync.Mutex
 	report      Report
@@ -122,6 +123,7 @@ func (c *testCluster) start(nodeIDs ...uint32) {
 		node.Client, node.transport = client, rpc.New(rpc.Config{
 			NodeID: nodeID, Listener: countingListener{listener, &node.sentBytes}, Resolve: client.ResolveAddress,
 			Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				node.dialedAddresses.Store(address, nil)
 				connection, err := c.network.Dial(ctx, nodeID, address)
 				return countingConnection{connection, &node.sentBytes}, err
 			},

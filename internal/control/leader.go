@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -28,6 +29,8 @@ type leader struct {
 	updates      updateCache
 	updateBudget updateBudget
 	progress     progressWindow
+	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
+	busyMaintainers atomic.Pointer[map[uint32]bool]
 
 	membershipWake chan struct{}
 	placementWake  chan struct{}
@@ -60,6 +63,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
+		goroutines.Go(func() { l.runRepairSurveys(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
@@ -70,9 +69,7 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
 			return err
 		}
-		abandoned, err := lister.ListExtents(cluster.ExtentQuery{GroupIDs: lister.Map.ListGroupIDs(), Filter: cluster.AbandonedExtents, Limit: maxExtentsPerPage})
-		status.AbandonedExtentCount = uint32(len(abandoned))
-		return err
+		return lister.VisitAbandonedExtents(func(*clusterpb.Extent) { status.AbandonedExtentCount++ })
 	})
 	if err != nil {
 		return nil, err

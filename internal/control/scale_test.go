@@ -3,7 +3,9 @@ package control
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,5 +130,47 @@ func TestWithheldUpdateIsFetchedFromAPeer(t *testing.T) {
 		if c.check(err); len(m.Buckets[bucket.Id].GetCorsXml()) != 2*smallUpdateBytes {
 			t.Errorf("the map has bucket %v", m.Buckets[bucket.Id])
 		}
+	})
+}
+
+func TestFormationAndElectionConnectNodesOnlyToVoters(t *testing.T) {
+	runCluster(t, testOptions{nodesPerSite: 9, drivesPerNode: 1, metadataNodesPerSite: 8}, func(t *testing.T, c *testCluster) {
+		node := c.nodes[27]
+		c.stop(c.findLeader(node))
+		c.findLeader(node)
+		dialedCount := 0
+		for range node.dialedAddresses.Range {
+			dialedCount++
+		}
+		if voterCount := len(node.Map().Header.ControlNodes); dialedCount > voterCount {
+			t.Errorf("the node dialed %d addresses, expected at most the %d voters", dialedCount, voterCount)
+		}
+	})
+}
+
+func TestOnlyMaintainersWithRepairWorkAreToldToPoll(t *testing.T) {
+	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
+		observer := c.nodes[1]
+		waitForPollers := func(expected ...uint32) {
+			c.waitUntil(fmt.Sprint("the pollers ", expected), func() bool {
+				return slices.Equal(c.listNodes(func(nodeID uint32) bool { return !c.nodes[nodeID].IsRepairIdle() }), expected)
+			})
+		}
+		findMaintainer := func(row *clusterpb.Extent) uint32 {
+			return observer.Map().GroupMaintainer(observer.Map().Groups[cluster.ExtentGroupID(row.Id)])
+		}
+		c.sealInEveryGroup(observer)
+		waitForPollers()
+
+		abandoned, err := observer.AllocateExtents(t.Context(), cluster.AllocationRequest{WriterID: observer.writerID + 1, Count: 1})
+		c.check(err)
+		waitForPollers(findMaintainer(abandoned[0]))
+		_, err = observer.SealExtent(t.Context(), cluster.Seal{ExtentID: abandoned[0].Id})
+		c.check(err)
+		waitForPollers()
+
+		degraded := c.listExtents(observer, cluster.AllExtents)[0]
+		observer.ReportDamage(degraded.Id, 1)
+		waitForPollers(findMaintainer(degraded))
 	})
 }

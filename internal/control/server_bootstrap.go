@@ -22,14 +22,11 @@ import (
 // bootstrapGroup creates the control group if this node is its first voter and no configured
 // control node has ever joined a cluster.
 func (s *Server) bootstrapGroup(ctx context.Context, host *replication.Host) {
-	var controlNodes, indexNodes []placement.Node
+	controlNodes := s.config.Client.listControlSeeds()
+	var indexNodes []placement.Node
 	for _, seed := range s.config.Client.config.Seeds {
-		node := schedule.DescribeNode(seed)
-		if node.Control {
-			controlNodes = append(controlNodes, node)
-		}
-		if node.Index {
-			indexNodes = append(indexNodes, node)
+		if seed.Roles.GetIndex() {
+			indexNodes = append(indexNodes, schedule.DescribeNode(seed))
 		}
 	}
 	voters, err := placement.ChooseVoters(controlNodes)

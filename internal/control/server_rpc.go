@@ -73,7 +73,10 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		timing.Notify(l.membershipWake)
 	}
-	return l.offerUpdate(m, nodeID, request.MapVersion)
+	response, err := l.offerUpdate(m, nodeID, request.MapVersion)
+	busyMaintainers := l.busyMaintainers.Load()
+	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]
+	return response, err
 }
 
 // offerUpdate returns the update from baseVersion to m or, beyond the budget, a peer to ask for it.

@@ -21,8 +21,11 @@ const (
 	preferredGroupCount = 2
 
 	allocationRetryInterval = 250 * time.Millisecond
-	// groupSearchInterval limits how often the whole map is searched for a healthier group.
-	groupSearchInterval = 500 * time.Millisecond
+	// groupSearchInterval limits how often the whole map is searched for a healthier group. While a spare is
+	// writable, the interval also grows with the cluster. Until control notices an outage, every group of
+	// nodes that the Writer has never contacted looks healthy, and each attempt opens connections to them.
+	groupSearchInterval        = 500 * time.Millisecond
+	groupSearchIntervalPerNode = 10 * time.Millisecond
 	// demandPeriod is how long the pool stays active after a stream asked for an extent.
 	demandPeriod = 2 * time.Second
 )
@@ -200,7 +203,11 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 		isUseful := slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
 		return !isUseful && (isFilled || spare.isObsolete(clusterMap))
 	})
-	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < groupSearchInterval) {
+	searchInterval := groupSearchInterval
+	if bestPenalty < unwritablePenalty {
+		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)
+	}
+	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < searchInterval) {
 		return nil, delay
 	}
 	request, penalty := p.chooseGroups(clusterMap)

@@ -245,6 +245,30 @@ func TestWriterLeavesGroupWithDeadDrive(t *testing.T) {
 	})
 }
 
+func TestWriterOfLargeClusterTriesFewGroupsBeforeControlNoticesAnOutage(t *testing.T) {
+	runWithCluster(t, 12, 16, func(t *testing.T, f *fixture) {
+		update := &clusterpb.MapUpdate{}
+		for index := range uint32(800) {
+			update.Nodes = append(update.Nodes, &clusterpb.Node{Id: 2000 + index})
+		}
+		f.Source.Update(update)
+		writer := f.startWriter(WriterConfig{})
+		for _, nodeID := range f.listSiteNodes(2) {
+			f.Nodes[nodeID-1].Stop()
+		}
+		for start := time.Now(); time.Since(start) < 7*time.Second; time.Sleep(100 * time.Millisecond) {
+			f.writeRecords(writer, 1000)
+		}
+		groupIDs := map[uint32]bool{}
+		for _, row := range f.listRows() {
+			groupIDs[cluster.ExtentGroupID(row.Id)] = true
+		}
+		if len(groupIDs) > 3*preferredGroupCount {
+			t.Errorf("the writer allocated extents in %d groups, expected at most %d", len(groupIDs), 3*preferredGroupCount)
+		}
+	})
+}
+
 func TestFailedStripesAreWrittenAgainInAnotherGroup(t *testing.T) {
 	for name, breakDrive := range map[string]func(f *fixture, extentID uint64, slot int){
 		"stopped": func(f *fixture, extentID uint64, slot int) { f.FindNode(extentID, slot).Stop() },

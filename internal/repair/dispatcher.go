@@ -77,7 +77,7 @@ func (d *dispatcher) run(ctx context.Context) {
 
 func (d *dispatcher) poll(ctx context.Context) error {
 	clusterMap := d.service.config.Source.Map()
-	groupIDs := clusterMap.ListMaintainedGroups(d.service.config.Transport.NodeID())
+	groupIDs := d.service.listGroupsToPoll(clusterMap)
 	degraded, err := d.service.listExtents(ctx, groupIDs, cluster.DegradedExtents)
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ func (s *Service) runSeals(ctx context.Context) {
 	var running sync.Map
 	tokens := make(chan struct{}, maxConcurrentSeals)
 	for timing.Sleep(ctx, pollInterval) {
-		rows, err := s.listExtents(ctx, s.config.Source.Map().ListMaintainedGroups(s.config.Transport.NodeID()), cluster.AbandonedExtents)
+		rows, err := s.listExtents(ctx, s.listGroupsToPoll(s.config.Source.Map()), cluster.AbandonedExtents)
 		s.logFailure(ctx, "abandoned extents could not be listed", err)
 		for _, row := range rows {
 			if _, isRunning := running.LoadOrStore(row.Id, nil); isRunning {

@@ -19,7 +19,9 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,6 +82,13 @@ type Service struct {
 	rebuildLimit, partialSumLimit *prioritySemaphore
 	cancel                        context.CancelFunc
 	workers                       sync.WaitGroup
+	maintained                    atomic.Pointer[maintainedGroups]
+}
+
+// maintainedGroups caches a scan of all groups of a map.
+type maintainedGroups struct {
+	clusterMap *cluster.Map
+	groupIDs   []uint32
 }
 
 // Start registers the RPC handlers and starts the background work.
@@ -104,6 +113,19 @@ func (s *Service) Close() {
 	partialSumMethod.Unregister(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()
+}
+
+// listGroupsToPoll returns the groups that the node maintains, unless none can have work.
+func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
+	maintained := s.maintained.Load()
+	if maintained == nil || maintained.clusterMap != clusterMap {
+		maintained = &maintainedGroups{clusterMap, clusterMap.ListMaintainedGroups(s.config.Transport.NodeID())}
+		s.maintained.Store(maintained)
+	}
+	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move != nil }) {
+		return nil
+	}
+	return slices.Clone(maintained.groupIDs)
 }
 
 func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter cluster.ExtentFilter) (rows []*clusterpb.Extent, err error) {

@@ -112,7 +112,9 @@ func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, g
 			continue
 		}
 		s.config.Hook.Reach(PointBeforeStaleDelete)
-		if err := s.drives.DeleteStale(ctx, shard, group.Generation); err != nil {
+		if err := s.drives.DeleteStale(ctx, shard, group.Generation); errors.Is(err, drive.ErrFenced) {
+			return restoreErr // The group has changed. The next sweep judges the files again.
+		} else if err != nil {
 			return err
 		}
 		s.metrics.staleFiles.Inc()

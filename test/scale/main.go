@@ -19,19 +19,20 @@ import (
 
 type options struct {
 	devcluster.Options
-	indexNodesPerSite int
-	putRate           float64
-	sizeScale         float64
-	window            time.Duration
+	indexNodesPerSite       int
+	putRate                 float64
+	sizeScale               float64
+	window, restartInterval time.Duration
 }
 
 func main() {
 	var o options
 	harness.AddFlags(&o.Options, 50, 9)
 	flag.IntVar(&o.indexNodesPerSite, "index-nodes-per-site", 13, "processes per site that also have the index and control roles")
-	flag.Float64Var(&o.putRate, "rate", 300, "PUT/s of the main workload")
+	flag.Float64Var(&o.putRate, "rate", 100, "PUT/s of the main workload")
 	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")
 	flag.DurationVar(&o.window, "window", 15*time.Second, "duration of each measured period")
+	flag.DurationVar(&o.restartInterval, "restart-interval", 30*time.Millisecond, "time between the starts of a site's processes, which share the processors with the other sites")
 	harness.RunMain(&o.Options, func(ctx context.Context) error { return run(ctx, o) })
 }
 

@@ -33,6 +33,9 @@ func (s *scenario) run(ctx context.Context) error {
 	log.Printf("%d nodes, %d drives, %d groups, %d cells; the map has %d kB",
 		len(formed.Nodes), len(formed.Drives), len(formed.Groups), len(formed.Cells), formed.BuildUpdate(0).SizeVT()/1e3)
 	nodes := s.Describe().Nodes
+	if err := lowerDataPriority(nodes); err != nil {
+		return err
+	}
 	idle := func() error {
 		timing.Sleep(ctx, s.window)
 		return ctx.Err()
@@ -51,6 +54,17 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	return s.measureUsage(ctx, "idle after the load", s.Describe().Nodes, idle)
+}
+
+// lowerDataPriority keeps the data nodes from delaying the voters, which would have machines of their own.
+func lowerDataPriority(nodes []devcluster.NodeDescription) (err error) {
+	const niceness = 10
+	for _, member := range nodes {
+		if member.IndexDirectory == "" {
+			err = errors.Join(err, syscall.Setpriority(syscall.PRIO_PGRP, member.PID, niceness))
+		}
+	}
+	return err
 }
 
 func (s *scenario) runLoad(ctx context.Context, period string, nodes []devcluster.NodeDescription) error {
@@ -78,7 +92,10 @@ func (s *scenario) measureOutage(ctx context.Context) error {
 		expectedDownCount int
 	}{
 		{"site killed", func(name string) error { return s.SignalNode(name, syscall.SIGKILL) }, len(victims)},
-		{"site restarted", s.StartNode, 0},
+		{"site restarted", func(name string) error {
+			time.Sleep(s.restartInterval)
+			return s.StartNode(name)
+		}, 0},
 	} {
 		err := s.measureUsage(ctx, phase.name, survivors, func() error {
 			var load errgroup.Group
@@ -87,6 +104,9 @@ func (s *scenario) measureOutage(ctx context.Context) error {
 			var err error
 			for _, member := range victims {
 				err = errors.Join(err, phase.change(member.Name))
+			}
+			if err == nil && phase.expectedDownCount == 0 {
+				err = lowerDataPriority(s.Describe().Nodes)
 			}
 			if err == nil {
 				err = s.waitForDownCount(ctx, site, phase.expectedDownCount)

@@ -53,6 +53,9 @@ func (s *scenario) measureUsage(ctx context.Context, period string, nodes []devc
 	}
 	log.Printf("%s: %.1f s, %d map versions; mean and maximum per process:", period, duration, s.Control.Map().Version-firstVersion)
 	for _, kind := range []string{"data", "index", "leader"} {
+		if !slices.ContainsFunc(nodes, func(member devcluster.NodeDescription) bool { return classifyNode(member, status.LeaderNodeId) == kind }) {
+			continue
+		}
 		describe := func(getValue func(index int) float64) string {
 			var total float64
 			var values []float64
@@ -61,7 +64,7 @@ func (s *scenario) measureUsage(ctx context.Context, period string, nodes []devc
 					total, values = total+getValue(index), append(values, getValue(index))
 				}
 			}
-			return fmt.Sprintf("%7.1f %7.1f", total/float64(len(values)), slices.Max(append(values, 0)))
+			return fmt.Sprintf("%7.1f %7.1f", total/float64(len(values)), slices.Max(values))
 		}
 		log.Printf("  %-6s %% of a core %s | kB/s received %s | sockets %s | MB %s", kind,
 			describe(func(index int) float64 { return 100 * (lastSeconds[index] - firstSeconds[index]) / duration }),

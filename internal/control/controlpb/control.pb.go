@@ -874,12 +874,14 @@ func (x *MapRequest) GetBaseVersion() uint64 {
 	return 0
 }
 
-// MapResponse answers a MapRequest or a heartbeat. It is empty if the sender has no newer map.
+// MapResponse answers a MapRequest or a heartbeat. It has no version if the sender has no newer map.
 type MapResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	MapUpdate     []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
-	MapSource     *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
+	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
+	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
+	RepairIdle    bool `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +935,13 @@ func (x *MapResponse) GetMapSource() *NodeAddress {
 		return x.MapSource
 	}
 	return nil
+}
+
+func (x *MapResponse) GetRepairIdle() bool {
+	if x != nil {
+		return x.RepairIdle
+	}
+	return false
 }
 
 type ExtentsRequest struct {
@@ -1127,8 +1136,8 @@ type Status struct {
 	RepairRate           float64 `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
 	CopyRate             float64 `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
 	ScrubRate            float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
-	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"`                       // The earliest time since which a sealed extent is unscrubbed, or zero.
-	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"` // Counted up to a limit.
+	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
+	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1371,13 +1380,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"MapRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x84\x01\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xa5\x01\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"map_update\x18\x02 \x01(\fR\tmapUpdate\x12<\n" +
 	"\n" +
-	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\"\xb7\x01\n" +
+	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
+	"\vrepair_idle\x18\x04 \x01(\bR\n" +
+	"repairIdle\"\xb7\x01\n" +
 	"\x0eExtentsRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +

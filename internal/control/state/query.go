@@ -112,10 +112,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.AbandonedExtents:
 		maxRanks = map[workIndex]int64{openIndex: 0}
-		// The epoch test finds the allocations whose response a live writer never received.
-		isSelected = func(row *clusterpb.Extent) bool {
-			return row.GroupGeneration < group.Generation || row.Epoch <= header.CollectableEpoch || l.IsWriterDead(row.WriterId)
-		}
+		isSelected = l.isAbandoned
 	case cluster.DegradedExtents:
 		maxRanks = map[workIndex]int64{degradedIndex: 0}
 	case cluster.UnrecoverableExtents:
@@ -142,6 +139,26 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
 	}
 	return l.visitIndexed(group.Id, maxRanks, query.AfterID, visitIfSelected)
+}
+
+// isAbandoned requires an open extent. The epoch test finds the allocations whose response a live
+// writer never received.
+func (l Lister) isAbandoned(row *clusterpb.Extent) bool {
+	return row.GroupGeneration < l.Map.Groups[cluster.ExtentGroupID(row.Id)].GetGeneration() ||
+		row.Epoch <= l.Map.Header.CollectableEpoch || l.IsWriterDead(row.WriterId)
+}
+
+// VisitAbandonedExtents visits those of all groups with one scan.
+func (l Lister) VisitAbandonedExtents(visit func(*clusterpb.Extent)) error {
+	span := replication.Span{Start: buildWorkKey(openIndex, 0, 0, 0), End: buildWorkKey(openIndex+1, 0, 0, 0)}
+	return l.Reader.Scan(span, func(key, _ []byte) error {
+		_, extentID := parseWorkKey(key)
+		row, err := ReadExtent(l.Reader, extentID)
+		if row != nil && l.isAbandoned(row) {
+			visit(row)
+		}
+		return err
+	})
 }
 
 // visitIndexed visits, in ID order, the rows above afterID that have an entry in one of the

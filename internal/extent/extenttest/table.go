@@ -187,6 +187,9 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	}
 }
 
+// IsRepairIdle implements cluster.ExtentTable.
+func (t *Table) IsRepairIdle() bool { return false }
+
 // UpdateExtent implements cluster.ExtentTable.
 func (t *Table) UpdateExtent(ctx context.Context, replacement *clusterpb.Extent) (*clusterpb.Extent, error) {
 	stored := replacement.CloneVT()
