@@ -31,7 +31,7 @@ type scenario struct {
 func (s *scenario) run(ctx context.Context) error {
 	formed := s.Control.Map()
 	log.Printf("%d nodes, %d drives, %d groups, %d cells; the map has %d kB",
-		len(formed.Nodes), len(formed.Drives), len(formed.Groups), len(formed.Cells), formed.BuildUpdate(0).SizeVT()/1e3)
+		len(s.Config.Nodes), len(formed.Drives), len(formed.Groups), len(formed.Cells), formed.BuildUpdate(0).SizeVT()/1e3)
 	nodes := s.Describe().Nodes
 	if err := lowerDataPriority(nodes); err != nil {
 		return err
