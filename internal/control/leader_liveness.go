@@ -53,15 +53,19 @@ func newLiveness() *liveness {
 	}
 }
 
-func (l *liveness) recordHeartbeat(nodeID uint32, heartbeat *controlpb.HeartbeatRequest) {
+// recordHeartbeat reports whether the heartbeat is the first that this leader has from its process.
+func (l *liveness) recordHeartbeat(nodeID uint32, heartbeat *controlpb.HeartbeatRequest) (isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if previous := l.nodes[nodeID]; previous != nil && previous.heartbeat.WriterId != heartbeat.WriterId {
+	previous := l.nodes[nodeID]
+	isFirst = previous == nil || previous.heartbeat.WriterId != heartbeat.WriterId
+	if previous != nil && isFirst {
 		l.writers[previous.heartbeat.WriterId] = &writerRecord{receivedAt: now, isSuperseded: true}
 	}
 	l.nodes[nodeID] = &nodeRecord{heartbeat: heartbeat, receivedAt: now}
 	l.writers[heartbeat.WriterId] = &writerRecord{minimumEpoch: heartbeat.MinimumEpoch, receivedAt: now}
+	return isFirst
 }
 
 // recordWriter renews the lease of a writer that allocates extents at epoch.

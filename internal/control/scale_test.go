@@ -174,3 +174,27 @@ func TestOnlyMaintainersWithRepairWorkAreToldToPoll(t *testing.T) {
 		waitForPollers(findMaintainer(degraded))
 	})
 }
+
+func TestSlowLeaderHandsOffOnlyOnceNodesStopArriving(t *testing.T) {
+	runCluster(t, testOptions{nodesPerSite: 4, drivesPerNode: 3, metadataNodesPerSite: 3}, func(t *testing.T, c *testCluster) {
+		const restartedID = 12
+		observer := c.nodes[11]
+		leaderID := c.findLeader(observer)
+		for round := range 6 {
+			c.stop(restartedID)
+			c.start(restartedID)
+			if time.Sleep(2 * time.Second); round == 0 {
+				c.network.SetLatency(func(from, to uint32) time.Duration {
+					if from == leaderID {
+						return 150 * time.Millisecond
+					}
+					return time.Millisecond
+				}, 0)
+			}
+			if actual := c.findLeader(observer); actual != leaderID {
+				t.Fatalf("node %d leads after %d restarts, expected node %d", actual, round+1, leaderID)
+			}
+		}
+		c.waitUntil("the hand-off", func() bool { return c.findLeader(observer) != leaderID })
+	})
+}

@@ -69,7 +69,10 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if err := checkRegistration(m, nodeID, request); err != nil {
 		return nil, err
 	}
-	l.liveness.recordHeartbeat(nodeID, request)
+	if l.liveness.recordHeartbeat(nodeID, request) {
+		// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
+		l.host.ExcuseSlowness()
+	}
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		timing.Notify(l.membershipWake)
 	}

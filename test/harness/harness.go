@@ -28,8 +28,9 @@ import (
 type Cluster struct {
 	*devcluster.Cluster
 	// Control reads and changes the control state.
-	Control *control.Client
-	history bytes.Buffer
+	Control   *control.Client
+	Transport *rpc.Transport
+	history   bytes.Buffer
 }
 
 // AddFlags defines the flags that set options.
@@ -88,9 +89,9 @@ func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*
 	if err != nil {
 		return err
 	}
-	transport := rpc.New(rpc.Config{NodeID: pki.AdminNodeID, Resolve: c.Control.ResolveAddress, Credentials: credentials, Logger: logger})
-	defer transport.Close()
-	c.Control.Start(transport)
+	c.Transport = rpc.New(rpc.Config{NodeID: pki.AdminNodeID, Resolve: c.Control.ResolveAddress, Credentials: credentials, Logger: logger})
+	defer c.Transport.Close()
+	c.Control.Start(c.Transport)
 	defer c.Control.Close()
 	if _, err := c.Control.RefreshMap(ctx); err != nil {
 		return err
