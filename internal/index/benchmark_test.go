@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -15,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
@@ -31,14 +32,22 @@ var (
 	siteRoundTrip = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites in a benchmark")
 	gatewayCount  = flag.Int("gateways", 12, "number of clients in a benchmark")
 	offeredRate   = flag.Int("rate", 40_000, "PUTs per second in a benchmark")
-	entryCount    = flag.Int("entries", 1_000_000, "entries in BenchmarkLargeStore")
 )
 
 type benchmarkCell struct {
-	b         *testing.B
-	clients   []*index.Client
-	directory string
+	b          *testing.B
+	source     *indextest.Source
+	transports map[uint32]*rpc.Transport
+	servers    map[uint32]*indexserver.Server
+	clients    []*index.Client
+	directory  string
+	fs         *countingFS
+	// After a restart, the slowest store opened in openDuration, and all replicas were confirmed after restartDuration.
+	openDuration, restartDuration time.Duration
 }
+
+// Transports exist for the stores of two cells; the clients have the following node IDs.
+const maxBenchmarkStoreID = 2 * indextest.CellSize
 
 func check(b *testing.B, err error) {
 	b.Helper()
@@ -52,7 +61,7 @@ func startTransports(b *testing.B, nodeCount uint32) map[uint32]*rpc.Transport {
 	authority, err := pki.OpenAuthority(directory)
 	check(b, err)
 	listeners, transports := make(map[uint32]net.Listener), make(map[uint32]*rpc.Transport)
-	for nodeID := uint32(1); nodeID <= indextest.CellSize; nodeID++ {
+	for nodeID := uint32(1); nodeID <= maxBenchmarkStoreID; nodeID++ {
 		listeners[nodeID], err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", *basePort+min(*basePort, int(nodeID))))
 		check(b, err)
 	}
@@ -79,21 +88,47 @@ func startTransports(b *testing.B, nodeCount uint32) map[uint32]*rpc.Transport {
 
 func startBenchmarkCell(b *testing.B, modifySettings func(*clusterpb.Settings)) *benchmarkCell {
 	debug.SetGCPercent(300) // As in a server.
-	cell, source := &benchmarkCell{b: b, directory: b.TempDir()}, indextest.NewSource(1)
-	source.ModifyHeader(func(header *clusterpb.Header) { modifySettings(header.Settings) })
-	for nodeID, transport := range startTransports(b, uint32(indextest.CellSize+*gatewayCount)) {
-		if nodeID > indextest.CellSize {
-			cell.clients = append(cell.clients, index.NewClient(index.ClientConfig{Transport: transport, Source: source, WriterID: uint64(nodeID)}))
-			continue
-		}
-		server, err := indexserver.Open(indexserver.Config{
-			Transport: transport, Source: source, Directory: filepath.Join(cell.directory, fmt.Sprint(nodeID)), MarkBootstrapped: source.MarkBootstrapped,
-		})
-		check(b, err)
-		b.Cleanup(func() { check(b, server.Close()) })
+	cell := &benchmarkCell{
+		b: b, source: indextest.NewSource(1), transports: startTransports(b, uint32(maxBenchmarkStoreID+*gatewayCount)),
+		servers: make(map[uint32]*indexserver.Server), directory: b.TempDir(), fs: &countingFS{FS: vfs.Default},
 	}
+	cell.source.ModifyHeader(func(header *clusterpb.Header) { modifySettings(header.Settings) })
+	for nodeID, transport := range cell.transports {
+		if nodeID > maxBenchmarkStoreID {
+			cell.clients = append(cell.clients, index.NewClient(index.ClientConfig{Transport: transport, Source: cell.source, WriterID: uint64(nodeID)}))
+		}
+	}
+	b.Cleanup(cell.closeStores)
+	cell.openStores()
 	cell.offer(makePhotoNames(0, "warm-up"), 200, time.Second)
 	return cell
+}
+
+func (c *benchmarkCell) getStoreDirectory(nodeID uint32) string {
+	return filepath.Join(c.directory, fmt.Sprint(nodeID))
+}
+
+// openStores opens the stores of the map that are closed, and returns the longest time that one took.
+func (c *benchmarkCell) openStores() (maxDuration time.Duration) {
+	for nodeID := range c.source.Map().Nodes {
+		if c.servers[nodeID] != nil {
+			continue
+		}
+		start := time.Now()
+		server, err := indexserver.Open(indexserver.Config{
+			Transport: c.transports[nodeID], Source: c.source, FS: c.fs, Directory: c.getStoreDirectory(nodeID), MarkBootstrapped: c.source.MarkBootstrapped,
+		})
+		check(c.b, err)
+		c.servers[nodeID], maxDuration = server, max(maxDuration, time.Since(start))
+	}
+	return maxDuration
+}
+
+func (c *benchmarkCell) closeStores() {
+	for _, server := range c.servers {
+		check(c.b, server.Close())
+	}
+	clear(c.servers)
 }
 
 func measureCPUTime() time.Duration {
@@ -172,14 +207,6 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-func (c *benchmarkCell) splitEvenly(prefix string, rangeCount int) {
-	keys := make([]index.Key, rangeCount)
-	for i := range keys {
-		keys[i] = makeKey(fmt.Sprintf("%s/u%08x", prefix, i<<32/rangeCount))
-	}
-	check(c.b, c.clients[0].Split(c.b.Context(), keys))
-}
-
 // runClosedLoop calls operation count times from concurrency goroutines, and reports rate and CPU time.
 func (c *benchmarkCell) runClosedLoop(label string, count, concurrency int, newOperation func(client *index.Client) func() error) {
 	var workers sync.WaitGroup
@@ -232,35 +259,4 @@ func BenchmarkReads(b *testing.B) {
 			return err
 		}
 	})
-}
-
-// BenchmarkLargeStore compares an empty cell with one that has 10,000 idle ranges and many entries.
-func BenchmarkLargeStore(b *testing.B) {
-	const measuredCount, concurrency = 500_000, 16384
-	cell := startBenchmarkCell(b, func(settings *clusterpb.Settings) { settings.DisablePresplit = true })
-	cell.splitEvenly("2027/01/01", 20)
-	cell.fill("empty-put", "2027/01/01", measuredCount, concurrency)
-	cell.splitEvenly("2027/01/08", 20)
-	cell.fill("fill-put", "2027/01/08", *entryCount-2*measuredCount, concurrency)
-	cell.splitEvenly("2026/12/31", 10_000)
-	cell.fill("large-put", "2027/01/08", measuredCount, concurrency)
-
-	time.Sleep(20 * time.Second) // Compactions and log truncation end.
-	const idleDuration = 10 * time.Second
-	cpuTime := measureCPUTime()
-	time.Sleep(idleDuration)
-	b.ReportMetric(100*(measureCPUTime()-cpuTime).Seconds()/idleDuration.Seconds()/indextest.CellSize, "idle-cpu-%/store")
-	byteCounts := make(map[string]int64)
-	check(b, filepath.WalkDir(cell.directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		if info, err := entry.Info(); err == nil { // Otherwise a compaction removed the file.
-			byteCounts[filepath.Ext(path)] += info.Size()
-		}
-		return nil
-	}))
-	b.ReportMetric(float64(byteCounts[".sst"])/float64(*entryCount*indextest.CellSize), "table-bytes/entry")
-	b.ReportMetric(float64(byteCounts[".log"]>>20)/indextest.CellSize, "wal-MiB/store")
-	cell.reportRangeCount()
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
@@ -106,26 +105,15 @@ func (s *store) joinPath(elements ...string) string {
 }
 
 func (s *store) makeOptions() *pebble.Options {
-	options := &pebble.Options{
-		FS:     s.fs,
-		Logger: pebbleLogger{s.config.Logger, s.failure},
-		// Older formats cannot tell a damaged WAL from a torn one, and drop synced writes silently.
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   s.config.CacheBytes,
-		MemTableSize:                s.config.MemTableBytes,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       200,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		EventListener: &pebble.EventListener{
-			// Pebble repeats a failed flush or compaction at once, without a limit.
-			BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.failure.set(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
-			},
+	options := MakeDatabaseOptions(*s.config)
+	options.FS, options.Logger = s.fs, pebbleLogger{s.config.Logger, s.failure}
+	options.EventListener = &pebble.EventListener{
+		// Pebble repeats a failed flush or compaction at once, without a limit.
+		BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.failure.set(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
 	options.EnsureDefaults()
 	return options
 }

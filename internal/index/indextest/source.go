@@ -21,16 +21,29 @@ type Source struct {
 // cells 1 to cellCount.
 func NewSource(cellCount int) *Source {
 	clusterMap := cluster.NewEmptyMap()
-	clusterMap.Version, clusterMap.Header.Epoch = 1, 1
+	clusterMap.Header.Epoch = 1
 	clusterMap.Nodes, clusterMap.Cells = make(map[uint32]*clusterpb.Node), make(map[uint32]*clusterpb.Cell)
-	for i := range uint32(cellCount * CellSize) {
-		nodeID, cellID := i+1, i/CellSize+1
-		clusterMap.Nodes[nodeID] = &clusterpb.Node{Id: nodeID, Site: GetSite(nodeID), Roles: &clusterpb.Roles{Index: true}}
-		clusterMap.Cells[cellID] = &clusterpb.Cell{Id: cellID, NodeIds: append(clusterMap.Cells[cellID].GetNodeIds(), nodeID)}
-	}
 	s := &Source{changed: make(chan struct{})}
 	s.current.Store(clusterMap)
+	for range cellCount {
+		s.AddCell()
+	}
 	return s
+}
+
+// AddCell publishes a map with one more cell, and returns it.
+func (s *Source) AddCell() *clusterpb.Cell {
+	cell := new(clusterpb.Cell)
+	s.publish(func(next *cluster.Map) {
+		next.Nodes, next.Cells = maps.Clone(next.Nodes), maps.Clone(next.Cells)
+		cell.Id = uint32(len(next.Cells)) + 1
+		for nodeID := (cell.Id-1)*CellSize + 1; nodeID <= cell.Id*CellSize; nodeID++ {
+			next.Nodes[nodeID] = &clusterpb.Node{Id: nodeID, Site: GetSite(nodeID), Roles: &clusterpb.Roles{Index: true}}
+			cell.NodeIds = append(cell.NodeIds, nodeID)
+		}
+		next.Cells[cell.Id] = cell
+	})
+	return cell
 }
 
 // Map implements cluster.Source.

@@ -51,7 +51,7 @@ func (r *Reader) listObjects(read *indexpb.Read, result *indexpb.Result) error {
 		}
 		if commonPrefix := indexkey.CommonPrefix(key, len(read.Prefix), read.Delimiter); commonPrefix != nil {
 			result.Row = indexpb.AppendListedPrefix(result.Row, indexkey.Name(commonPrefix))
-			valid = iterator.SeekGE(makeObjectKey(skipCommonPrefix(commonPrefix, result.Details)))
+			valid = iterator.SeekGE(MakeObjectKey(skipCommonPrefix(commonPrefix, result.Details)))
 			continue
 		}
 		row, err := iterator.ValueAndErr()

@@ -62,7 +62,7 @@ func (c *change) replaceMetadata() (indexpb.Status, error) {
 		return indexpb.Status_CONDITION_FAILED, nil
 	}
 	object.Locators = current.Locators
-	c.batch.Set(makeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
+	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
 	return indexpb.Status_OK, nil
 }
 
@@ -84,7 +84,7 @@ func (c *change) relocate() (indexpb.Status, error) {
 		return 0, err
 	}
 	if replaceLocator(object.GetLocators()) {
-		c.batch.Set(makeObjectKey(c.mutation.Key), indexpb.EncodeRow(object))
+		c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(object))
 		return status, nil
 	}
 	err = scanUploadRows(c.batch, makePrefixSpan(makeUploadsPrefix(c.mutation.Key)), func(rowKey []byte, part *indexpb.Part) error {

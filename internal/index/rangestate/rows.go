@@ -55,9 +55,9 @@ func GetRowSpans(keys indexkey.Span) []replication.Span {
 }
 
 func makeObjectSpan(keys indexkey.Span) replication.Span {
-	span := replication.Span{Start: makeObjectKey(keys.Start), End: []byte{prefixObject + 1}}
+	span := replication.Span{Start: MakeObjectKey(keys.Start), End: []byte{prefixObject + 1}}
 	if len(keys.End) > 0 {
-		span.End = makeObjectKey(keys.End)
+		span.End = MakeObjectKey(keys.End)
 	}
 	return span
 }
@@ -74,7 +74,8 @@ func makePrefixSpan(rowKeyPrefix []byte) replication.Span {
 	return replication.Span{Start: rowKeyPrefix, End: indexkey.PrefixEnd(rowKeyPrefix)}
 }
 
-func makeObjectKey(key []byte) []byte { return appendObjectKey(make([]byte, 0, 1+len(key)), key) }
+// MakeObjectKey returns the row key of the object with the index key key.
+func MakeObjectKey(key []byte) []byte { return appendObjectKey(make([]byte, 0, 1+len(key)), key) }
 
 func appendObjectKey(rowKey, key []byte) []byte { return append(append(rowKey, prefixObject), key...) }
 
@@ -121,7 +122,7 @@ func loadRow(get func([]byte) ([]byte, bool, error), rowKey []byte, message rpc.
 
 // loadObject returns the object of key, or nil.
 func loadObject(reader rowReader, key []byte) (*indexpb.Object, error) {
-	return loadObjectRow(reader.Get, makeObjectKey(key))
+	return loadObjectRow(reader.Get, MakeObjectKey(key))
 }
 
 func loadObjectRow(get func([]byte) ([]byte, bool, error), rowKey []byte) (*indexpb.Object, error) {

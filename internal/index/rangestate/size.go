@@ -29,7 +29,7 @@ func FindKeyAtSize(view *replication.View, targetBytes uint64, estimateBytesBelo
 	}
 	high := copyKey()
 	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
-		middle := makeObjectKey(findMidpoint(low, high))
+		middle := MakeObjectKey(findMidpoint(low, high))
 		if !iterator.SeekGE(middle) {
 			break
 		}

@@ -71,7 +71,7 @@ func (c *change) completeUpload() (indexpb.Status, error) {
 		object.Locators = append(object.Locators, part.Locators...)
 	}
 	c.release(previous.GetLocators())
-	c.batch.Set(makeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
+	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
 	return indexpb.Status_OK, c.dropUploadRows(makePrefixSpan(uploadKey), keptParts)
 }
 
