@@ -97,6 +97,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 		return nil, err
 	}
 	batch := newBatch(h.store.database, task.descriptor)
+	batch.filters = &h.store.filters
 	defer batch.closeIterator()
 	for i, entry := range task.entries {
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil

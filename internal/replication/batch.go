@@ -20,6 +20,7 @@ type Batch struct {
 	isProposer bool
 	// committedRows serves PeekCommitted, and is nil until then.
 	committedRows *pebble.Iterator
+	filters       *filterBudget // Set in the batches of StateMachine.Apply.
 	// writeError is the first failed write; it fails the commit.
 	writeError error
 }
@@ -67,11 +68,11 @@ func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
 
 // PeekCommitted returns the row at key as it was before the batch, for a key that is expected to
 // be absent. It leaves the batch unindexed and, unlike Get, consults the lowest level's bloom
-// filters. The value depends on where batches end, so it may influence results but not rows. It is
-// valid until the next call.
+// filters while they fit in the cache. The value depends on where batches end, so it may influence
+// results but not rows. It is valid until the next call. Only StateMachine.Apply may call it.
 func (b *Batch) PeekCommitted(key []byte) (value []byte, found bool, err error) {
 	if b.committedRows == nil {
-		if b.committedRows, err = b.database.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if b.committedRows, err = b.database.NewIter(&pebble.IterOptions{UseL6Filters: b.filters.isAvailable()}); err != nil {
 			return nil, false, err
 		}
 	}
@@ -109,6 +110,7 @@ func (b *Batch) buildIndex() {
 // closeIterator ends the use of PeekCommitted.
 func (b *Batch) closeIterator() {
 	if b.committedRows != nil {
+		b.filters.charge(b.committedRows.Stats())
 		_ = b.committedRows.Close() // only repeats a read error, which the failed read has returned
 	}
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"syscall"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
@@ -18,8 +20,20 @@ func MakeDatabaseOptions(config Config) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200,
+		MaxOpenFiles:                computeMaxOpenTables(),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
 	return options
+}
+
+// computeMaxOpenTables keeps the tables of a terabyte open if the process may: a read that must open
+// its table costs more than twice as much. Zero selects Pebble's default.
+func computeMaxOpenTables() int {
+	const maxTableCount, limitDivisor = 16384, 4
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0
+	}
+	return int(min(limit.Cur/limitDivisor, maxTableCount))
 }

@@ -92,12 +92,15 @@ func (b batchReplacer) beginSpan(span Span)      { b.clearSpan(span) }
 func (b batchReplacer) commitReplacement() error { return b.store.commit(b.Batch, pebble.Sync) }
 func (b batchReplacer) discard()                 {}
 
-// tableReplacer writes one table file per span, each with a range tombstone for the old rows.
+// tableReplacer writes table files, each with a range tombstone for the old rows of its keys. A table
+// is about as large as a memtable, because a lookup loads its whole filter, and a compaction rewrites all of it.
 type tableReplacer struct {
 	store     *store
 	sessionID uint64
 	paths     []string
 	writer    *sstable.Writer
+	span      Span   // From the start of the writer's table to the end of the current span.
+	rowBytes  uint64 // In the writer's table.
 	err       error
 }
 
@@ -110,15 +113,21 @@ func (t *tableReplacer) beginSpan(span Span) {
 	if file, t.err = t.store.fs.Create(path, vfs.WriteCategoryUnspecified); t.err != nil {
 		return
 	}
-	t.paths = append(t.paths, path)
+	t.paths, t.span = append(t.paths, path), span
 	// Periodic syncs keep one large sync from stalling the log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.store.options.BytesPerSync})
 	t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.store.options.MakeWriterOptions(0, t.store.database.TableFormat()))
-	t.err = t.writer.DeleteRange(span.Start, span.End)
+	t.rowBytes = 0
 }
 
 func (t *tableReplacer) Set(key, value []byte) {
+	if t.err == nil && t.rowBytes >= t.store.config.MemTableBytes {
+		remainder := Span{Start: bytes.Clone(key), End: t.span.End}
+		t.span.End = remainder.Start
+		t.beginSpan(remainder)
+	}
 	if t.err == nil {
+		t.rowBytes += uint64(len(key) + len(value))
 		t.err = t.writer.Set(key, value)
 	}
 }
@@ -132,7 +141,7 @@ func (t *tableReplacer) setMessage(key []byte, message sizedMessage) {
 
 func (t *tableReplacer) closeWriter() {
 	if t.writer != nil {
-		t.err = errors.Join(t.err, t.writer.Close())
+		t.err = errors.Join(t.err, t.writer.DeleteRange(t.span.Start, t.span.End), t.writer.Close())
 		t.writer = nil
 	}
 }

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -64,6 +65,29 @@ func TestCrashDuringSnapshotInstallIsAtomic(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLargeSnapshotIsDividedIntoTables(t *testing.T) {
+	const memTableBytes, valueSize = 1 << 20, 200_000
+	runCluster(t, clusterOptions{maxLogBytes: 1000}, func(t *testing.T, c *testCluster) {
+		c.putMany("key", 30, 10)
+		c.Crash(5)
+		random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueSize)
+		for i := range 30 {
+			_, _ = random.Read(value)
+			c.put(fmt.Sprintf("key%04d", i), string(value))
+		}
+		c.Start(5)
+		c.requireConvergence(rootGroupID)
+		names, err := c.Disk(5).List(databaseDirectory)
+		requireNoError(t, err)
+		for _, name := range names {
+			// A compaction can delete a file meanwhile, and makes tables of up to 4 MiB.
+			if info, err := c.Disk(5).Stat(databaseDirectory + "/" + name); err == nil && info.Size() > 5*memTableBytes {
+				t.Errorf("file %s has %d bytes, expected at most %d", name, info.Size(), 5*memTableBytes)
+			}
+		}
+	})
 }
 
 func TestFailedSnapshotDoesNotStallFollower(t *testing.T) {

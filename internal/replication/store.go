@@ -41,6 +41,7 @@ type store struct {
 	// hasQuarantine reports that this store replaces a corrupt one.
 	hasQuarantine bool
 	isSpaceLow    atomic.Bool
+	filters       filterBudget
 }
 
 // openStore opens the database, and starts an empty one if it is corrupt.
@@ -70,7 +71,7 @@ func quarantineDatabase(config *Config) error {
 }
 
 func openDatabase(config *Config) (*store, error) {
-	s := &store{config: config, failure: newFailureLatch()}
+	s := &store{config: config, failure: newFailureLatch(), filters: filterBudget{cacheBytes: config.CacheBytes}}
 	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
 	s.options = s.makeOptions()
 	var err error
