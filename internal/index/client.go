@@ -42,14 +42,15 @@ type ClientConfig struct {
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
 type Client struct {
-	config         ClientConfig
-	routes         routeCache
-	directory      directory
-	sequences      sequenceWindow
-	retries        *prometheus.CounterVec
-	fastestGet     atomic.Int64 // In nanoseconds; zero before the first Get.
-	gateways       atomic.Pointer[gatewayCount]
-	lastCongestion atomic.Pointer[time.Time]
+	config           ClientConfig
+	routes           routeCache
+	directory        directory
+	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	sequences        sequenceWindow
+	retries          *prometheus.CounterVec
+	fastestGet       atomic.Int64 // In nanoseconds; zero before the first Get.
+	gateways         atomic.Pointer[gatewayCount]
+	lastCongestion   atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
 	queues     map[queueKey]*batching.Queue[*operation]

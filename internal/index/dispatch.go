@@ -60,14 +60,15 @@ func (c *Client) dispatch(op *operation) {
 	}
 }
 
-// sendToLeader returns false if no reachable node is presumed to lead the range of op.
+// sendToLeader returns false if the leader of the range of op is unknown, or cannot be reached even through a relay.
 func (c *Client) sendToLeader(op *operation) bool {
+	op.routeUpdateCount = c.routes.updateCount.Load()
 	nodeID := c.routes.find(op.key).GetLeaderNodeId()
-	if nodeID == 0 || !c.config.Transport.IsReachable(nodeID) {
+	if nodeID == 0 || (!c.config.Transport.IsReachable(nodeID) && c.chooseRelay(nodeID, op.key) == 0) {
 		return false
 	}
 	if class := op.classify(); class == classUnbatched {
-		c.sendBatch(nodeID, []*operation{op}, func(bool) {})
+		c.sendBatch(nodeID, []*operation{op}, func(bool) bool { return false })
 	} else {
 		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
 	}
@@ -84,16 +85,22 @@ func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if c.queues[key] == nil {
-		c.queues[key] = batching.NewQueue(func(operations []*operation, finish func(bool)) {
+		c.queues[key] = batching.NewQueue(func(operations []*operation, finish batching.Finish) {
 			c.sendBatch(key.nodeID, operations, finish)
 		}, c.countGateways)
 	}
 	return c.queues[key]
 }
 
+// reroute sends op to another node if the client has learned, while op was queued for nodeID, that
+// this other node leads its range.
+func (c *Client) reroute(op *operation, nodeID uint32) bool {
+	return op.routeUpdateCount != c.routes.updateCount.Load() && c.routes.find(op.key).GetLeaderNodeId() != nodeID && c.sendToLeader(op)
+}
+
 // sendBatch sends operations, which are all mutations or all reads, in one request.
-func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func(wasRefused bool)) {
-	operations = slices.DeleteFunc(operations, func(op *operation) bool { return !op.beginAttempt() })
+func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish batching.Finish) {
+	operations = slices.DeleteFunc(operations, func(op *operation) bool { return c.reroute(op, nodeID) || !op.beginAttempt() })
 	if len(operations) == 0 {
 		finish(false)
 		return
@@ -103,30 +110,37 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish func(w
 		timeoutCount = max(timeoutCount, op.timeoutCount)
 	}
 	timeout := attemptTimeout << min(timeoutCount, maxTimeoutDoublings)
-	start := time.Now()
+	destinationID, relayToID := nodeID, uint32(0)
+	if !c.config.Transport.IsReachable(nodeID) {
+		if relayID := c.chooseRelay(nodeID, operations[0].key); relayID != 0 {
+			destinationID, relayToID = relayID, nodeID
+		}
+	}
 	handleResponse := func(response *indexpb.Response, _ rpc.Payload, err error) {
-		wasRefused := isRefusal(response, err)
-		if wasRefused || time.Since(start) > batching.CongestedLatency {
-			c.recordCongestion()
+		if err == nil && relayToID == 0 {
+			c.unreachableSince.Delete(nodeID)
 		}
 		c.handleResponse(nodeID, operations, response, err)
-		finish(wasRefused)
+		if finish(isRefusal(response, err)) {
+			c.recordCongestion()
+		}
 	}
 	if operations[0].mutation == nil {
-		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations))}
+		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), RelayToNodeId: relayToID}
 		for i, op := range operations {
 			request.Reads[i] = op.read
 		}
-		indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
+		indexpb.ReadMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 		return
 	}
 	request := &indexpb.WriterBatch{
 		WriterId: c.config.WriterID, Watermark: c.sequences.getWatermark(), Mutations: make([]*indexpb.Mutation, len(operations)),
+		RelayToNodeId: relayToID,
 	}
 	for i, op := range operations {
 		request.Mutations[i] = op.mutation
 	}
-	indexpb.MutateMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
+	indexpb.MutateMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 }
 
 func (c *Client) handleResponse(nodeID uint32, operations []*operation, response *indexpb.Response, err error) {

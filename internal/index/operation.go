@@ -19,10 +19,11 @@ type operation struct {
 	lastRetryTime time.Time
 
 	// The next fields belong to the queue, call or timer that holds the operation.
-	redirectCount int // Since the last backoff.
-	backoffCount  int
-	timeoutCount  int
-	needsAllCells bool // The stores of the cached route do not know the key.
+	redirectCount    int // Since the last backoff.
+	backoffCount     int
+	timeoutCount     int
+	routeUpdateCount uint64 // Of the route cache, when the destination was chosen.
+	needsAllCells    bool   // The stores of the cached route do not know the key.
 
 	mutex       sync.Mutex
 	isInFlight  bool

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -14,6 +15,8 @@ import (
 type routeCache struct {
 	mutex  sync.RWMutex
 	routes []*indexpb.Route // Immutable, and sorted by start key.
+	// updateCount tells a queued operation whether its route may have changed.
+	updateCount atomic.Uint64
 }
 
 func getRouteSpan(route *indexpb.Route) indexkey.Span {
@@ -53,6 +56,7 @@ func (c *routeCache) update(routes []*indexpb.Route) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateCount.Add(1)
 	for _, route := range routes {
 		switch i := c.search(route.StartKey); {
 		case len(route.NodeIds) == 0:

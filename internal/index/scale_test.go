@@ -114,24 +114,3 @@ func TestManyGatewaysSpreadOverAllCells(t *testing.T) {
 		}
 	})
 }
-
-// A cold step from hundreds of gateways. The simulated network has no capacity, so this checks that
-// pacing does not keep the range from splitting; the batching package tests the bound on messages.
-func TestColdStepFromManyGateways(t *testing.T) {
-	skipUnlessLong(t)
-	options := limitWrites(4000, true)
-	options.Configure = useFastStore
-	runFixture(t, options, func(f *fixture) {
-		clients := make([]*index.Client, 432)
-		for i := range clients {
-			clients[i], _ = f.NewClient(nil)
-		}
-		report := runOpenLoop(f.ctx, clients, makePhotoNames(1, "2027/01/08"), 20_000, 3*time.Second, time.Millisecond)
-		ranges := f.listRanges()
-		recoveryTime, leaderCount := report.measureRecoveryTime(), countDistinct(ranges, getLeaderID)
-		t.Log("recovery", recoveryTime, "slowest", slices.Max(report.latencies), "ranges", len(ranges), "leaders", leaderCount)
-		if report.errorCount.Load() > 0 || recoveryTime > 2*time.Second || leaderCount < indextest.CellSize-1 {
-			t.Errorf("%d PUTs failed, expected none, a recovery within 2s and nearly all stores as leaders", report.errorCount.Load())
-		}
-	})
-}

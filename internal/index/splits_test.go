@@ -2,6 +2,8 @@ package index_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -61,8 +63,7 @@ func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 	verifyHotPrefixRecovery(t, options, 4000)
 }
 
-// S1 at a fortieth of its rates. About 1% of the recoveries miss the bound, a known limit that
-// docs/index.md states, so this test fails in about 2% of its runs.
+// S1 at a fortieth of its rates, where a split has few sampled keys.
 func TestHotPrefixAtLowWriteLimit(t *testing.T) {
 	skipUnlessLong(t)
 	verifyHotPrefixRecovery(t, limitWrites(100, true), 1000)
@@ -99,6 +100,52 @@ func TestPresplitMakesTheDateChangeFree(t *testing.T) {
 			if strings.Contains(string(status.Route.StartKey), "2027-03-03") {
 				t.Errorf("range at %q follows a date that had no writes", status.Route.StartKey)
 			}
+		}
+	})
+}
+
+// runReads offers Gets of the names that nextName returns, from many clients that cannot batch them.
+func (f *fixture) runReads(nextName func() string, rate int, duration time.Duration) {
+	f.t.Helper()
+	clients := make([]*index.Client, 30)
+	for i := range clients {
+		clients[i], _ = f.NewClient(nil)
+	}
+	report := runOperations(nextName, rate, duration, burstInterval, func(i int, name string) error {
+		if _, err := clients[i%len(clients)].Get(f.ctx, makeKey(name)); !errors.Is(err, index.ErrNotFound) {
+			return fmt.Errorf("Get of an absent key: %w", err)
+		}
+		return nil
+	})
+	if errorCount := report.errorCount.Load(); errorCount > 0 {
+		f.t.Fatalf("%d Gets failed", errorCount)
+	}
+}
+
+// limitRequests makes a range's capacity 128 request messages per second.
+var limitRequests = indextest.Options{Configure: func(_ uint32, config *indexserver.Config) { config.TargetRequestRate = 100 }}
+
+func TestReadOnlyLoadSplitsAndSpreads(t *testing.T) {
+	runFixture(t, limitRequests, func(f *fixture) {
+		const readRate = 400
+		f.runReads(makePhotoNames(1, "album"), readRate, 5*time.Second)
+		ranges := f.listRanges()
+		if leaderCount := countDistinct(ranges, getLeaderID); leaderCount < 4 || len(ranges) > 20 {
+			t.Errorf("%d ranges have %d leaders, expected at most 20 ranges and at least 4 leaders", len(ranges), leaderCount)
+		}
+		for _, status := range ranges {
+			if status.ReadsPerSecond > readRate/3 {
+				t.Errorf("a range has %v of the %d reads per second", status.ReadsPerSecond, readRate)
+			}
+		}
+	})
+}
+
+func TestReadsOfOneKeyDoNotSplit(t *testing.T) {
+	runFixture(t, limitRequests, func(f *fixture) {
+		f.runReads(func() string { return "popular" }, 400, 4*time.Second)
+		if ranges := f.listRanges(); len(ranges) != 1 || ranges[0].SplitObstacle != splitpolicy.ObstacleSingleKey {
+			t.Errorf("ranges are %v, expected one that reports a single key", ranges)
 		}
 	})
 }
@@ -197,15 +244,19 @@ func TestRangesMoveToAnEmptyCellBySize(t *testing.T) {
 }
 
 func (f *fixture) gatherLeaderships(nodeID uint32) {
-	f.WaitUntil("one store leads all ranges", func() bool {
-		isGathered := true
-		for _, status := range f.listRanges() {
+	f.assignLeaders(func(int) uint32 { return nodeID })
+}
+
+func (f *fixture) assignLeaders(chooseLeader func(rangeIndex int) uint32) {
+	f.WaitUntil("every range has its chosen leader", func() bool {
+		isAssigned := true
+		for i, status := range f.listRanges() {
 			if leaderID := getLeaderID(status); leaderID != 0 {
-				f.Server(leaderID).Host().TransferLeadership(status.Route.RangeId, nodeID)
+				f.Server(leaderID).Host().TransferLeadership(status.Route.RangeId, chooseLeader(i))
 			}
-			isGathered = isGathered && getLeaderID(status) == nodeID
+			isAssigned = isAssigned && getLeaderID(status) == chooseLeader(i)
 		}
-		return isGathered
+		return isAssigned
 	})
 }
 

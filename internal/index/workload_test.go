@@ -60,13 +60,21 @@ type loadReport struct {
 	errorCount atomic.Int64
 }
 
-// runOpenLoop offers rate PUTs per second for duration, in a burst every schedulingInterval, and
-// waits for all of them.
+// runOpenLoop is runOperations for PUTs from the clients in turn.
 func runOpenLoop(ctx context.Context, clients []*index.Client, nextName func() string, rate int, duration, schedulingInterval time.Duration) *loadReport {
+	return runOperations(nextName, rate, duration, schedulingInterval, func(i int, name string) error {
+		_, err := clients[i%len(clients)].Put(ctx, makeKey(name), epoch, makePhotoObject(), index.Conditions{})
+		return err
+	})
+}
+
+// runOperations starts rate operations per second for duration, in a burst every schedulingInterval,
+// and waits for all of them.
+func runOperations(nextName func() string, rate int, duration, schedulingInterval time.Duration, operate func(i int, name string) error) *loadReport {
 	interval := time.Second / time.Duration(rate)
 	count := int(duration / interval)
 	report := &loadReport{names: make([]string, count), latencies: make([]time.Duration, count), interval: interval}
-	var writers sync.WaitGroup
+	var operations sync.WaitGroup
 	start := time.Now()
 	for i := range count {
 		scheduled := start.Add(time.Duration(i) * interval)
@@ -74,25 +82,29 @@ func runOpenLoop(ctx context.Context, clients []*index.Client, nextName func() s
 			time.Sleep(max(time.Until(scheduled), schedulingInterval))
 		}
 		report.names[i] = nextName()
-		writers.Go(func() {
-			if _, err := clients[i%len(clients)].Put(ctx, makeKey(report.names[i]), epoch, makePhotoObject(), index.Conditions{}); err != nil {
+		operations.Go(func() {
+			if err := operate(i, report.names[i]); err != nil {
 				report.errorCount.Add(1)
 			}
 			report.latencies[i] = time.Since(scheduled)
 		})
 	}
-	writers.Wait()
+	operations.Wait()
 	return report
 }
 
 // measureRecoveryTime returns the end of the last 100 ms of the schedule in which more than 1% of
 // the PUTs missed the objective.
 func (r *loadReport) measureRecoveryTime() time.Duration {
+	return r.measureRecoveryTo(latencyObjective)
+}
+
+func (r *loadReport) measureRecoveryTo(maxLatency time.Duration) time.Duration {
 	const window = 100 * time.Millisecond
 	var recoveryTime time.Duration
 	windowLength, missCounts := int(window/r.interval), map[int]int{}
 	for i, latency := range r.latencies {
-		if latency > latencyObjective {
+		if latency > maxLatency {
 			if missCounts[i/windowLength]++; missCounts[i/windowLength] > windowLength/100 {
 				recoveryTime = time.Duration(i/windowLength+1) * window
 			}

@@ -24,8 +24,8 @@ const (
 	sharedWindow = 1000
 	minWindow    = 2
 	sharedRate   = 2000
-	// CongestedLatency is the latency that shows congestion.
-	CongestedLatency = 250 * time.Millisecond
+	// slowLatency is the latency of a slow answer.
+	slowLatency = 250 * time.Millisecond
 )
 
 // ComputeFairInterval returns the time between one sender's messages to a congested receiver.
@@ -36,10 +36,13 @@ func ComputeFairInterval(senderCount int) time.Duration {
 // AddJitter returns a random duration within a quarter of duration.
 func AddJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2+1) }
 
+// Finish reports that a batch was answered or has failed, and returns whether the receiver is congested.
+type Finish func(wasRefused bool) (isCongested bool)
+
 // Queue sends a lone item at once, and paces its batches while one is in flight or the receiver is
 // congested. Its callers bound the number of items that they have outstanding.
 type Queue[T any] struct {
-	send         func(items []T, finish func(wasRefused bool))
+	send         func(items []T, finish Finish)
 	countSenders func() int
 
 	mutex         sync.Mutex
@@ -50,6 +53,7 @@ type Queue[T any] struct {
 	wasBurst      bool
 	latency       time.Duration // Exponentially weighted.
 	penalty       time.Duration // The least time between batches, because of congestion.
+	warningTime   time.Time     // Of the first slow answer or refusal since the last good answer.
 	timer         *time.Timer
 	timerIsSet    bool
 }
@@ -57,7 +61,7 @@ type Queue[T any] struct {
 // NewQueue returns a queue that passes batches to send, which owns items, does not block, and
 // calls finish once when the batch is answered or has failed. countSenders returns the number of
 // processes that have such a queue to the same receiver.
-func NewQueue[T any](send func(items []T, finish func(wasRefused bool)), countSenders func() int) *Queue[T] {
+func NewQueue[T any](send func(items []T, finish Finish), countSenders func() int) *Queue[T] {
 	return &Queue[T]{send: send, countSenders: countSenders}
 }
 
@@ -125,21 +129,30 @@ func (q *Queue[T]) sendAndUnlock() {
 	q.wasBurst = len(items) > 1
 	q.inFlightCount++
 	q.mutex.Unlock()
-	q.send(items, func(wasRefused bool) { q.finishBatch(time.Since(start), wasRefused) })
+	q.send(items, func(wasRefused bool) bool { return q.finishBatch(start, wasRefused) })
 }
 
-func (q *Queue[T]) finishBatch(latency time.Duration, wasRefused bool) {
+// finishBatch paces the queue only if a batch that was sent after a bad answer has a bad answer too.
+// After a stall of the receiver it has not, and meanwhile the window bounds the backlog.
+// See journal/index-congestion.md.
+func (q *Queue[T]) finishBatch(sendTime time.Time, wasRefused bool) (isCongested bool) {
+	latency := time.Since(sendTime)
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
 	q.latency += (min(latency, 2*batchesPerRoundTrip*maxInterval) - q.latency) / 4
 	switch fairInterval := ComputeFairInterval(q.countSenders()); {
-	case latency > CongestedLatency:
-		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval))
-	case wasRefused:
-		q.penalty = AddJitter(fairInterval)
+	case latency <= slowLatency && !wasRefused:
+		q.penalty, q.warningTime = q.penalty/4, time.Time{}
+	case q.warningTime.IsZero():
+		q.warningTime = time.Now()
+	case sendTime.Before(q.warningTime):
+	case latency > slowLatency:
+		q.penalty, isCongested = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval)), true
 	default:
-		q.penalty = q.penalty * 2 / 3
+		// A prompt refusal concerns one range, and the store's other ranges share this queue.
+		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval/8), fairInterval))
 	}
 	q.scheduleAndUnlock(0)
+	return isCongested
 }

@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,7 @@ type receiver struct {
 	maxDelay              time.Duration
 }
 
-func (r *receiver) send(items []time.Time, finish func(bool)) {
+func (r *receiver) send(items []time.Time, finish Finish) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.batchCount, r.itemCount, r.maxDelay = r.batchCount+1, r.itemCount+len(items), max(r.maxDelay, time.Since(items[0]))
@@ -74,35 +75,116 @@ func TestBurstSharesOneBatch(t *testing.T) {
 	})
 }
 
-// The receiver serves 6,000 messages per second from one queue, and is offered 29,000 items.
-func TestManySendersDoNotCongestOneReceiver(t *testing.T) {
-	const senderCount, serviceTime, itemInterval = 432, time.Second / 6000, time.Second / 29_000
+// sharedReceiver serves the batches of all senders from one queue. A batch that times out is still
+// served, and its items are added again.
+type sharedReceiver struct {
+	serviceTime time.Duration
+	queues      []*Queue[time.Time]
+
+	mutex      sync.Mutex
+	busyUntil  time.Time
+	maxBacklog time.Duration
+	// The next fields describe the items that were added from measurementStart on.
+	measurementStart time.Time
+	latencies        []time.Duration
+	isStopped        bool
+}
+
+func newSharedReceiver(t *testing.T, senderCount, capacity int) *sharedReceiver {
+	r := &sharedReceiver{serviceTime: time.Second / time.Duration(capacity), queues: make([]*Queue[time.Time], 2*senderCount)} // For writes and for reads.
+	for i := range r.queues {
+		r.queues[i] = NewQueue(func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
+	}
+	t.Cleanup(func() {
+		r.mutex.Lock()
+		r.isStopped = true
+		r.mutex.Unlock()
+		time.Sleep(time.Minute)
+	})
+	return r
+}
+
+// occupy returns the backlog after duration more work.
+func (r *sharedReceiver) occupy(duration time.Duration) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	backlog := max(0, time.Until(r.busyUntil)) + duration
+	r.busyUntil, r.maxBacklog = time.Now().Add(backlog), max(r.maxBacklog, backlog)
+	return backlog
+}
+
+func (r *sharedReceiver) receive(queue *Queue[time.Time], items []time.Time, finish Finish) {
+	const commitLatency, timeout = 40 * time.Millisecond, 1300 * time.Millisecond
+	latency := r.occupy(r.serviceTime) + commitLatency
+	time.AfterFunc(min(latency, timeout), func() {
+		r.mutex.Lock()
+		needsRetry := latency > timeout && !r.isStopped
+		for _, item := range items {
+			if latency <= timeout && !item.Before(r.measurementStart) {
+				r.latencies = append(r.latencies, time.Since(item))
+			}
+		}
+		r.mutex.Unlock()
+		finish(latency > timeout)
+		for i := 0; needsRetry && i < len(items); i++ {
+			queue.Add(items[i], 1)
+		}
+	})
+}
+
+// offer adds rate items per second to the queues in turn.
+func (r *sharedReceiver) offer(rate int, duration time.Duration) {
+	for i := range int(duration.Seconds() * float64(rate)) {
+		r.queues[i%len(r.queues)].Add(time.Now(), 1)
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+}
+
+// measure is offer, and fails the test unless every item is answered within maxLatency.
+func (r *sharedReceiver) measure(t *testing.T, rate int, duration, maxLatency time.Duration) {
+	t.Helper()
+	r.mutex.Lock()
+	r.measurementStart, r.latencies = time.Now(), nil
+	r.mutex.Unlock()
+	r.offer(rate, duration)
+	time.Sleep(maxLatency)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slowest, expectedCount := slices.Max(append(r.latencies, 0)), int(duration.Seconds()*float64(rate))
+	t.Log("the backlog reached", r.maxBacklog, "and the latency", slowest)
+	if len(r.latencies) != expectedCount || slowest > maxLatency {
+		t.Errorf("%d items were answered within %v, expected %d within %v", len(r.latencies), slowest, expectedCount, maxLatency)
+	}
+}
+
+func TestWindowBoundsTheBacklogOfAStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var mutex sync.Mutex
-		var busyUntil time.Time
-		var maxBacklog, maxLatency time.Duration
-		send := func(items []time.Time, finish func(bool)) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			backlog := max(0, time.Until(busyUntil)) + serviceTime
-			busyUntil, maxBacklog = time.Now().Add(backlog), max(maxBacklog, backlog)
-			maxLatency = max(maxLatency, time.Since(items[0])+backlog)
-			time.AfterFunc(backlog+40*time.Millisecond, func() { finish(false) })
+		r := newSharedReceiver(t, 432, 6000)
+		r.measure(t, 29_000, 3*time.Second, time.Second)
+		if r.maxBacklog > 300*time.Millisecond {
+			t.Errorf("the backlog reached %v, expected at most 300ms", r.maxBacklog)
 		}
-		queues := make([]*Queue[time.Time], 2*senderCount) // For writes and for reads.
-		for i := range queues {
-			queues[i] = NewQueue(send, func() int { return senderCount })
-		}
-		for i := range 3 * 29_000 {
-			queues[i%len(queues)].Add(time.Now(), 1)
-			time.Sleep(itemInterval)
-		}
-		time.Sleep(5 * time.Second)
-		mutex.Lock()
-		defer mutex.Unlock()
-		t.Log("the backlog reached", maxBacklog, "and the latency", maxLatency)
-		if maxBacklog > 300*time.Millisecond || maxLatency > time.Second {
-			t.Errorf("backlog or latency is too high")
-		}
+	})
+}
+
+// The windows of so many senders together exceed the timeout, so without pacing every batch times
+// out, and the backlog grows for ever.
+func TestPacingEndsACongestionCollapse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSharedReceiver(t, 1000, 2800)
+		r.offer(15_000, 10*time.Second)
+		r.measure(t, 15_000, 5*time.Second, 3*time.Second)
+	})
+}
+
+func TestOneStallDelaysNoLaterItem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, stall = 1700, 400 * time.Millisecond
+		r := newSharedReceiver(t, 432, 6000)
+		r.queues = r.queues[:20] // These senders add items often enough to notice any pacing.
+		r.offer(rate, time.Second)
+		r.occupy(stall)
+		r.offer(rate, stall+100*time.Millisecond)
+		r.measure(t, rate, time.Second, 85*time.Millisecond)
 	})
 }

@@ -659,6 +659,7 @@ type WriterBatch struct {
 	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	Watermark     uint64                 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"` // The writer no longer waits for any sequence below it.
 	Mutations     []*Mutation            `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	RelayToNodeId uint32                 `protobuf:"varint,4,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // The store passes the batch to this node, which the client cannot reach.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +713,13 @@ func (x *WriterBatch) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *WriterBatch) GetRelayToNodeId() uint32 {
+	if x != nil {
+		return x.RelayToNodeId
+	}
+	return 0
 }
 
 // Read is a linearizable read of the range that owns key. Scans start at key, and stop at the
@@ -820,6 +828,7 @@ func (x *Read) GetExtentIds() []uint64 {
 type ReadBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reads         []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	RelayToNodeId uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // As in WriterBatch.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +868,13 @@ func (x *ReadBatch) GetReads() []*Read {
 		return x.Reads
 	}
 	return nil
+}
+
+func (x *ReadBatch) GetRelayToNodeId() uint32 {
+	if x != nil {
+		return x.RelayToNodeId
+	}
+	return 0
 }
 
 type Result struct {
@@ -1674,9 +1690,9 @@ type StoreLoad struct {
 	// The load of the ranges that the store leads, by the cell that they are assigned to, in units of
 	// what one store should lead.
 	LedLoadByCell      map[uint32]float64 `protobuf:"bytes,5,rep,name=led_load_by_cell,json=ledLoadByCell,proto3" json:"led_load_by_cell,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	CellLoad           float64            `protobuf:"fixed64,6,opt,name=cell_load,json=cellLoad,proto3" json:"cell_load,omitempty"`                              // Only from GetLoad: what the stores of its cell lead for that cell.
+	CellLoad           float64            `protobuf:"fixed64,6,opt,name=cell_load,json=cellLoad,proto3" json:"cell_load,omitempty"`                              // Only from GetLoad: the load of the ranges that are assigned to its cell.
 	DeclinesLeadership bool               `protobuf:"varint,7,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"` // Set by the receiver.
-	SizeBytes          uint64             `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes          uint64             `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`                            // Only from GetLoad.
 	SpaceLow           bool               `protobuf:"varint,4,opt,name=space_low,json=spaceLow,proto3" json:"space_low,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1806,11 +1822,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vPartVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x02 \x01(\x06R\tversionId\"\x80\x01\n" +
+	"version_id\x18\x02 \x01(\x06R\tversionId\"\xa9\x01\n" +
 	"\vWriterBatch\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
-	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\"\x8c\x03\n" +
+	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
+	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x8c\x03\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1831,9 +1848,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fLIST_OBJECTS\x10\x04\x12\x10\n" +
 	"\fLIST_UPLOADS\x10\x05\x12\x13\n" +
 	"\x0fSCAN_REFERENCES\x10\x06\x12\x13\n" +
-	"\x0fGET_EPOCH_FLOOR\x10\a\"7\n" +
+	"\x0fGET_EPOCH_FLOOR\x10\a\"`\n" +
 	"\tReadBatch\x12*\n" +
-	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\"\xb8\x01\n" +
+	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
+	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\"\xb8\x01\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +

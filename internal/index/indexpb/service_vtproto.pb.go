@@ -147,6 +147,7 @@ func (m *WriterBatch) CloneVT() *WriterBatch {
 	r := new(WriterBatch)
 	r.WriterId = m.WriterId
 	r.Watermark = m.Watermark
+	r.RelayToNodeId = m.RelayToNodeId
 	if rhs := m.Mutations; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -214,6 +215,7 @@ func (m *ReadBatch) CloneVT() *ReadBatch {
 		return (*ReadBatch)(nil)
 	}
 	r := new(ReadBatch)
+	r.RelayToNodeId = m.RelayToNodeId
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -774,6 +776,9 @@ func (this *WriterBatch) EqualVT(that *WriterBatch) bool {
 			}
 		}
 	}
+	if this.RelayToNodeId != that.RelayToNodeId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -852,6 +857,9 @@ func (this *ReadBatch) EqualVT(that *ReadBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.RelayToNodeId != that.RelayToNodeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1758,6 +1766,11 @@ func (m *WriterBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelayToNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayToNodeId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Mutations) > 0 {
 		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Mutations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1898,6 +1911,11 @@ func (m *ReadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayToNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayToNodeId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Reads) > 0 {
 		for iNdEx := len(m.Reads) - 1; iNdEx >= 0; iNdEx-- {
@@ -2937,6 +2955,9 @@ func (m *WriterBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RelayToNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayToNodeId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2990,6 +3011,9 @@ func (m *ReadBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RelayToNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayToNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4255,6 +4279,25 @@ func (m *WriterBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayToNodeId", wireType)
+			}
+			m.RelayToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayToNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4636,6 +4679,25 @@ func (m *ReadBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayToNodeId", wireType)
+			}
+			m.RelayToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayToNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,6 @@ type activeRange struct {
 
 	id             uint64
 	pendingCount   atomic.Int64
-	readCount      atomic.Uint64 // Since the last measurement.
 	writtenBytes   atomic.Uint64 // Since the last size check.
 	isSplitting    atomic.Bool
 	isPresplitting atomic.Bool
@@ -35,9 +34,11 @@ type activeRange struct {
 	mutex          sync.Mutex
 	tokens         float64
 	lastRefill     time.Time
-	detector       splitpolicy.Detector
+	writeDetector  splitpolicy.Detector
+	readDetector   splitpolicy.Detector
 	offeredCount   int // Since the last measurement.
 	admittedCount  int
+	readCount      int
 	lastKey        []byte
 	rates          rangeRates
 	obstacle       string    // Of the last split by size, or the error of the last split.
@@ -83,14 +84,14 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	limit := float64(writeLimit)
 	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*limit, max(1, writeLimitBurst.Seconds()*limit))
 	r.lastRefill = now
-	plan := r.detector.Evaluate(now, r.rates.computeCapacity(writeLimit, r.targetRequestRate))
+	plan := r.writeDetector.Evaluate(now, r.rates.computeCapacity(writeLimit, r.targetRequestRate))
 
 	admitted := indexes[:0]
 	for _, i := range indexes {
 		mutation := mutations[i]
 		if mutation.Kind.HasIdentity() {
 			if !mutation.Retry {
-				r.detector.RecordWrite(mutation.Key)
+				r.writeDetector.RecordKey(mutation.Key)
 				r.offeredCount++
 				r.lastKey = mutation.Key
 			}
@@ -108,6 +109,22 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	return admitted, plan
 }
 
+// recordReads counts the reads at indexes, and returns a plan if the clients' reads call for a split.
+// Maintenance reads are not sampled: they pass through a range once.
+func (r *activeRange) recordReads(reads []*indexpb.Read, indexes []int) *splitpolicy.Plan {
+	now := time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	plan := r.readDetector.Evaluate(now, r.rates.computeReadCapacity(r.targetRequestRate))
+	r.readCount += len(indexes)
+	for _, i := range indexes {
+		if kind := reads[i].Kind; kind == indexpb.Read_GET || kind == indexpb.Read_LIST_OBJECTS {
+			r.readDetector.RecordKey(reads[i].Key)
+		}
+	}
+	return plan
+}
+
 // addsData reports whether a store that is low on space refuses mutations of that kind (I12).
 func addsData(kind indexpb.Mutation_Kind) bool {
 	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_CREATE_UPLOAD || kind == indexpb.Mutation_PUT_PART
@@ -118,8 +135,8 @@ func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	seconds := elapsed.Seconds()
-	r.rates = rangeRates{float64(r.offeredCount) / seconds, float64(r.admittedCount) / seconds, float64(r.readCount.Swap(0)) / seconds, r.requestCount / seconds}
-	r.offeredCount, r.admittedCount, r.requestCount = 0, 0, 0
+	r.rates = rangeRates{float64(r.offeredCount) / seconds, float64(r.admittedCount) / seconds, float64(r.readCount) / seconds, r.requestCount / seconds}
+	r.offeredCount, r.admittedCount, r.readCount, r.requestCount = 0, 0, 0, 0
 	return r.rates
 }
 
@@ -127,7 +144,10 @@ func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
 func (r *activeRange) describe() (rates rangeRates, obstacle string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if obstacle := r.detector.Obstacle(); obstacle != "" && r.rates.admitted > 0 {
+	if obstacle := r.writeDetector.Obstacle(); obstacle != "" && r.rates.admitted > 0 {
+		return r.rates, obstacle
+	}
+	if obstacle := r.readDetector.Obstacle(); obstacle != "" && r.rates.reads > 0 {
 		return r.rates, obstacle
 	}
 	if !r.obstacleExpiry.IsZero() && time.Now().After(r.obstacleExpiry) {
@@ -150,11 +170,11 @@ func (r *activeRange) setSplitError(err error) {
 	r.obstacle, r.obstacleExpiry = err.Error(), time.Now().Add(splitErrorRetention)
 }
 
-// resetDetector discards the samples from before a split.
-func (r *activeRange) resetDetector() {
+// resetDetectors discards the samples from before a split.
+func (r *activeRange) resetDetectors() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.detector = splitpolicy.Detector{}
+	r.writeDetector, r.readDetector = splitpolicy.Detector{}, splitpolicy.Detector{}
 }
 
 func (r *activeRange) getLastKey() []byte {

@@ -17,9 +17,6 @@ const (
 	getLoadTimeout = time.Second
 	// sampledCellCount other cells are compared with this one in each round.
 	sampledCellCount = 3
-	// A cell gives ranges to one that has less than this share of its load, or of its size.
-	loadImbalance = 0.8
-	sizeImbalance = 0.9
 )
 
 // cellLoad is the report of one store of a cell, all of whose stores hold the same ranges.
@@ -41,16 +38,14 @@ func (s *Server) move(ctx context.Context, descriptor *replication.Descriptor, c
 }
 
 // balanceCells starts moves of ranges that this store leads to cells with less load or size.
-// Leaders decide independently, so each takes its share of the difference at random.
 func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, includeSize bool) error {
 	clusterMap, ownCell := s.config.Source.Map(), s.findOwnCell()
 	if ownCell == nil || len(clusterMap.Cells) < 2 {
 		return nil
 	}
-	loads := s.listLoads()
-	ledInside, ledOutside := sumCellLoad(loads, ownCell)
+	ownLoad := sumCellLoad(s.listLoads(), ownCell)
 	// A cell is busy at the load of one full range, or when it needs more than the fewest leaders.
-	isBusy := len(ranges) > 0 && ledInside+ledOutside >= min(s.computeFullRangeLoad(), minLeaderCount)
+	isBusy := len(ranges) > 0 && ownLoad >= min(s.computeFullRangeLoad(), minLeaderCount)
 	if !isBusy && !includeSize {
 		return nil
 	}
@@ -65,7 +60,7 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 		return nil
 	}
 	if isBusy {
-		s.moveByLoad(ranges, ownCell, ledInside+ledOutside, targets, loads)
+		s.moveByLoad(ranges, ownCell, ownLoad, targets)
 	}
 	if !includeSize {
 		return nil
@@ -75,7 +70,7 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell) }) {
 		return nil
 	}
-	return s.moveBySize(ctx, replicas, ranges, targets)
+	return s.moveBySize(replicas, ranges, targets)
 }
 
 func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell) bool {
@@ -101,34 +96,41 @@ func (s *Server) sampleCells(ctx context.Context, cells []*clusterpb.Cell) []cel
 	return loads
 }
 
+// startMove does not wait. If the move fails, a later round chooses another.
+func (s *Server) startMove(descriptor *replication.Descriptor, cellID uint32) {
+	s.startTask(func(ctx context.Context) {
+		if err := s.move(ctx, descriptor, cellID); err != nil {
+			s.config.Logger.Debug("index range did not move", "error", err)
+		}
+	})
+}
+
 // moveByLoad counts a range for the cell that it is assigned to, so it need not wait for earlier
-// moves to finish.
-func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, ownLoad float64, targets []cellLoad, loads map[uint32]*indexpb.StoreLoad) {
-	const minLoadShare = 1.0 / 256
-	for _, candidate := range ranges {
-		target, load := targets[rand.IntN(len(targets))], s.computeLoad(candidate.rates)
-		_, incomingLoad := sumCellLoad(loads, target.cell)
-		targetLoad := target.CellLoad + incomingLoad
-		if !isSettledIn(candidate.descriptor, ownCell) || load < minLoadShare*ownLoad || targetLoad > loadImbalance*ownLoad || ownLoad-targetLoad < 1.9*load {
-			continue
-		}
-		// In expectation, this cell keeps as much load as each target then has.
-		if rand.Float64() >= (1-targetLoad/ownLoad)*float64(len(targets))/float64(len(targets)+1) {
-			continue
-		}
-		s.startTask(func(ctx context.Context) {
-			if err := s.move(ctx, candidate.descriptor, target.cell.Id); err != nil {
-				s.config.Logger.Debug("index range did not move", "error", err)
+// moves to finish. Loads are noisy, and a range that changes its leader is counted twice or not at all
+// for a tick, so it acts on a cumulative sum: the smaller the imbalance, the more rounds it must last.
+func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, ownLoad float64, targets []cellLoad) {
+	const minLoadShare, minImbalanceSum = 1.0 / 256, 0.4
+	plan := newMovePlan(ownLoad, targets, func(target cellLoad) float64 { return target.CellLoad })
+	if s.cellImbalanceSum = max(0, s.cellImbalanceSum+minTargetShare-plan.findLowestAmount()/ownLoad); s.cellImbalanceSum < minImbalanceSum {
+		return
+	}
+	s.cellImbalanceSum = 0
+	plan.quota *= s.load.Load().LedLoadByCell[ownCell.Id] / ownLoad
+	for _, i := range rand.Perm(len(ranges)) {
+		if load := s.computeLoad(ranges[i].rates); isSettledIn(ranges[i].descriptor, ownCell) && load >= minLoadShare*ownLoad {
+			if cellID := plan.chooseCell(load); cellID != 0 {
+				s.startMove(ranges[i].descriptor, cellID)
 			}
-		})
+		}
 	}
 }
 
-// moveBySize moves at most one range that is not busy, so that it does not undo moveByLoad.
-func (s *Server) moveBySize(ctx context.Context, replicas []replication.ReplicaStatus, ranges []measuredRange, targets []cellLoad) error {
-	const maxCandidateCount = 16
-	ownSize, target := s.load.Load().SizeBytes, targets[rand.IntN(len(targets))]
-	if float64(target.SizeBytes) > sizeImbalance*float64(ownSize) {
+// moveBySize moves about range_max_bytes at most. It moves no busy range, which would undo moveByLoad.
+func (s *Server) moveBySize(replicas []replication.ReplicaStatus, ranges []measuredRange, targets []cellLoad) error {
+	const maxCandidateCount = 64
+	maxBytes, replicaCount := float64(s.config.Source.Map().Settings().RangeMaxBytes), len(replicas)
+	plan := newMovePlan(float64(s.size.byteCount.Load()), targets, func(target cellLoad) float64 { return float64(target.SizeBytes) })
+	if lowest := plan.findLowestAmount(); lowest >= min(minTargetShare*plan.ownAmount, plan.ownAmount-maxBytes) {
 		return nil
 	}
 	busyLoad := s.computeBusyLoad()
@@ -137,21 +139,15 @@ func (s *Server) moveBySize(ctx context.Context, replicas []replication.ReplicaS
 			return r.descriptor.GroupId == status.Descriptor.GroupId && s.computeLoad(r.rates) >= busyLoad
 		})
 	})
-	maxBytes := s.config.Source.Map().Settings().RangeMaxBytes
+	plan.quota = min(plan.quota*float64(len(replicas))/float64(replicaCount), maxBytes)
 	for _, i := range rand.Perm(len(replicas))[:min(len(replicas), maxCandidateCount)] {
 		size, err := s.host.EstimateDiskUsage(replicas[i].Descriptor)
 		if err != nil {
 			return err
 		}
-		if size == 0 || size < maxBytes/64 {
-			continue
+		if cellID := plan.chooseCell(float64(size)); cellID != 0 {
+			s.startMove(replicas[i].Descriptor, cellID)
 		}
-		// The cell's leaders together move about half of the difference at most.
-		moveCount := (ownSize - target.SizeBytes) / 2 / max(size, maxBytes/2)
-		if rand.Uint64N(uint64(len(replicas[i].Descriptor.Replicas))) < moveCount {
-			return s.move(ctx, replicas[i].Descriptor, target.cell.Id)
-		}
-		break
 	}
 	return nil
 }

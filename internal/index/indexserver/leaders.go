@@ -85,12 +85,35 @@ func (s *Server) chooseChildLeaders(descriptor *replication.Descriptor, childCou
 	return leaderIDs
 }
 
-// balanceLeaders gives away this store's load above the mean. Other stores decide at the same time
+// leaderTransfer is a planned change of a range's leader.
+type leaderTransfer struct {
+	rangeID  uint64
+	targetID uint32
+}
+
+// balanceLeaders runs at every tick, and acts on an imbalance that has lasted. After a step, a stall
+// or a transfer, the stores' loads are not comparable until all have measured a whole tick.
+func (s *Server) balanceLeaders(ranges []measuredRange) {
+	const minImbalancedTickCount = 3
+	transfers := s.planTransfers(ranges)
+	if s.imbalancedTickCount++; len(transfers) == 0 {
+		s.imbalancedTickCount = 0
+	}
+	if s.imbalancedTickCount < minImbalancedTickCount {
+		return
+	}
+	s.imbalancedTickCount = 0
+	for _, transfer := range transfers {
+		s.host.TransferLeadership(transfer.rangeID, transfer.targetID)
+	}
+}
+
+// planTransfers gives away this store's load above the mean. Other stores decide at the same time
 // on the same loads, so each target is drawn in proportion to what it lacks. A target must
 // afterwards still lead clearly less than this store did, which prevents a transfer back.
-func (s *Server) balanceLeaders(ranges []measuredRange, minLoad float64) {
+func (s *Server) planTransfers(ranges []measuredRange) (transfers []leaderTransfer) {
 	const tolerance, margin = 1.2, 1.4
-	loads := s.listLoads()
+	loads, minLoad := s.listLoads(), s.computeBusyLoad()
 	ownLoad, givenLoads := sumLedLoad(s.load.Load()), make(map[uint32]float64)
 	for _, candidate := range ranges {
 		load := s.computeLoad(candidate.rates)
@@ -115,8 +138,9 @@ func (s *Server) balanceLeaders(ranges []measuredRange, minLoad float64) {
 			}
 		}
 		if targetID != 0 {
-			s.host.TransferLeadership(candidate.descriptor.GroupId, targetID)
+			transfers = append(transfers, leaderTransfer{candidate.descriptor.GroupId, targetID})
 			ownLoad, givenLoads[targetID] = ownLoad-load, givenLoads[targetID]+load
 		}
 	}
+	return transfers
 }

@@ -2,6 +2,7 @@ package indexserver
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,11 +14,12 @@ import (
 )
 
 // A load of 1 is what one store should lead: Config.TargetRequestRate request messages per second,
-// or writesPerRequest times as many writes. Messages dominate when there are so many gateways that
-// each has little to batch.
+// or writesPerRequest times as many writes, or readsPerRequest times as many reads. Messages dominate
+// when there are so many gateways that each has little to batch.
 const (
 	defaultTargetRequestRate = 2500
 	writesPerRequest         = 3.2
+	readsPerRequest          = 25
 	// maxRangeLoad is a range's capacity in messages. A busy store then leads several ranges, and
 	// can give some away.
 	maxRangeLoad = 1.28
@@ -34,7 +36,7 @@ const (
 type rangeRates struct{ offered, admitted, reads, requests float64 }
 
 func (s *Server) computeLoad(r rangeRates) float64 {
-	return max(r.offered/writesPerRequest, r.requests) / s.config.TargetRequestRate
+	return max(r.offered/writesPerRequest, r.reads/readsPerRequest, r.requests) / s.config.TargetRequestRate
 }
 
 // computeCapacity returns the writes per second that a range with these rates is planned for.
@@ -43,12 +45,23 @@ func (r rangeRates) computeCapacity(writeLimit uint32, targetRequestRate float64
 	if writeLimit > 0 {
 		capacity = min(capacity, float64(writeLimit))
 	}
+	return r.limitByRequests(capacity, r.offered, targetRequestRate)
+}
+
+// computeReadCapacity is computeCapacity for reads.
+func (r rangeRates) computeReadCapacity(targetRequestRate float64) float64 {
+	return r.limitByRequests(maxRangeLoad*targetRequestRate*readsPerRequest, r.reads, targetRequestRate)
+}
+
+// limitByRequests lowers the capacity for a kind of operation, which now has operationRate, to the
+// rate at which the range's request messages would reach maxRangeLoad.
+func (r rangeRates) limitByRequests(capacity, operationRate, targetRequestRate float64) float64 {
 	if r.requests == 0 {
 		return capacity
 	}
-	// Only writes are sampled, so reads and retries can lower the capacity only so far.
-	const minWritesPerRequest = 0.5
-	return min(capacity, maxRangeLoad*targetRequestRate*max(r.offered/r.requests, minWritesPerRequest))
+	// The keys of a kind that causes few of the messages would not divide them.
+	const minOperationsPerRequest = 0.5
+	return min(capacity, maxRangeLoad*targetRequestRate*max(operationRate/r.requests, minOperationsPerRequest))
 }
 
 // requestFilter applies minRequestGap.
@@ -88,14 +101,32 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	}
 }
 
-// estimateLoad returns the load that offeredRate writes and their usual reads will be once no
-// gateway holds back. The messages that a congested store receives understate it.
-func (s *Server) estimateLoad(offeredRate float64) float64 {
+// estimateRequestRate returns the messages per second that the writes of rates and their usual reads,
+// or its reads, cause once no gateway holds back. A congested store receives fewer.
+func (s *Server) estimateRequestRate(rates rangeRates) float64 {
 	const requestsPerWrite = 1.5
 	s.requests.mutex.Lock()
-	maxRequestRate := float64(len(s.requests.lastTimes)) / minRequestGap.Seconds()
-	s.requests.mutex.Unlock()
-	return s.computeLoad(rangeRates{offered: offeredRate, requests: min(requestsPerWrite*offeredRate, maxRequestRate)})
+	defer s.requests.mutex.Unlock()
+	return min(max(requestsPerWrite*rates.offered, rates.reads), float64(len(s.requests.lastTimes))/minRequestGap.Seconds())
+}
+
+// estimateLoad returns the load for which a split chooses leaders. While a flood builds a queue in
+// front of the store, operations arrive at as little as half of the rate at which they are offered.
+func (s *Server) estimateLoad(rates rangeRates) float64 {
+	if rates.requests = s.estimateRequestRate(rates); rates.requests > floodLoad*s.config.TargetRequestRate {
+		rates.requests = s.estimateRequestRate(rangeRates{offered: 2 * rates.offered, reads: 2 * rates.reads})
+	}
+	return s.computeLoad(rates)
+}
+
+// countRangesForRequests returns the number of ranges that the messages of rates need. If all stores
+// will lead some, each gets the same number: one range more would overload it.
+func (s *Server) countRangesForRequests(rates rangeRates, storeCount int) int {
+	rangeCount := int(math.Ceil(s.estimateRequestRate(rates) / (splitpolicy.TargetUtilization * maxRangeLoad * s.config.TargetRequestRate)))
+	if rangeCount <= storeCount {
+		return rangeCount
+	}
+	return (rangeCount + storeCount - 1) / storeCount * storeCount
 }
 
 // listLoads returns the last published loads of this store and of its live peers, by node.
@@ -117,17 +148,13 @@ func sumLedLoad(load *indexpb.StoreLoad) (sum float64) {
 	return sum
 }
 
-// sumCellLoad returns the load of the ranges assigned to cell that its members lead, and that the
-// other stores in loads still lead.
-func sumCellLoad(loads map[uint32]*indexpb.StoreLoad, cell *clusterpb.Cell) (ledInside, ledOutside float64) {
-	for nodeID, load := range loads {
-		if slices.Contains(cell.NodeIds, nodeID) {
-			ledInside += load.LedLoadByCell[cell.Id]
-		} else {
-			ledOutside += load.LedLoadByCell[cell.Id]
-		}
+// sumCellLoad returns the load of the ranges that are assigned to cell, including those that another
+// cell still leads: that cell's leaders are peers from the start of a move.
+func sumCellLoad(loads map[uint32]*indexpb.StoreLoad, cell *clusterpb.Cell) (sum float64) {
+	for _, load := range loads {
+		sum += load.LedLoadByCell[cell.Id]
 	}
-	return ledInside, ledOutside
+	return sum
 }
 
 // findOwnCell returns nil on a spare store.
@@ -142,8 +169,9 @@ func (s *Server) findOwnCell() *clusterpb.Cell {
 
 func (s *Server) handleGetLoad(context.Context, *rpc.Empty) (*indexpb.StoreLoad, error) {
 	load := s.load.Load().CloneVT()
+	load.SizeBytes = s.size.byteCount.Load()
 	if cell := s.findOwnCell(); cell != nil {
-		load.CellLoad, _ = sumCellLoad(s.listLoads(), cell)
+		load.CellLoad = sumCellLoad(s.listLoads(), cell)
 	}
 	return load, nil
 }

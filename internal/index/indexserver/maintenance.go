@@ -43,14 +43,17 @@ func (s *Server) runMaintenance() {
 		elapsed := max(now.Sub(lastTime), tickInterval)
 		lastTime = now
 		ranges, loadByCell := s.maintainRanges(tick, elapsed)
-		s.publishLoad(loadByCell, tick%sizeBalanceTicks == 0)
+		s.publishLoad(loadByCell)
+		s.balanceLeaders(ranges)
 		if tick%balanceTicks != 0 {
 			continue
 		}
-		s.balanceLeaders(ranges, s.computeBusyLoad())
 		if includeSize := tick%sizeBalanceTicks == 0; !isBalancingCells.Swap(true) {
 			s.startTask(func(ctx context.Context) {
 				defer isBalancingCells.Store(false)
+				if includeSize {
+					s.measureSize()
+				}
 				if err := s.balanceCells(ctx, ranges, includeSize); err != nil {
 					s.config.Logger.Debug("index cells were not balanced", "error", err)
 				}
@@ -113,14 +116,8 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 	return ranges, loadByCell
 }
 
-func (s *Server) publishLoad(loadByCell map[uint32]float64, measureSize bool) {
-	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SizeBytes: s.load.Load().SizeBytes, SpaceLow: s.host.IsSpaceLow()}
-	if measureSize {
-		if size, err := s.host.EstimateDiskUsage(&replication.Descriptor{}); err == nil {
-			load.SizeBytes = size
-			s.metrics.sizeBytes.Set(float64(size))
-		}
-	}
+func (s *Server) publishLoad(loadByCell map[uint32]float64) {
+	load := &indexpb.StoreLoad{LedLoadByCell: loadByCell, SpaceLow: s.host.IsSpaceLow()}
 	s.load.Store(load)
 	if payload, err := load.MarshalVT(); err == nil {
 		s.host.SetLivenessPayload(payload)

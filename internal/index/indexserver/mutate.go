@@ -17,11 +17,15 @@ type commandOutcome struct {
 }
 
 func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch) (*indexpb.Response, error) {
+	if leaderID := request.RelayToNodeId; leaderID != 0 {
+		request.RelayToNodeId = 0
+		return relay(ctx, s, indexpb.MutateMethod, leaderID, request, request.Mutations), nil
+	}
 	response := newResponse(len(request.Mutations))
 	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Mutations)
 	if len(request.Mutations) == 1 && len(shares) == 1 && request.Mutations[0].Kind >= indexpb.Mutation_SPLIT {
 		s.executeRangeChange(ctx, shares[0].descriptor, request.Mutations[0], response.Results[0])
-		addRoutes(s.host, request.Mutations, response)
+		addRoutes(s, request.Mutations, response)
 		return response, nil
 	}
 
@@ -48,7 +52,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 		}
 	}
 	s.config.FaultHook.Reach(PointCommitBeforeReply)
-	addRoutes(s.host, request.Mutations, response)
+	addRoutes(s, request.Mutations, response)
 	if len(request.Mutations) == 1 {
 		addFollowingRoutes(s.host, indexkey.Span{Start: request.Mutations[0].Key}, response.Results[0], response)
 	}
@@ -61,7 +65,7 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor)
 	admitted, plan := active.admit(request.Mutations, share.indexes, s.config.Source.Map().Settings().RangeWriteLimit, s.host.IsSpaceLow())
 	if plan != nil {
-		s.startTask(func(ctx context.Context) { s.splitByLoad(ctx, active, plan) })
+		s.startSplitByLoad(active, plan, rangeRates{offered: plan.OfferedRate})
 	}
 	s.metrics.admittedMutations.Add(float64(len(admitted)))
 	s.metrics.refusedMutations.Add(float64(offeredCount - len(admitted)))

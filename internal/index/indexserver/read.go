@@ -13,6 +13,10 @@ import (
 const maxResponseBytes = 8 << 20
 
 func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+	if leaderID := request.RelayToNodeId; leaderID != 0 {
+		request.RelayToNodeId = 0
+		return relay(ctx, s, indexpb.ReadMethod, leaderID, request, request.Reads), nil
+	}
 	type confirmation struct {
 		share *rangeShare
 		err   error
@@ -43,7 +47,7 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 			return nil, ctx.Err()
 		}
 	}
-	addRoutes(s.host, request.Reads, response)
+	addRoutes(s, request.Reads, response)
 	if len(request.Reads) == 1 {
 		read := request.Reads[0]
 		addFollowingRoutes(s.host, indexkey.Span{Start: read.Key, End: indexkey.PrefixEnd(read.Prefix)}, response.Results[0], response)
@@ -59,7 +63,10 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 		return nil
 	}
 	defer view.Close()
-	s.findActiveRange(share.descriptor).readCount.Add(uint64(len(share.indexes)))
+	active := s.findActiveRange(share.descriptor)
+	if plan := active.recordReads(request.Reads, share.indexes); plan != nil {
+		s.startSplitByLoad(active, plan, rangeRates{reads: plan.OfferedRate})
+	}
 	s.metrics.reads.Add(float64(len(share.indexes)))
 	reader := rangestate.NewReader(view)
 	for _, i := range share.indexes {

@@ -60,14 +60,14 @@ func divideByRange[Item keyed](host *replication.Host, nodeID uint32, items []It
 }
 
 // addRoutes tells the client what this store knows about the keys that it did not serve.
-func addRoutes[Item keyed](host *replication.Host, items []Item, response *indexpb.Response) {
+func addRoutes[Item keyed](s *Server, items []Item, response *indexpb.Response) {
 	var keys [][]byte
 	for i, result := range response.Results {
 		if result.Status == indexpb.Status_WRONG_OWNER {
 			keys = append(keys, items[i].GetKey())
 		}
 	}
-	response.Routes = findRoutes(host, keys)
+	response.Routes = append(findRoutes(s.host, keys), s.listChildRoutes(keys)...)
 }
 
 // addFollowingRoutes adds the routes of the ranges in which a scan of span continues after result,

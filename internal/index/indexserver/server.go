@@ -77,8 +77,13 @@ type Server struct {
 	presplitter *splitpolicy.Presplitter
 	metrics     *metrics
 
-	requests requestFilter
-	load     atomic.Pointer[indexpb.StoreLoad]
+	requests  requestFilter
+	load      atomic.Pointer[indexpb.StoreLoad]
+	size      sizeMeasurement
+	lastSplit atomic.Pointer[recentSplit]
+
+	imbalancedTickCount int     // Belongs to the maintenance goroutine.
+	cellImbalanceSum    float64 // Belongs to the task that balances cells.
 
 	mutex        sync.RWMutex // Also orders the start of tasks with Close.
 	activeRanges map[uint64]*activeRange

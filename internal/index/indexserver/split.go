@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -23,9 +24,31 @@ var errSplitInProgress = fmt.Errorf("another split is in progress: %w", replicat
 
 // splitRequest describes one multi-way split.
 type splitRequest struct {
-	keys        [][]byte // Those that are not strictly inside the range are ignored.
-	reason      indexpb.SplitRecord_Reason
-	offeredRate float64
+	keys   [][]byte // Those that are not strictly inside the range are ignored.
+	reason indexpb.SplitRecord_Reason
+	rates  rangeRates // Those that called for the split.
+}
+
+// recentSplit is a split that gateways may not know yet.
+type recentSplit struct {
+	span indexkey.Span // Of the parent before the split.
+	time time.Time
+}
+
+// listChildRoutes returns the routes of all ranges that this store's last split created, if it is
+// recent and one of keys was in its parent. Each gateway would otherwise need a redirect per child.
+func (s *Server) listChildRoutes(keys [][]byte) (routes []*indexpb.Route) {
+	const maxAge = 3 * time.Second
+	split := s.lastSplit.Load()
+	if split == nil || !slices.ContainsFunc(keys, split.span.Contains) || time.Since(split.time) > maxAge {
+		return nil
+	}
+	for _, status := range s.host.ListReplicasFrom(split.span.Start, splitpolicy.MaxRangeCount) {
+		if split.span.Contains(status.Descriptor.StartKey) {
+			routes = append(routes, buildRoute(status))
+		}
+	}
+	return routes
 }
 
 // executeRangeChange serves a SPLIT or MOVE request.
@@ -68,28 +91,29 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 
 	children := make([]replication.SplitChild, len(keys))
 	measured, _ := active.describe()
-	currentLoad := max(s.computeLoad(measured), s.estimateLoad(request.offeredRate))
+	currentLoad := max(s.computeLoad(measured), s.estimateLoad(request.rates))
 	for i, leaderID := range s.chooseChildLeaders(descriptor, len(keys), s.computeLoad(measured), currentLoad) {
 		children[i] = replication.SplitChild{GroupID: firstRangeID + 1 + rand.Uint64N(math.MaxInt64), StartKey: keys[i], LeaderNodeID: leaderID}
 	}
+	s.lastSplit.Store(&recentSplit{span: span, time: time.Now()})
 	s.config.FaultHook.Reach(PointSplitBeforePropose)
 	s.proposeSplitRecord(descriptor, request, len(children)+1)
 	if err := s.host.Split(ctx, descriptor, children); err != nil {
 		return fmt.Errorf("split range %d into %d ranges: %w", descriptor.GroupId, len(children)+1, err)
 	}
 	s.config.FaultHook.Reach(PointSplitAfterCommit)
-	active.resetDetector()
+	active.resetDetectors()
 	active.setObstacle("")
 	s.metrics.splits.WithLabelValues(request.reason.String()).Inc()
 	s.config.Logger.Info("index range split", "range", descriptor.GroupId, "reason", request.reason.String(), "range_count", len(children)+1,
-		"offered_writes_per_second", int(request.offeredRate), "first_key", indexkey.Format(keys[0]))
+		"offered_writes_per_second", int(request.rates.offered), "reads_per_second", int(request.rates.reads), "first_key", indexkey.Format(keys[0]))
 	return nil
 }
 
 // proposeSplitRecord does not wait: the history only informs operators, and must not delay a split.
 func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, rangeCount int) {
 	record := &indexpb.SplitRecord{
-		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(rangeCount), OfferedWritesPerSecond: request.offeredRate,
+		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(rangeCount), OfferedWritesPerSecond: request.rates.offered,
 		ParentRangeId: descriptor.GroupId, ParentGeneration: descriptor.Generation,
 	}
 	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RECORD_SPLIT, Key: descriptor.StartKey, Row: indexpb.EncodeRow(record)}
@@ -104,10 +128,13 @@ func (s *Server) noteSplitError(active *activeRange, err error) {
 	}
 }
 
-func (s *Server) splitByLoad(ctx context.Context, active *activeRange, plan *splitpolicy.Plan) {
-	if status, found := s.host.Status(active.id); found {
-		s.noteSplitError(active, s.split(ctx, status.Descriptor, splitRequest{keys: plan.Keys, reason: indexpb.SplitRecord_LOAD, offeredRate: plan.OfferedRate}))
-	}
+func (s *Server) startSplitByLoad(active *activeRange, plan *splitpolicy.Plan, rates rangeRates) {
+	s.startTask(func(ctx context.Context) {
+		if status, found := s.host.Status(active.id); found {
+			plan.Subdivide(s.countRangesForRequests(rates, len(status.Descriptor.VoterNodeIDs())))
+			s.noteSplitError(active, s.split(ctx, status.Descriptor, splitRequest{keys: plan.Keys, reason: indexpb.SplitRecord_LOAD, rates: rates}))
+		}
+	})
 }
 
 // splitBySize divides a range that exceeds maxBytes into ranges of about half that size.
@@ -125,7 +152,7 @@ func (s *Server) splitBySize(ctx context.Context, active *activeRange, descripto
 		return nil
 	}
 	rates, _ := active.describe()
-	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE, offeredRate: rates.offered})
+	return s.split(ctx, descriptor, splitRequest{keys: keys, reason: indexpb.SplitRecord_SIZE, rates: rates})
 }
 
 func (s *Server) findKeysBySize(descriptor *replication.Descriptor, size, rangeCount uint64) ([][]byte, error) {

@@ -75,14 +75,20 @@ func New(t testing.TB, options Options) *Cluster {
 	if options.Settings != nil {
 		c.Source.ModifyHeader(func(header *clusterpb.Header) { options.Settings(header.Settings) })
 	}
-	for _, nodeID := range c.ListNodeIDs() {
-		c.stores[nodeID] = store{disk: vfs.NewCrashableMem()}
-	}
-	t.Cleanup(func() { c.Crash(c.ListNodeIDs()...) })
-	c.Start(c.ListNodeIDs()...)
+	c.create(c.ListNodeIDs())
 	c.WaitUntil("the index is bootstrapped", func() bool { return c.Source.Map().Header.IndexBootstrapped })
 	return c
 }
+
+// create starts new stores.
+func (c *Cluster) create(nodeIDs []uint32) {
+	c.Wipe(nodeIDs...)
+	c.t.Cleanup(func() { c.Crash(nodeIDs...) })
+	c.Start(nodeIDs...)
+}
+
+// AddCell starts the empty stores of one more cell.
+func (c *Cluster) AddCell() { c.create(c.Source.AddCell().NodeIds) }
 
 // ListNodeIDs returns all stores, running or not.
 func (c *Cluster) ListNodeIDs() []uint32 {

@@ -13,19 +13,22 @@ import (
 const (
 	// DefaultCapacity is the writes per second that one range is planned for without a write limit.
 	DefaultCapacity = 40_000
+	// TargetUtilization is the planned share of a child's capacity. The rest drains the backlog.
+	TargetUtilization = 0.5
 	// MaxRangeCount bounds the ranges that result from one split.
 	MaxRangeCount = 64
 
-	hotUtilization    = 0.8 // A range above this share of its capacity needs a split.
-	targetUtilization = 0.5 // The spare capacity of the children drains the backlog.
+	hotUtilization = 0.8 // A range above this share of its capacity needs a split.
 
 	windowDuration = 100 * time.Millisecond
 	maxWindowGap   = time.Second
 	minSampleSize  = 32
 	maxSampleSize  = 1024
 
-	// minKeysPerChild sampled keys keep a child's expected load within 25% of the plan.
+	// A split waits for minKeysPerChild sampled keys. So few leave a child's load uncertain by 25%, so
+	// it adds children until even an unlucky one stays below maxUtilization and drains its backlog.
 	minKeysPerChild = 16
+	maxUtilization  = 0.65
 
 	// Ranges never merge, so a range splits only after its load was hot for this long, or for
 	// severeWindowCount windows if it is more than twice the capacity. The backlog after a stall
@@ -42,26 +45,34 @@ const (
 
 // Reasons for which a hot range does not split.
 const (
-	ObstacleMonotonicKeys = "keys are strictly increasing or decreasing, so one child would take all writes"
-	ObstacleSingleKey     = "one key takes nearly all writes"
+	ObstacleMonotonicKeys = "keys are strictly increasing or decreasing, so one child would take all of the load"
+	ObstacleSingleKey     = "one key takes nearly all of the load"
 )
 
 // Plan is a split by load.
 type Plan struct {
 	Keys        [][]byte // Ascending and distinct.
 	OfferedRate float64
+	sample      sample
 }
 
-// Detector watches the writes offered to one range. It has no timer: a window ends with the first
-// write after its duration. The zero value is ready, and is not safe for concurrent use.
+// Subdivide raises the number of resulting ranges to rangeCount, as far as the sample allows.
+func (p *Plan) Subdivide(rangeCount int) {
+	if rangeCount = min(rangeCount, MaxRangeCount, len(p.sample)); rangeCount > len(p.Keys)+1 {
+		p.Keys = p.sample.chooseQuantiles(rangeCount)
+	}
+}
+
+// Detector watches the writes, or the reads, offered to one range. It has no timer: a window ends with the first
+// operation after its duration. The zero value is ready, and is not safe for concurrent use.
 type Detector struct {
 	windowStart time.Time
-	writeCount  int
+	keyCount    int
 	reservoir   [][]byte
 
 	hotWindowCount int
 	lastHotTime    time.Time
-	lastCount      int // The writes and the duration of the last hot window.
+	lastCount      int // The operations and the duration of the last hot window.
 	lastDuration   time.Duration
 	hotDuration    time.Duration
 	pool           sample // Of the latest hot windows that have the same distribution.
@@ -73,26 +84,26 @@ type Detector struct {
 // Obstacle returns the reason why the range stays hot, or an empty string.
 func (d *Detector) Obstacle() string { return d.obstacle }
 
-// RecordWrite counts a write that is offered for the first time. It copies key.
-func (d *Detector) RecordWrite(key []byte) {
-	d.writeCount++
+// RecordKey counts an operation that is offered for the first time. It copies key.
+func (d *Detector) RecordKey(key []byte) {
+	d.keyCount++
 	if count := len(d.reservoir); count < maxSampleSize {
 		// Reuse the memory of earlier windows.
 		d.reservoir = slices.Grow(d.reservoir, 1)[:count+1]
 		d.reservoir[count] = append(d.reservoir[count][:0], key...)
-	} else if i := rand.IntN(d.writeCount); i < maxSampleSize {
+	} else if i := rand.IntN(d.keyCount); i < maxSampleSize {
 		d.reservoir[i] = append(d.reservoir[i][:0], key...)
 	}
 }
 
 // Evaluate ends the current window if it is due, and returns a plan if the range should split.
-// capacity is in writes per second.
+// capacity is in operations per second.
 func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	elapsed := now.Sub(d.windowStart)
-	if elapsed < windowDuration || (d.writeCount < minSampleSize && elapsed < maxWindowGap) {
+	if elapsed < windowDuration || (d.keyCount < minSampleSize && elapsed < maxWindowGap) {
 		return nil
 	}
-	rate := float64(d.writeCount) / elapsed.Seconds()
+	rate := float64(d.keyCount) / elapsed.Seconds()
 	if rate <= hotUtilization*capacity {
 		if now.Sub(d.lastHotTime) > obstacleRetention {
 			d.obstacle = ""
@@ -101,26 +112,29 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 		return nil
 	}
 	// One window can hold a burst too few or too many, so a plan uses the last two.
-	rate = float64(d.writeCount+d.lastCount) / (elapsed + d.lastDuration).Seconds()
-	d.lastCount, d.lastDuration = d.writeCount, elapsed
+	rate = float64(d.keyCount+d.lastCount) / (elapsed + d.lastDuration).Seconds()
+	d.lastCount, d.lastDuration = d.keyCount, elapsed
 	current := sample(d.reservoir)
 	slices.SortFunc(current, bytes.Compare)
-	d.windowStart, d.lastHotTime, d.writeCount, d.reservoir = now, now, 0, nil
+	d.windowStart, d.lastHotTime, d.keyCount, d.reservoir = now, now, 0, nil
 	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
 
-	rangeCount := min(int(math.Ceil(rate/(targetUtilization*capacity))), MaxRangeCount)
+	rangeCount := min(int(math.Ceil(rate/(TargetUtilization*capacity))), MaxRangeCount)
 	isSustained := (rate > 2*capacity && d.hotWindowCount >= severeWindowCount) || d.hotDuration >= sustainedDuration
 	isStable := d.addHotWindow(current)
 	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.judgeDrift(current) {
 		return nil
 	}
-	plan := &Plan{Keys: d.pool.chooseQuantiles(rangeCount), OfferedRate: rate}
+	for rangeCount < min(MaxRangeCount, len(d.pool)) && d.pool.estimateMaxShare(rangeCount)*rate > maxUtilization*capacity {
+		rangeCount++
+	}
+	plan := &Plan{Keys: d.pool.chooseQuantiles(rangeCount), OfferedRate: rate, sample: d.pool}
 	*d = Detector{windowStart: now}
 	return plan
 }
 
 // addHotWindow reports whether current is divisible and distributed like the window before it, so
-// that its quantiles will also divide future writes.
+// that its quantiles will also divide future operations.
 func (d *Detector) addHotWindow(current sample) (isStable bool) {
 	previous, pool := d.previous, d.pool
 	d.previous, d.pool = current, current
@@ -144,7 +158,7 @@ func (d *Detector) addHotWindow(current sample) (isStable bool) {
 	return true
 }
 
-// judgeDrift reports, every driftWindowCount windows, whether a useful share of the writes still
+// judgeDrift reports, every driftWindowCount windows, whether a useful share of the operations still
 // falls among the keys of the first of them.
 func (d *Detector) judgeDrift(current sample) bool {
 	if d.hotWindowCount%driftWindowCount != 0 || current.measureMedianShare() >= indivisibleShare {

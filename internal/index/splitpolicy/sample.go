@@ -26,6 +26,14 @@ func (s sample) chooseQuantiles(rangeCount int) [][]byte {
 	return slices.CompactFunc(boundaries, bytes.Equal)
 }
 
+// estimateMaxShare returns the share of future keys that one of rangeCount quantile intervals exceeds
+// with a probability of about 0.001. The share has a gamma distribution, whose shape is the interval's key count.
+func (s sample) estimateMaxShare(rangeCount int) float64 {
+	const deviationCount = 3
+	keyCount := float64(len(s)) / float64(rangeCount)
+	return (keyCount + deviationCount*math.Sqrt(keyCount) + (deviationCount*deviationCount-1)/3.0) / float64(len(s))
+}
+
 // measureDistance returns the Kolmogorov-Smirnov statistic of two samples.
 func (s sample) measureDistance(other sample) float64 {
 	distance := 0.0

@@ -2,6 +2,7 @@ package splitpolicy
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,7 +23,7 @@ func offerLoad(detector *Detector, nextKey keySource, rate int, duration time.Du
 		if plan := detector.Evaluate(time.Unix(1, 0).Add(elapsed), capacity); plan != nil {
 			return plan, elapsed
 		}
-		detector.RecordWrite(nextKey(elapsed))
+		detector.RecordKey(nextKey(elapsed))
 	}
 	return nil, duration
 }
@@ -53,6 +54,31 @@ func TestSplitDividesFutureLoadBelowCapacity(t *testing.T) {
 		if slices.Max(childRates) > capacity {
 			t.Errorf("%s: children have rates %v, expected at most %d", name, childRates, capacity)
 		}
+	}
+}
+
+// A child above 80% of its capacity needs more than a second to drain its backlog.
+func TestSplitFromFewKeysLeavesEveryChildHeadroom(t *testing.T) {
+	const rate, lowCapacity, trialCount = 1000, 100, 300
+	random, overloadedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range trialCount {
+		var detector Detector
+		var plan *Plan
+		for now := time.Unix(1, 0); plan == nil; now = now.Add(time.Second / rate) {
+			plan = detector.Evaluate(now, lowCapacity)
+			detector.RecordKey(binary.BigEndian.AppendUint16(nil, uint16(random.Uint32())))
+		}
+		start := 0
+		for _, key := range append(plan.Keys, []byte{0xff, 0xff}) {
+			end := int(binary.BigEndian.Uint16(key))
+			if (end-start)*rate>>16 > 0.8*lowCapacity {
+				overloadedCount++
+			}
+			start = end
+		}
+	}
+	if overloadedCount > 1 {
+		t.Errorf("%d children of %d splits exceed 80%% of their capacity, expected at most 1", overloadedCount, trialCount)
 	}
 }
 

@@ -29,15 +29,18 @@ type direction struct{ from, to uint32 }
 // Network connects hosts, which are identified by node ID. Its methods are safe for concurrent use.
 type Network struct {
 	// mutex guards the network and all of its pipes and listeners.
-	mutex      sync.Mutex
-	random     *rand.Rand
-	latency    func(from, to uint32) time.Duration
-	jitter     time.Duration
-	partitions map[direction]bool
-	isolated   map[uint32]bool
-	paused     map[uint32]bool
-	listeners  map[string]*listener
-	pipes      map[*pipe]struct{}
+	mutex   sync.Mutex
+	random  *rand.Rand
+	latency func(from, to uint32) time.Duration
+	jitter  time.Duration
+	// serviceTime is nil if receivers have unlimited capacity.
+	serviceTime func(from, to uint32) time.Duration
+	busyUntil   map[uint32]time.Time
+	partitions  map[direction]bool
+	isolated    map[uint32]bool
+	paused      map[uint32]bool
+	listeners   map[string]*listener
+	pipes       map[*pipe]struct{}
 }
 
 // New returns a network whose one-way latency is 200 to 400 microseconds, drawn from seed.
@@ -46,6 +49,7 @@ func New(seed uint64) *Network {
 		random:     rand.New(rand.NewPCG(seed, 0)),
 		latency:    func(_, _ uint32) time.Duration { return defaultLatency },
 		jitter:     defaultJitter,
+		busyUntil:  make(map[uint32]time.Time),
 		partitions: make(map[direction]bool),
 		isolated:   make(map[uint32]bool),
 		paused:     make(map[uint32]bool),
@@ -87,6 +91,26 @@ func (n *Network) NewTransport(t testing.TB, node uint32) *rpc.Transport {
 // base must not call the network.
 func (n *Network) SetLatency(base func(from, to uint32) time.Duration, jitter time.Duration) {
 	n.update(func() { n.latency, n.jitter = base, jitter })
+}
+
+// SetServiceTime limits the capacity of receivers. Each host receives the writes of all of its
+// connections from one queue, and each write occupies it for serviceTime, which must not call the network.
+func (n *Network) SetServiceTime(serviceTime func(from, to uint32) time.Duration) {
+	n.update(func() { n.serviceTime = serviceTime })
+}
+
+// Stall keeps node from receiving for duration, after which it works off its queue. It needs SetServiceTime.
+func (n *Network) Stall(node uint32, duration time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.occupyLocked(node, duration)
+}
+
+// occupyLocked appends work to the queue of node, and returns the time until that work is finished.
+func (n *Network) occupyLocked(node uint32, duration time.Duration) time.Duration {
+	delay := max(0, time.Until(n.busyUntil[node])) + duration
+	n.busyUntil[node] = time.Now().Add(delay)
+	return delay
 }
 
 // Partition blocks the traffic between the two sets, in both directions, until Heal.
@@ -157,7 +181,11 @@ func (n *Network) isBlockedLocked(from, to uint32) bool {
 }
 
 func (n *Network) drawLatencyLocked(from, to uint32) time.Duration {
-	return n.latency(from, to) + time.Duration(n.random.Float64()*float64(n.jitter))
+	latency := n.latency(from, to) + time.Duration(n.random.Float64()*float64(n.jitter))
+	if n.serviceTime != nil {
+		latency += n.occupyLocked(to, n.serviceTime(from, to))
+	}
+	return latency
 }
 
 // Listen accepts connections to address on the host node.
