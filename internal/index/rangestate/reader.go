@@ -34,9 +34,10 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	if !GetSpan(descriptor).Contains(read.Key) {
 		return indexpb.Status_WRONG_OWNER, nil
 	}
-	if read.Kind != indexpb.Read_GET {
-		result.Details = &indexpb.Details{NextKey: descriptor.EndKey}
+	if read.Kind == indexpb.Read_GET {
+		return r.readObject(read.Key, result)
 	}
+	result.Details = &indexpb.Details{NextKey: descriptor.EndKey}
 	switch read.Kind {
 	case indexpb.Read_GET_EPOCH_FLOOR:
 		result.Details.EpochFloor, err = loadEpochFloor(r.view)
@@ -50,14 +51,6 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 		return status, err
 	}
 	switch read.Kind {
-	case indexpb.Read_GET:
-		r.rowKey = appendObjectKey(r.rowKey[:0], read.Key)
-		row, found, err := r.view.Get(r.rowKey)
-		if !found {
-			return indexpb.Status_NOT_FOUND, err
-		}
-		result.Row = bytes.Clone(row)
-		return indexpb.Status_OK, nil
 	case indexpb.Read_GET_UPLOAD:
 		return r.readUpload(read, result.Details)
 	case indexpb.Read_LIST_OBJECTS, indexpb.Read_LIST_UPLOADS:
@@ -71,6 +64,20 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	default:
 		return indexpb.Status_INVALID, nil
 	}
+}
+
+// readObject looks at the bucket's marker only if key has no object, because a deleted bucket has none (I12).
+func (r *Reader) readObject(key []byte, result *indexpb.Result) (indexpb.Status, error) {
+	r.rowKey = appendObjectKey(r.rowKey[:0], key)
+	row, found, err := r.view.Get(r.rowKey)
+	if found || err != nil {
+		result.Row = bytes.Clone(row)
+		return indexpb.Status_OK, err
+	}
+	if status, err := r.checkBucket(key); status != indexpb.Status_OK || err != nil {
+		return status, err
+	}
+	return indexpb.Status_NOT_FOUND, nil
 }
 
 func (r *Reader) checkBucket(key []byte) (indexpb.Status, error) {
