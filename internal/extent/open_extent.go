@@ -34,10 +34,11 @@ type openExtent struct {
 	acknowledgedBlocks uint32
 	payloadBytes       uint64
 	inFlight           []*stripe            // Unacknowledged, in order.
-	stragglers         map[*stripe]struct{} // Acknowledged, with units still being written.
+	stragglers         map[*stripe]struct{} // Finished, with units still being written.
 	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
 	isRetired          bool                 // It gets no more stripes.
+	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
 	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
 	retainedSlots erasure.SlotSet
@@ -169,7 +170,9 @@ func (e *openExtent) seal() {
 	seal := cluster.Seal{ExtentID: e.row.Id}
 	if e.acknowledgedBlocks > 0 {
 		for stripe := range e.stragglers {
-			e.missing |= stripe.pending
+			if stripe.state == stripeAcknowledged {
+				e.missing |= stripe.pending
+			}
 		}
 		seal.Geometry, seal.BlockCount, seal.MissingSlots = uint32(e.geometry), e.acknowledgedBlocks, uint64(e.missing)
 	}

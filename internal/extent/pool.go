@@ -199,10 +199,10 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	// Old spares stay until their replacements exist, so that writes continue while control is down.
 	isFilled := len(useful) >= targetCount
 	useful = useful[max(0, len(useful)-spareExtentCount):]
-	p.discard(func(spare allocation) bool {
-		isUseful := slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
-		return !isUseful && (isFilled || spare.isObsolete(clusterMap))
-	})
+	isOld := func(spare allocation) bool {
+		return !slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
+	}
+	p.discard(func(spare allocation) bool { return isOld(spare) && (isFilled || spare.isObsolete(clusterMap)) })
 	searchInterval := groupSearchInterval
 	if bestPenalty < unwritablePenalty {
 		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)
@@ -212,6 +212,9 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	}
 	request, penalty := p.chooseGroups(clusterMap)
 	p.setFull(penalty == noSpacePenalty)
+	if penalty == noSpacePenalty {
+		p.discard(isOld) // No replacement exists before the collector, which their epochs hold back, frees space.
+	}
 	if penalty >= unwritablePenalty || isFilled && penalty >= bestPenalty {
 		return nil, delay
 	}

@@ -100,6 +100,7 @@ func (s *stripe) handleAnswer(slot int, err error) {
 	if err == nil {
 		s.synced = s.synced.With(slot)
 	}
+	e.hasFullDrive = e.hasFullDrive || errors.Is(err, drive.ErrNoSpace)
 	if s.state != stripeInFlight {
 		s.finishStragglerLocked(slot)
 		return
@@ -143,9 +144,6 @@ func (s *stripe) acknowledgeLocked() {
 	}
 	e.acknowledgedBlocks = s.blocks.end
 	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
-	if s.pending != 0 {
-		e.stragglers[s] = struct{}{}
-	}
 	e.stream.progressTime = now
 	e.stream.policy.recordAcknowledgment(now.Sub(s.closeTime))
 	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
@@ -156,6 +154,11 @@ func (s *stripe) acknowledgeLocked() {
 func (s *stripe) finishLocked(state stripeState) {
 	s.state, s.records, s.entries = state, nil, nil
 	s.extent.stream.policy.recordFinish(s.payloadBytes)
+	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
+	// worth a delay of the seal only if space is short.
+	if s.pending != 0 && (state == stripeAcknowledged || s.extent.hasFullDrive) {
+		s.extent.stragglers[s] = struct{}{}
+	}
 	for slot := range s.pending.All() {
 		s.extent.writer.health.addStragglerBytes(s.extent.driveIDs[slot], s.unitBytes())
 	}
@@ -164,10 +167,7 @@ func (s *stripe) finishLocked(state stripeState) {
 func (s *stripe) finishStragglerLocked(slot int) {
 	e := s.extent
 	e.writer.health.addStragglerBytes(e.driveIDs[slot], -s.unitBytes())
-	if s.state == stripeAborted {
-		return
-	}
-	if !s.synced.Contains(slot) {
+	if s.state == stripeAcknowledged && !s.synced.Contains(slot) {
 		e.missing = e.missing.With(slot)
 	}
 	if s.pending == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/fault"
 )
 
 const oneRoundTrip = siteRoundTrip + 5*time.Millisecond
@@ -376,6 +377,40 @@ func TestFullDrivesSealExtentAndRefuseWritesUntilSpaceReturns(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		f.requireReadable(f.startReader(ReaderConfig{}), first, f.writeRecords(writer, 1000)[0])
+	})
+}
+
+func TestStripeThatFullDrivesRefuseLeavesNoShardFile(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		for _, node := range f.Nodes[1:] {
+			node.Throttled.SetFull(true)
+		}
+		// The unit for the one drive with space is slower than the trim, which uses another lane.
+		slow := f.Nodes[0]
+		f.dependencies.Hook = func(point fault.Point) {
+			switch point {
+			case PointBeforeAppend:
+				f.setLatency(map[uint32]time.Duration{slow.ID: 200 * time.Millisecond})
+			case PointBeforeSeal:
+				f.setLatency(nil)
+			}
+		}
+		expectedFiles := slow.Memory.ListFiles()
+		_, err := f.startWrite(f.startWriter(WriterConfig{Background: true}).NewUpload(), 1000)()
+		requireError(t, err, ErrNoSpace)
+		time.Sleep(5 * time.Second)
+		requireEqual(t, "files", fmt.Sprint(slow.Memory.ListFiles()), fmt.Sprint(expectedFiles))
+	})
+}
+
+func TestSparesDoNotHoldTheCollectorBackInFullCluster(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.writeRecords(writer, 1000)
+		f.updateDrive(f.Nodes[0].Address().DriveID, func(entity *clusterpb.Drive) { entity.Full = true })
+		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 9 })
+		time.Sleep(2 * cluster.Duration(f.Source.Map().Settings().ExtentMaxAgeMs))
+		requireEqual(t, "minimum epoch", writer.MinimumEpoch(), 9)
 	})
 }
 
