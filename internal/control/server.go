@@ -194,6 +194,7 @@ func (s *Server) serveHost(ctx context.Context, host *replication.Host) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	goroutines.Go(func() { s.bootstrapGroup(ctx, host) })
+	goroutines.Go(func() { s.followConnectivity(ctx, host) })
 
 	var leaderTerm uint64
 	stopLeader := func() {}

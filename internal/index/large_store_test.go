@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 var (
 	entryCount        = flag.Int("entries", 2_000_000, "entries of the large store")
 	templateDirectory = flag.String("template", "", "directory, on the filesystem of TMPDIR, that keeps the large store's rows between runs")
-	measuredPutCount  = flag.Int("puts", 1_000_000, "PUTs in each measurement of BenchmarkLargeStore")
+	measuredPutCount  = flag.Int("puts", 2_000_000, "PUTs in each measurement of BenchmarkLargeStore")
 )
 
 const (
@@ -125,7 +126,7 @@ func (c *benchmarkCell) measurePuts(date string) {
 
 // reportMemory divides the live heap of the process, which includes block caches, among the stores.
 func (c *benchmarkCell) reportMemory() {
-	runtime.GC()
+	debug.FreeOSMemory() // Otherwise the runtime does that while the idle cost is measured.
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	c.b.ReportMetric(float64(statistics.HeapAlloc>>20)/indextest.CellSize, "heap-MiB/store")
