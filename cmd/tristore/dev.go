@@ -19,6 +19,7 @@ import (
 type devFlags struct {
 	options         devcluster.Options
 	siteRTT         time.Duration
+	nodeBandwidth   string
 	rangeWriteLimit uint32
 	memoryLimit     string
 	isJSON          bool
@@ -44,6 +45,7 @@ omitted keeps its earlier value. A node that exits is not restarted; to restart 
 	flags.IntVar(&values.options.DrivesPerNode, "drives-per-node", devcluster.DefaultDrivesPerNode, "data drives of each node")
 	flags.IntVar(&values.options.IndexCells, "index-cells", 1, "add index-only nodes until there are this many index cells")
 	flags.DurationVar(&values.siteRTT, "site-rtt", 0, "round trip to add between sites, such as 20ms")
+	flags.StringVar(&values.nodeBandwidth, "node-bandwidth", "0", "bytes per second that each node can send to other nodes, such as 100MB; 0 is unlimited")
 	flags.Uint32Var(&values.rangeWriteLimit, "range-write-limit", 0, "writes per second on one index range; 0 is unlimited")
 	flags.StringToStringVar(&values.options.Settings, "set", map[string]string{}, "run-time setting as NAME=VALUE; may be repeated")
 	flags.StringVar(&values.memoryLimit, "memory-limit", config.DefaultMemoryLimit.String(), "memory of each node")
@@ -81,6 +83,12 @@ func (values devFlags) buildOptions(command *cobra.Command) (options devcluster.
 	}
 	if isSet("site-rtt") {
 		options.SiteRTT = &values.siteRTT
+	}
+	if isSet("node-bandwidth") {
+		options.NodeBandwidth = new(config.Size)
+		if err := options.NodeBandwidth.UnmarshalText([]byte(values.nodeBandwidth)); err != nil {
+			return options, fmt.Errorf("--node-bandwidth: %w", err)
+		}
 	}
 	if isSet("range-write-limit") {
 		options.Settings["range_write_limit"] = strconv.Itoa(int(values.rangeWriteLimit))

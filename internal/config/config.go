@@ -80,6 +80,8 @@ func (s S3) Scheme() string {
 // Development holds what only a development cluster may use.
 type Development struct {
 	SiteRTT Duration `toml:"site_rtt"`
+	// NodeBandwidth limits the bytes per second that a node sends to other nodes. Zero is unlimited.
+	NodeBandwidth Size `toml:"node_bandwidth,omitempty"`
 }
 
 // Node describes one process.

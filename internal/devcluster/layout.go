@@ -30,9 +30,11 @@ type Layout struct {
 	NodesPerSite  int
 	DrivesPerNode int
 	// IndexCells adds nodes with only the index role until the cluster has that many cells.
-	IndexCells  int
-	SiteRTT     *time.Duration
-	MemoryLimit config.Size
+	IndexCells int
+	SiteRTT    *time.Duration
+	// NodeBandwidth is in bytes per second; zero removes the limit.
+	NodeBandwidth *config.Size
+	MemoryLimit   config.Size
 	// CertificateFile and KeyFile are absolute paths that enable HTTPS. The certificate must be
 	// valid for 127.0.0.1.
 	CertificateFile, KeyFile string
@@ -89,6 +91,9 @@ func (l Layout) applyAdjustableFields(file *config.Cluster) error {
 	file.Development = cmp.Or(file.Development, new(config.Development))
 	if l.SiteRTT != nil {
 		file.Development.SiteRTT.Duration = *l.SiteRTT
+	}
+	if l.NodeBandwidth != nil {
+		file.Development.NodeBandwidth = *l.NodeBandwidth
 	}
 	if l.CertificateFile != "" {
 		file.S3.CertificateFile, file.S3.KeyFile = l.CertificateFile, l.KeyFile

@@ -42,11 +42,15 @@ type faultInjector struct {
 // newFaultInjector replaces the drives and the clock of environment with adjustable ones.
 func newFaultInjector(cluster *config.Cluster, self *config.Node, environment *Environment) *faultInjector {
 	injector := &faultInjector{cluster: cluster, links: make(map[uint32]*rpc.Link), drives: make(map[string]*drivefs.Throttled)}
+	var uplink *rpc.Uplink
+	if bandwidth := cluster.Development.NodeBandwidth; bandwidth > 0 {
+		uplink = &rpc.Uplink{BytesPerSecond: int64(bandwidth)}
+	}
 	for _, peer := range cluster.Nodes {
 		if peer.Site != self.Site {
-			injector.links[peer.ID()] = &rpc.Link{Delay: cluster.Development.SiteRTT.Duration / 2}
+			injector.links[peer.ID()] = &rpc.Link{Delay: cluster.Development.SiteRTT.Duration / 2, Uplink: uplink}
 		} else if peer.Name != self.Name {
-			injector.links[peer.ID()] = new(rpc.Link)
+			injector.links[peer.ID()] = &rpc.Link{Uplink: uplink}
 		}
 	}
 	environment.Drives = slices.Clone(environment.Drives)

@@ -53,9 +53,6 @@ func newSendQueue(link *Link) *sendQueue {
 
 // push takes ownership of queued's buffers, also when it fails.
 func (q *sendQueue) push(queued *queuedFrame) error {
-	if q.link != nil && q.link.Delay > 0 {
-		queued.dueTime = time.Now().Add(q.link.Delay)
-	}
 	size := queued.size()
 	q.mutex.Lock()
 	err := q.closeCause
@@ -67,6 +64,7 @@ func (q *sendQueue) push(queued *queuedFrame) error {
 		queued.release()
 		return err
 	}
+	queued.dueTime = q.link.scheduleFrame(size)
 	wasEmpty := q.head == nil
 	if wasEmpty {
 		q.head = queued
