@@ -73,8 +73,11 @@ func (p *batchingPolicy) computeDelay(now time.Time, queue []*PendingRecord, que
 		return 0
 	}
 	baseInterval := min(baseLatencyFactor*p.baseLatency, maxBaseInterval+time.Duration(p.width)*maxIntervalPerSlot)
-	return p.closeTime.Add(min(baseInterval+p.averageLatency-p.baseLatency, maxStripeInterval)).Sub(now)
+	return p.closeTime.Add(min(baseInterval+p.getQueueingDelay(), maxStripeInterval)).Sub(now)
 }
+
+// getQueueingDelay returns the time that stripes now spend in queues.
+func (p *batchingPolicy) getQueueingDelay() time.Duration { return p.averageLatency - p.baseLatency }
 
 func (p *batchingPolicy) recordClose(now time.Time, width, payloadBytes int) {
 	p.width = width

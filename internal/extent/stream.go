@@ -47,7 +47,11 @@ func (s *stream) failReleasedLocked() {
 func (s *stream) dispatchLocked() {
 	for len(s.queue) > 0 && !s.policy.isWindowFull() && !s.writer.isClosed {
 		now := time.Now()
-		if delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount()); delay > 0 {
+		delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount())
+		if s.policy.isBulk {
+			delay = max(delay, s.writer.pacer.computeDelay(now))
+		}
+		if delay > 0 {
 			s.startTimerLocked(now, delay)
 			return
 		}

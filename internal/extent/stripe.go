@@ -28,6 +28,7 @@ type stripe struct {
 	blocks       blockRange
 	payloadBytes int
 	closeTime    time.Time
+	sendDuration time.Duration // The units are spread over this time from closeTime.
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -51,6 +52,11 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 		extent: e, blocks: header.layout().blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
 		pending: targets, records: batch, entries: entries,
 	}
+	if e.stream.policy.isBulk {
+		s.sendDuration = w.pacer.scheduleBulkStripe(now, s.payloadBytes, w.small.policy.getQueueingDelay())
+	} else if !w.config.Background {
+		w.pacer.recordSmallStripe(now, s.payloadBytes)
+	}
 	e.nextBlock = s.blocks.end
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
@@ -69,6 +75,10 @@ func (s *stripe) send(encoder *erasure.Encoder, header UnitHeader, entries []Dir
 	w.config.Hook.Reach(PointBeforeAppend)
 	sentCount := 0
 	for slot := range targets.All() {
+		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
+		if delay := time.Until(sendTime); delay >= minPacingSleep {
+			time.Sleep(delay)
+		}
 		shard, unit := e.shards[slot], units[slot]
 		startTime := w.health.startRequest(shard.DriveID)
 		w.config.Drives.Append(w.class, shard, e.row.GroupGeneration, s.blocks.start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {

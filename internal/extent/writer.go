@@ -55,6 +55,7 @@ type Writer struct {
 	isActive    bool // The maintenance loop runs every activeCheckInterval.
 	small, bulk stream
 	concurrency concurrencyTracker
+	pacer       bulkPacer
 	extents     map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseCounts map[uint64]int           // Uploads by minimum epoch.
 	encoders    map[erasure.Geometry]*erasure.Encoder

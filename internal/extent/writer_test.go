@@ -105,6 +105,7 @@ func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 		for range minBulkSharingUploads {
 			f.startWrite(writer.NewUpload(), 1)
 		}
+		time.Sleep(2 * pacingPeriod) // The uploads remain, and bulk stripes are no longer paced.
 		upload, start := writer.NewUpload(), time.Now()
 		var waits []func() (storedRecord, error)
 		for _, size := range append(slices.Repeat([]int{minBulkRecordSize}, 6), 1000) {
