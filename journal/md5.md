@@ -26,3 +26,21 @@ bytes would still run alone. The library also passes every 32 KiB through channe
 `crypto/md5`, overlapped with I/O: a record is queued for its stripe before it is hashed, and the next
 record of a large body is read meanwhile. MD5 thus adds CPU time but no latency to a small PUT, and limits
 one stream to about 570 MB/s on this machine.
+
+## Two streams in one loop
+
+MD5 is a chain of dependent instructions, so one core can run two streams in the time of one. That needs only two
+records at a time, and a record waits for its stripe anyway. One core, blocks in cache, two to four runs each:
+
+| Block function | MB/s |
+| --- | --- |
+| `crypto/md5` | 532–590 |
+| Go, one stream | 451–467 |
+| Go, two streams | 506–611 |
+| Go, two streams, with stores that keep the compiler from reordering the steps | 585–777 |
+| Go, three streams | 444–474 |
+| Assembly, two streams | 1,001–1,123 |
+
+MD5 is 16% of a saturated cluster's CPU time. The Go version would save at most 4% of the total, and the assembly
+7%, if every byte found a second stream. Neither was adopted: the assembly would be a second MD5 for one
+architecture, with a scheduler to pair the streams.
