@@ -66,9 +66,6 @@ directories are synced separately; and an error is reported once, so a failed sy
 
 ## Known and left as it is
 
-- A sync that fails with `ENOSPC` does not fail the drive (I12), and its writes are not acknowledged. On a filesystem
-  without `O_DIRECT` their pages can stay readable in the cache, so repair may take such a shard for complete until a
-  later scrub reads the medium.
 - The parts of an upload are limited only at its completion. At about two million records, which is terabytes, the
   locators of one key exceed a message, and their extents are not collected until the upload is aborted.
 - Every range keeps the marker of each bucket that was deleted in it or in its ancestors, about 30 bytes each.

@@ -22,7 +22,22 @@ The code is linear and works column by column, so the XOR of 256 code words is a
 The CRCs cannot serve instead: a CRC does not commute with multiplication in GF(2^8). After a mismatch the maintainer
 fetches the whole extent and finds the wrong units by their checksums.
 
-Parity that was wrong from the start is reported but not repaired, because repair must reproduce the header's checksum.
+## Parity that was wrong from the start
+
+It was first only reported, because repair must reproduce the header's checksum.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite the unit and the header in every slot | It modifies sealed files, with no atomicity across drives. |
+| Mark the extent unrecoverable, which also moves its records | A false critical finding, and a scan of the whole index. |
+| **A flag in the extent row, treated like a two-site geometry** | The collector's rewrite exists, and chunk checksums verify what it copies. |
+
+A test of that showed a worse case. If a data drive was lost before the scrub, repair and the last resort of a read always
+decoded from the lowest slots. With the wrong unit among them they declared the stripe lost, although five spare units
+were sound. After a checksum failure on units that are no code word, they now decode again without each unit in turn. That
+also recovers a data unit that changed after the parity was computed. Two wrong units among the sources are not recovered.
+
+The first test of this went through a whole cluster and passed without the fix; it was replaced by tests of the reader.
 
 ## Finding lost files quickly
 

@@ -73,4 +73,19 @@ of a range and its snapshot, and no test forced that. It has a direct test now.
 | 27641 | A directory sync fails while a store opens, then the node loses power | Pebble creates a MANIFEST and its marker before one directory sync. Only the marker survived, and every later open failed. A power loss alone reproduces it in a unit test. | The directory is synced before and after a marker is created. |
 | 21042, 27207, 23944 | Every read of an index disk fails while a compaction is due | An error from opening a table did not fail the store, and Pebble retried the compaction without a delay: a million log lines at one virtual instant. On a real disk it would be a busy loop. | Any error from `Open`, except a missing file, fails the store. |
 
-Not addressed: a store whose MANIFEST is deleted from outside is still reopened forever, not quarantined.
+A store whose MANIFEST was deleted from outside was still reopened forever; see `store-recovery.md`.
+
+## Conditional writes, copies, range reads and delimiters
+
+| Option | Verdict |
+| --- | --- |
+| Record a conditional PUT in package `history` as a HEAD and a PUT | It would accept two swaps that both win, which is the defect to look for. |
+| Extend that checker with compare-and-swap | Its O(n log n) bound needs unconditional writes of unique bodies. A copy repeats a body. |
+| **A second, small workload, checked by porcupine** | Exponential in the unresolved requests of a key, so a key is replaced when it has six. |
+
+`test/apimodel` has its own bucket and random source, so a seed's faults and its other requests are drawn as before. A copy names
+its source's ETag, because the model must know what a copy without a response may have written. Delimiters needed only the
+client: the checker already understood common prefixes.
+
+Each of three mutants failed all three default seeds: the index ignores the ETag of `If-Match`; a range starts at the even
+offset below; a listing drops some common prefixes. The new requests found no defect in the server.
