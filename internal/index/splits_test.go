@@ -80,6 +80,7 @@ func verifyHotPrefixRecovery(t *testing.T, options indextest.Options, putRate in
 			f.expectListed(date, report.names)
 		}
 		ranges := f.listRanges()
+		t.Log(len(ranges), "ranges")
 		if leaderCount := countDistinct(ranges, getLeaderID); len(ranges) < 20 || len(ranges) > 80 || leaderCount < 3 {
 			t.Errorf("%d ranges have %d leaders, expected 20 to 80 ranges and at least 3 leaders", len(ranges), leaderCount)
 		}

@@ -26,7 +26,8 @@ const (
 	maxSampleSize  = 1024
 
 	// A split waits for minKeysPerChild sampled keys. So few leave a child's load uncertain by 25%, so
-	// it adds children until even an unlucky one stays below maxUtilization and drains its backlog.
+	// it adds up to half as many children again, until even the largest is likely to stay below
+	// maxUtilization and to drain its backlog.
 	minKeysPerChild = 16
 	maxUtilization  = 0.65
 
@@ -125,7 +126,8 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.judgeDrift(current) {
 		return nil
 	}
-	for rangeCount < min(MaxRangeCount, len(d.pool)) && d.pool.estimateMaxShare(rangeCount)*rate > maxUtilization*capacity {
+	maxRangeCount := min(rangeCount*3/2, MaxRangeCount, len(d.pool))
+	for rangeCount < maxRangeCount && d.pool.estimateMaxShare(rangeCount)*rate > maxUtilization*capacity {
 		rangeCount++
 	}
 	plan := &Plan{Keys: d.pool.chooseQuantiles(rangeCount), OfferedRate: rate, sample: d.pool}
