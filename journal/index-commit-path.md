@@ -80,5 +80,4 @@ The machine's load average rose from about 50 to 350 during the first run, and `
 so only the second says much about throughput: 84% of the empty store's. The write-ahead logs add a
 constant 173 MiB per store. Keys have 61 bytes, and rows a CRC32 and one locator.
 
-Extrapolated, 200 million entries take 30 GB per replica. Throughput at that size was not measured and
-cannot be extrapolated from this: the tree has two more levels, and compaction is already the largest cost.
+[large-index.md](large-index.md) has the later measurement with 200 million entries, which replaced that benchmark.

@@ -59,6 +59,20 @@ that was examined, the split after the date change estimated 834 of the 1,000 wr
 ranges instead of 20. Several children then ran near their limit of 100, and one split again 0.8 s
 later. A longer estimate could fix that, but would count backlogs as load again; it was not tried.
 
+### The cause of the slow recoveries
+
+The rate estimate was the smaller error. A child that is defined by 16 sampled keys has a share with a
+gamma distribution and 25% of deviation, so the largest of 20 children, planned at 50% of the limit, can
+run above 80% of it: 43 children of 300 simulated splits did. Such a child drains its backlog with the
+remaining fifth, or must gather a sample for a second split. Waiting for more keys grows the backlog, so
+the split now adds children until the share three deviations up stays below 65%. Large samples, as at
+full rate, add none.
+
+| Variant | Runs of `TestHotPrefixAtLowWriteLimit` | Slowest recovery | Failures |
+| --- | --- | --- | --- |
+| Any number of added children | 150 | 1.4 s | 1, with 81 ranges where 80 are allowed |
+| At most half as many again | 300 | 1.6 s | none; at most 72 ranges |
+
 An earlier change of the same test, from nine leaders to at least three, follows the rule under "How
 many leaders". It is weaker, and the old assertion would contradict that rule.
 
@@ -132,4 +146,33 @@ alone reacts only after the backlog exists, so the fix uses the gateway count fr
 They were measured only together. In a model of that receiver, the backlog stayed under 250 ms and
 latency under 0.6 s. In `TestColdStepFromManyGateways` the objective held again after 0.7, 0.7 and
 1.9 s. The price: one refusal delays a gateway's next batch for every range of that store, by about
-216 ms with 432 gateways.
+216 ms with 432 gateways. [index-congestion.md](index-congestion.md) has the control that replaced this one.
+
+## Splitting by reads
+
+A second detector samples GETs and listings, because reads have their own key distribution and
+`range_write_limit` does not bind them. Maintenance reads are not sampled. With many gateways the
+capacity in messages decides. The capacity for batched reads, 80,000 per second, is a choice and not a
+measured limit; it is high because every further range costs its own ReadIndex rounds.
+
+## Cells within 10% of even
+
+`TestAddedCellsTakeAnEvenShare` has 48 busy and 96 idle ranges, adds a second cell and then a third, and
+counts the keys that each cell leads. The table gives the largest difference from the mean, in two runs.
+
+| Rule | Size within 10% after | Load from 30 s on |
+| --- | --- | --- |
+| Each range moves at random below 80% of the load; one range per leader and round by size | 36 to 72 s | up to 13% |
+| Each leader has a quota of its cell's excess; 91%; two rounds in a row | 18 to 30 s | up to 12% |
+
+The second rule kept moving ranges: a cell's count per second has 4.5% of noise at this scale, against a
+tolerance of 9%. The rule in use sums the shortfall below 91% over rounds, and acts at 0.4. Its means over
+seconds 30 to 60 were 4.2 and 5.7% in load, and 3.6 and 2.7% in size; one range is 6% of a cell.
+
+Two defects were found by reading. A cell's size included the ranges that had left until a compaction
+removed them; it is now the sum of the spans that the store owns. And a range below a 64th of
+`range_max_bytes` never moved by size, so a cell of small ranges never shed any.
+
+In `TestManyGatewaysSpreadOverAllCells` the first cell used to fall to 40 to 50% of its share, and now
+falls to about 70%. In one of three runs the objective was missed again at 5.4 s, during the moves.
+Within a cell, the busiest store still leads about 1.4 times the mean at that scale.

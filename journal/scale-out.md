@@ -51,6 +51,7 @@ refuses: at most two batches in flight per store, and retries in the same paced 
 It may have a cost. At 40,000 PUT/s the earlier commit had 99.4% of PUTs within 250 ms over 10 s, and the
 later one 98.8% over 60 s. One slow answer now delays a gateway's next batch to that store by about 216 ms.
 The runs differ in length and were not alternated, so this is a suspicion.
+[index-congestion.md](index-congestion.md) examines it in a model.
 
 ## Why 80,000 full-size PUT/s is missed
 
