@@ -167,7 +167,7 @@ counts the keys that each cell leads. The table gives the largest difference fro
 
 The second rule kept moving ranges: a cell's count per second has 4.5% of noise at this scale, against a
 tolerance of 9%. The rule in use sums the shortfall below 91% over rounds, and acts at 0.4. Its means over
-seconds 30 to 60 were 4.2 and 5.7% in load, and 3.6 and 2.7% in size; one range is 6% of a cell.
+seconds 30 to 60 were 0 to 6.9% in load and 0.2 to 5.1% in size, in three runs; one range is 6% of a cell.
 
 Two defects were found by reading. A cell's size included the ranges that had left until a compaction
 removed them; it is now the sum of the spans that the store owns. And a range below a 64th of
