@@ -84,7 +84,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	limit := float64(writeLimit)
 	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*limit, max(1, writeLimitBurst.Seconds()*limit))
 	r.lastRefill = now
-	plan := r.writeDetector.Evaluate(now, r.rates.computeCapacity(writeLimit, r.targetRequestRate))
+	plan := r.writeDetector.Evaluate(now, r.estimateRatesLocked().computeCapacity(writeLimit, r.targetRequestRate))
 
 	admitted := indexes[:0]
 	for _, i := range indexes {
@@ -115,7 +115,7 @@ func (r *activeRange) recordReads(reads []*indexpb.Read, indexes []int) *splitpo
 	now := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	plan := r.readDetector.Evaluate(now, r.rates.computeReadCapacity(r.targetRequestRate))
+	plan := r.readDetector.Evaluate(now, r.estimateRatesLocked().computeReadCapacity(r.targetRequestRate))
 	r.readCount += len(indexes)
 	for _, i := range indexes {
 		if kind := reads[i].Kind; kind == indexpb.Read_GET || kind == indexpb.Read_LIST_OBJECTS {
@@ -123,6 +123,19 @@ func (r *activeRange) recordReads(reads []*indexpb.Read, indexes []int) *splitpo
 		}
 	}
 	return plan
+}
+
+// estimateRatesLocked returns the last measured rates, with each kind of operation raised to the number
+// per request that it has had since. A kind that has just begun would otherwise seem to be unbatched,
+// and to need dozens of ranges.
+func (r *activeRange) estimateRatesLocked() rangeRates {
+	const minRequestCount = 32
+	rates := r.rates
+	if r.requestCount >= minRequestCount {
+		rates.offered = max(rates.offered, rates.requests*float64(r.offeredCount)/r.requestCount)
+		rates.reads = max(rates.reads, rates.requests*float64(r.readCount)/r.requestCount)
+	}
+	return rates
 }
 
 // addsData reports whether a store that is low on space refuses mutations of that kind (I12).

@@ -1,14 +1,17 @@
 package indexserver
 
 import (
+	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/splitpolicy"
 )
 
 func TestAmbiguousMutationsBorrowFromTheWriteLimit(t *testing.T) {
@@ -49,4 +52,47 @@ func TestErrorOfASplitThatIsNotRetriedExpires(t *testing.T) {
 		active.setObstacle(obstacleIndivisibleSize)
 		requireObstacleAfter(2*splitErrorRetention, obstacleIndivisibleSize)
 	})
+}
+
+// Twelve gateways send large batches, so neither kind of operation needs more than a few ranges.
+func TestChangeBetweenWritesAndReadsCausesNoWideSplit(t *testing.T) {
+	const requestRate, batchSize, maxRangeCount = 2400, 15, 8
+	indexes := func() (all []int) {
+		for i := range batchSize {
+			all = append(all, i)
+		}
+		return all
+	}
+	makeKey := func() []byte { return binary.BigEndian.AppendUint64(nil, rand.Uint64()) }
+	write := func(active *activeRange) *splitpolicy.Plan {
+		var mutations []*indexpb.Mutation
+		for range batchSize {
+			mutations = append(mutations, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Key: makeKey()})
+		}
+		admitted, plan := active.admit(mutations, indexes(), 0, false)
+		active.pendingCount.Add(-int64(len(admitted)))
+		return plan
+	}
+	read := func(active *activeRange) *splitpolicy.Plan {
+		var reads []*indexpb.Read
+		for range batchSize {
+			reads = append(reads, &indexpb.Read{Kind: indexpb.Read_GET, Key: makeKey()})
+		}
+		return active.recordReads(reads, indexes())
+	}
+	for name, phases := range map[string][]func(*activeRange) *splitpolicy.Plan{"reads after writes": {write, read}, "writes after reads": {read, write}} {
+		synctest.Test(t, func(t *testing.T) {
+			active := &activeRange{targetRequestRate: defaultTargetRequestRate}
+			for _, send := range phases {
+				for range requestRate {
+					active.addRequests(1)
+					if plan := send(active); plan != nil && len(plan.Keys) >= maxRangeCount {
+						t.Fatalf("%s: a split into %d ranges, expected at most %d", name, len(plan.Keys)+1, maxRangeCount)
+					}
+					time.Sleep(tickInterval / requestRate)
+				}
+				active.measureRates(tickInterval)
+			}
+		})
+	}
 }
