@@ -74,6 +74,8 @@ const (
 	// voteSilenceTicks of silence from the leader's store suffice to vote for another candidate,
 	// because followers do not reach livenessTimeoutTicks at the same moment.
 	voteSilenceTicks = 5
+	// refusalTimeoutDivisor shortens both timeouts for a store whose process has evidently ended.
+	refusalTimeoutDivisor = 3
 	// campaignStaggerTicks separate the first campaigns of successive voters.
 	campaignStaggerTicks = 3
 	// retryTicks separate the repetitions of a request that may have been lost.

@@ -194,6 +194,16 @@ func TestTransferToUnreachableVoterIsAborted(t *testing.T) {
 	})
 }
 
+func TestRefusedConnectionShortensFailover(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "a")
+		requireWithin(t, 700*time.Millisecond, func() {
+			c.Stop(1)
+			c.put("key", "b")
+		})
+	})
+}
+
 func TestHandOffLeadershipAvoidsFailover(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.split(rootGroupID, makeChild(2, "g", 1), makeChild(3, "p", 1))

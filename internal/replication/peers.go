@@ -136,7 +136,7 @@ func (h *Host) expirePeers() {
 	var expiredPeers []*peer
 	for nodeID, p := range h.peers {
 		switch {
-		case p.isLive && h.tickCount-p.lastHeardTick > livenessTimeoutTicks:
+		case p.isLive && h.hasPeerTimedOut(p, livenessTimeoutTicks):
 			// All are marked before any replica reacts, so that it ranks only live candidates.
 			p.isLive = false
 			expiredPeers = append(expiredPeers, p)
@@ -155,7 +155,14 @@ func (h *Host) expirePeers() {
 // isPeerSilent reports whether nodeID has missed enough heartbeats to be suspected.
 func (h *Host) isPeerSilent(nodeID uint32) bool {
 	p := h.peers[nodeID]
-	return nodeID != h.nodeID && (p == nil || !p.isLive || h.tickCount-p.lastHeardTick > voteSilenceTicks)
+	return nodeID != h.nodeID && (p == nil || !p.isLive || h.hasPeerTimedOut(p, voteSilenceTicks))
+}
+
+// hasPeerTimedOut reports whether p has been silent for timeoutTicks, or for a fraction of that if it
+// refuses connections.
+func (h *Host) hasPeerTimedOut(p *peer, timeoutTicks uint64) bool {
+	silentTicks := h.tickCount - p.lastHeardTick
+	return silentTicks > timeoutTicks || silentTicks > timeoutTicks/refusalTimeoutDivisor && h.config.Transport.IsRefusingConnections(p.nodeID)
 }
 
 func (h *Host) sendLivenessHeartbeats() {

@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -58,6 +60,12 @@ func (p *peer) checkReachable() bool {
 	p.mutex.Unlock()
 	_, _ = p.acquireConnection(lane) // only a probe
 	return false
+}
+
+func (p *peer) isRefusingConnections() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return errors.Is(p.lastFailure, syscall.ECONNREFUSED)
 }
 
 // recordSuspicion notes that the connection of lane is unresponsive, or was lost.

@@ -126,6 +126,13 @@ func (t *Transport) IsReachable(node uint32) bool {
 	return !ok || value.(*peer).checkReachable()
 }
 
+// IsRefusingConnections reports that the last dial found no listener at node's address, and that node
+// has not been heard from since. Unlike silence, that shows at once that its process has ended.
+func (t *Transport) IsRefusingConnections(node uint32) bool {
+	value, ok := t.peers.Load(node)
+	return ok && value.(*peer).isRefusingConnections()
+}
+
 func (t *Transport) findPeer(node uint32) *peer {
 	value, ok := t.peers.Load(node)
 	if !ok {
