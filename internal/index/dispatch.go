@@ -85,7 +85,11 @@ func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if c.queues[key] == nil {
-		c.queues[key] = batching.NewQueue(func(operations []*operation, finish batching.Finish) {
+		depth := batching.WriteDepth
+		if key.class == classGet {
+			depth = batching.ReadDepth
+		}
+		c.queues[key] = batching.NewQueue(depth, func(operations []*operation, finish batching.Finish) {
 			c.sendBatch(key.nodeID, operations, finish)
 		}, c.countGateways)
 	}

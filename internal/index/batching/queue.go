@@ -8,11 +8,16 @@ import (
 	"time"
 )
 
+// The pipeline depths under load, in batches per round trip. An item waits for at most that fraction
+// of the observed latency and maxInterval, so batches grow when the receiver slows down.
 const (
-	// batchesPerRoundTrip is the pipeline depth under load. An item waits for at most this
-	// fraction of the observed latency, so batches grow when the receiver slows down.
-	batchesPerRoundTrip = 4
-	maxInterval         = 8 * time.Millisecond
+	WriteDepth = 4
+	// ReadDepth is lower because the messages are most of a read's cost (journal/read-path.md).
+	ReadDepth = 1
+)
+
+const (
+	maxInterval = 8 * time.Millisecond
 	// Items often arrive in bursts, such as the commits of one stripe. If the last batch had several
 	// items, an idle queue waits this fraction of an interval for the rest of the next burst.
 	burstDelayDivisor = 16
@@ -44,6 +49,7 @@ type Finish func(wasRefused bool) (isCongested bool)
 type Queue[T any] struct {
 	send         func(items []T, finish Finish)
 	countSenders func() int
+	depth        time.Duration
 
 	mutex         sync.Mutex
 	pending       []T
@@ -61,8 +67,8 @@ type Queue[T any] struct {
 // NewQueue returns a queue that passes batches to send, which owns items, does not block, and
 // calls finish once when the batch is answered or has failed. countSenders returns the number of
 // processes that have such a queue to the same receiver.
-func NewQueue[T any](send func(items []T, finish Finish), countSenders func() int) *Queue[T] {
-	return &Queue[T]{send: send, countSenders: countSenders}
+func NewQueue[T any](depth int, send func(items []T, finish Finish), countSenders func() int) *Queue[T] {
+	return &Queue[T]{send: send, countSenders: countSenders, depth: time.Duration(depth)}
 }
 
 // Add queues item, which has byteCount bytes. It may call send before it returns.
@@ -83,7 +89,7 @@ func (q *Queue[T]) Add(item T, byteCount int) {
 }
 
 func (q *Queue[T]) computeInterval() time.Duration {
-	return min(q.latency/batchesPerRoundTrip, maxInterval)
+	return min(q.latency/q.depth, maxInterval)
 }
 
 // scheduleAndUnlock sends the pending items now or sets the timer. If the window is full, it leaves
@@ -140,7 +146,7 @@ func (q *Queue[T]) finishBatch(sendTime time.Time, wasRefused bool) (isCongested
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
-	q.latency += (min(latency, 2*batchesPerRoundTrip*maxInterval) - q.latency) / 4
+	q.latency += (min(latency, 2*q.depth*maxInterval) - q.latency) / 4
 	switch fairInterval := ComputeFairInterval(q.countSenders()); {
 	case latency <= slowLatency && !wasRefused:
 		q.penalty, q.warningTime = q.penalty/4, time.Time{}

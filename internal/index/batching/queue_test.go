@@ -26,19 +26,21 @@ func (r *receiver) send(items []time.Time, finish Finish) {
 
 func TestQueue(t *testing.T) {
 	for name, test := range map[string]struct {
+		depth         int
 		interval      time.Duration
 		itemBytes     int
 		maxBatchCount int
 		maxDelay      time.Duration
 	}{
-		"a lone item never waits":          {2 * roundTrip, 1, 1000, 0},
-		"load shares batches":              {roundTrip / 100, 1, 150, roundTrip / batchesPerRoundTrip},
-		"a full batch is sent immediately": {roundTrip / 100, maxBatchBytes, 1000, 0},
+		"a lone item never waits":          {WriteDepth, 2 * roundTrip, 1, 1000, 0},
+		"load shares batches":              {WriteDepth, roundTrip / 100, 1, 150, roundTrip / WriteDepth},
+		"reads share larger batches":       {ReadDepth, roundTrip / 100, 1, 120, roundTrip},
+		"a full batch is sent immediately": {WriteDepth, roundTrip / 100, maxBatchBytes, 1000, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var r receiver
-				queue := NewQueue(r.send, func() int { return 1 })
+				queue := NewQueue(test.depth, r.send, func() int { return 1 })
 				for range 1000 {
 					queue.Add(time.Now(), test.itemBytes)
 					time.Sleep(test.interval)
@@ -58,7 +60,7 @@ func TestBurstSharesOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const burstCount = 20
 		var r receiver
-		queue := NewQueue(r.send, func() int { return 1 })
+		queue := NewQueue(WriteDepth, r.send, func() int { return 1 })
 		for range burstCount {
 			for range 10 {
 				queue.Add(time.Now(), 1)
@@ -93,7 +95,7 @@ type sharedReceiver struct {
 func newSharedReceiver(t *testing.T, senderCount, capacity int) *sharedReceiver {
 	r := &sharedReceiver{serviceTime: time.Second / time.Duration(capacity), queues: make([]*Queue[time.Time], 2*senderCount)} // For writes and for reads.
 	for i := range r.queues {
-		r.queues[i] = NewQueue(func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
+		r.queues[i] = NewQueue(WriteDepth, func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
 	}
 	t.Cleanup(func() {
 		r.mutex.Lock()
