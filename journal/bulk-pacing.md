@@ -54,6 +54,23 @@ The ramp was slower than the arithmetic predicted, which a unit test exposed. Th
 stripe was added, when it has decayed most, so with stripes of 4 MiB a factor of 1.2 was in effect below one. It is
 now sampled halfway through the addition. The tables above predate that correction.
 
+## Pacing and buffer memory
+
+Review found that pacing made an idle cluster refuse requests. Paced records keep their buffer memory, objects below
+16 MiB share theirs with small ones, and a gateway refuses new requests once memory takes 250 ms to obtain. None of the
+loads above had such a burst. In a simulated cluster with unlimited bandwidth, beside 300 small PUTs at 50 per second on
+the same gateway (single runs):
+
+| Burst | No pacing | Pacing | Pacing suspended while a request waits for memory |
+| --- | --- | --- | --- |
+| 100 of 4 MiB in 2 s | none refused | 42 large and 42 small refused | none refused |
+| 30 of 16 MiB in 1.5 s | none refused | 19 large refused | none refused |
+| 40 of 8 MiB at once | none refused | 5 small refused | none refused |
+| 10 of 8 MiB at once | slowest small PUT 102 ms | 335 ms | 104 ms |
+
+A limit on the paced queue would also do, but it would have to follow the configured size of the buffers. The suspension
+also wakes the stripe in flight, which could otherwise hold back those behind it for 260 ms.
+
 ## Decision
 
 A minimum of 16 MB/s and a factor of 2, or 1.2 from a queueing delay of 5 ms. Large objects pay: under the main job

@@ -27,6 +27,26 @@ type bulkPacer struct {
 	rateTime        time.Time
 	smallStripeTime time.Time
 	idleTime        time.Time // When the last unit of the last bulk stripe is due.
+	suspensionCount int
+	interrupt       chan struct{} // Closed by the next suspension. Nil until a stripe is paced.
+}
+
+// SuspendPacing sends bulk stripes at full speed, including those in flight, until resume is called.
+// It is for a caller that waits for the memory of records, which pacing would keep occupied.
+func (w *Writer) SuspendPacing() (resume func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pacer.suspensionCount++
+	if w.pacer.interrupt != nil {
+		close(w.pacer.interrupt)
+		w.pacer.interrupt, w.pacer.idleTime = nil, time.Time{}
+		w.bulk.dispatchLocked()
+	}
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.pacer.suspensionCount--
+	}
 }
 
 // computeDelay returns how long the next bulk stripe must wait.
@@ -40,8 +60,11 @@ func (p *bulkPacer) recordSmallStripe(now time.Time, payloadBytes int) {
 // scheduleBulkStripe returns the time over which to send a stripe. queueingDelay is that of small stripes.
 func (p *bulkPacer) scheduleBulkStripe(now time.Time, payloadBytes int, queueingDelay time.Duration) time.Duration {
 	averageRate := p.addBytes(now, payloadBytes)
-	if now.Sub(p.smallStripeTime) >= pacingPeriod {
+	if now.Sub(p.smallStripeTime) >= pacingPeriod || p.suspensionCount > 0 {
 		return 0
+	}
+	if p.interrupt == nil {
+		p.interrupt = make(chan struct{})
 	}
 	factor := minRateFactor
 	if queueingDelay < maxQueueingDelay {

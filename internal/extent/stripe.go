@@ -28,7 +28,9 @@ type stripe struct {
 	blocks       blockRange
 	payloadBytes int
 	closeTime    time.Time
-	sendDuration time.Duration // The units are spread over this time from closeTime.
+	// The units are spread over sendDuration from closeTime, unless pacingInterrupt is closed.
+	sendDuration    time.Duration
+	pacingInterrupt <-chan struct{}
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -54,6 +56,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	}
 	if e.stream.policy.isBulk {
 		s.sendDuration = w.pacer.scheduleBulkStripe(now, s.payloadBytes, w.small.policy.getQueueingDelay())
+		s.pacingInterrupt = w.pacer.interrupt
 	} else if !w.config.Background {
 		w.pacer.recordSmallStripe(now, s.payloadBytes)
 	}
@@ -77,7 +80,10 @@ func (s *stripe) send(encoder *erasure.Encoder, header UnitHeader, entries []Dir
 	for slot := range targets.All() {
 		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
 		if delay := time.Until(sendTime); delay >= minPacingSleep {
-			time.Sleep(delay)
+			select {
+			case <-time.After(delay):
+			case <-s.pacingInterrupt:
+			}
 		}
 		shard, unit := e.shards[slot], units[slot]
 		startTime := w.health.startRequest(shard.DriveID)

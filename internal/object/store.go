@@ -65,9 +65,11 @@ func NewStore(config Config) *Store {
 	if config.BufferBytes == 0 {
 		config.BufferBytes = DefaultBufferBytes
 	}
+	uploadMemory := newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, extent.MaxRecordSize))
+	uploadMemory.beginWait = config.Writer.SuspendPacing
 	return &Store{
 		config:       config,
-		uploadMemory: newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, extent.MaxRecordSize)),
+		uploadMemory: uploadMemory,
 		// Downloads never wait for a large reservation: they read a shorter segment.
 		downloadMemory: newMemoryBudget(config.BufferBytes/2, 0),
 	}
