@@ -29,7 +29,6 @@ type rebuild struct {
 	blockCount  uint32
 	missing     erasure.SlotSet
 	response    repairpb.RebuildResponse
-	isEnding    bool // The time slice is over.
 
 	existing, copied, decoded                unitReader
 	sources, failedSources, suspectedSources erasure.SlotSet
@@ -95,12 +94,10 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 
 // rebuildUnits proceeds from position until the end of the file or of the time slice.
 func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
-	for endTime := time.Now().Add(timeSlice); position < r.blockCount; {
-		if !time.Now().Before(endTime) {
-			// Finish the units that were decoded already, in whole or in part, and read no further ahead.
-			if r.isEnding = true; position >= r.decoded.getBufferEnd() {
-				break
-			}
+	for endTime, firstPosition := time.Now().Add(timeSlice), position; position < r.blockCount; {
+		// A slice ends with the last unit that is decoded in whole. Completing the next would cost a seek on every source.
+		if position > firstPosition && !time.Now().Before(endTime) && !r.decoded.hasUnit(position) {
+			break
 		}
 		unit, err := r.existing.readUnit(ctx, position, r.blockCount)
 		nextPosition := position + uint32(len(unit)/drive.BlockSize)
@@ -124,9 +121,6 @@ func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
 func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uint32, error) {
 	// A reader reads ahead only as far as the cheaper ones are known to lack blocks.
 	gapEnd := r.existing.findGapEnd(position, r.blockCount)
-	if r.isEnding {
-		gapEnd = position
-	}
 	for _, reader := range []*unitReader{&r.copied, &r.decoded} {
 		if unit, err := reader.readUnit(ctx, position, gapEnd); err == nil {
 			return unit, position + uint32(len(unit)/drive.BlockSize), nil

@@ -46,6 +46,15 @@ func (r *unitReader) readUnit(ctx context.Context, position, readAheadEnd uint32
 	return unit, header.VerifyUnit(r.slot, unit)
 }
 
+// hasUnit reports whether the whole unit at position is buffered.
+func (r *unitReader) hasUnit(position uint32) bool {
+	if position < r.firstBlock || position >= r.getBufferEnd() {
+		return false
+	}
+	header, err := extent.ParseUnitHeader(r.buffer.Bytes[(position-r.firstBlock)*drive.BlockSize:][:drive.BlockSize], r.extentID, position)
+	return err == nil && header.BlockCount <= r.getBufferEnd()-position
+}
+
 func (r *unitReader) getBufferEnd() uint32 { return r.firstBlock + uint32(len(r.states)) }
 
 func (r *unitReader) readBlocks(ctx context.Context, position, blockCount, readAheadEnd uint32) ([]byte, error) {
