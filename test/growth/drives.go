@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/schedule"
@@ -18,7 +17,8 @@ type driveUsage struct {
 	capacityBytes, fill float64
 	// lowest and highest are the extreme relative deviations of a drive from fill.
 	lowest, highest float64
-	// excessBytes are on all drives beyond the sealed extents: open extents, and files of slots that have moved.
+	// excessBytes is the most that a drive holds beyond the sealed extents of its slots: open extents, and
+	// the files of slots that are moving or have moved.
 	excessBytes, copiedBytes float64
 }
 
@@ -28,9 +28,12 @@ func (s *scenario) measureDrives(ctx context.Context) (usage driveUsage, err err
 		return usage, err
 	}
 	m := s.Control.Map()
+	sealedBytes := map[uint64]float64{}
 	for _, summary := range status.Groups {
 		usage.copiedBytes += float64(summary.CopiedBlocks * drive.BlockSize)
-		usage.excessBytes -= float64(cluster.CountSlotBlocks(summary)*drive.BlockSize) * float64(len(m.Groups[summary.GroupId].DriveIds))
+		for _, driveID := range m.Groups[summary.GroupId].DriveIds {
+			sealedBytes[driveID] += float64(cluster.CountSlotBlocks(summary) * drive.BlockSize)
+		}
 	}
 	var fills []float64
 	var totalBytes float64
@@ -40,7 +43,7 @@ func (s *scenario) measureDrives(ctx context.Context) (usage driveUsage, err err
 			return usage, err
 		}
 		usedBytes := float64(volume.CapacityBytes - volume.AvailableBytes)
-		if usage.excessBytes += usedBytes; !schedule.IsDriveDraining(m, entity.Id) {
+		if usage.excessBytes = max(usage.excessBytes, usedBytes-sealedBytes[entity.Id]); !schedule.IsDriveDraining(m, entity.Id) {
 			totalBytes, usage.capacityBytes = totalBytes+usedBytes, usage.capacityBytes+float64(volume.CapacityBytes)
 			fills = append(fills, usedBytes/float64(volume.CapacityBytes))
 		}
@@ -54,16 +57,16 @@ func (s *scenario) measureDrives(ctx context.Context) (usage driveUsage, err err
 
 // waitForCleanDrives waits until the extents are sealed, and the files of moved slots are deleted.
 func (s *scenario) waitForCleanDrives(ctx context.Context) (driveUsage, error) {
-	const metadataBytesPerDrive = 16 << 10
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	const metadataBytesPerDrive = 32 << 10
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
 	for {
 		usage, err := s.measureDrives(ctx)
-		if err != nil || usage.excessBytes <= float64(len(s.Control.Map().Drives)*metadataBytesPerDrive) {
+		if err != nil || usage.excessBytes <= metadataBytesPerDrive {
 			return usage, err
 		}
 		if !timing.Sleep(ctx, pollInterval) {
-			return usage, fmt.Errorf("the drives still hold %.0f bytes beyond the sealed extents: %w", usage.excessBytes, ctx.Err())
+			return usage, fmt.Errorf("a drive still holds %.0f bytes beyond its sealed extents: %w", usage.excessBytes, ctx.Err())
 		}
 	}
 }
