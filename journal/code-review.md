@@ -66,9 +66,7 @@ directories are synced separately; and an error is reported once, so a failed sy
 
 ## Known and left as it is
 
-- The parts of an upload are limited only at its completion. At about two million records, which is terabytes, the
-  locators of one key exceed a message, and their extents are not collected until the upload is aborted.
 - Every range keeps the marker of each bucket that was deleted in it or in its ancestors, about 30 bytes each.
-- The 32 MiB for buckets and the limit of 10,000 are shared by all owners, and deleted buckets' names are never freed.
+- The 32 MiB for buckets and the limit of 10,000 are shared by all owners.
 - `deadcode -test` reports nothing, but it treats exported methods as reachable. A search by name found four unused
   ones, which were removed.

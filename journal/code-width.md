@@ -39,7 +39,21 @@ writer with the two-site code 2+6 needs three drives of that site, and the two a
 rolled-back fence are three. Control therefore waits for the site before it replaces those slots. The
 data stays readable. With 6+10 and 9+15, the two-site codes of the wider groups, the same block needs more
 failures than the code tolerates anyway. The first run waited for these extents and was stopped; the
-scenario now excludes them.
+scenario then excluded them.
+
+Those groups are now rebuilt if the machines of the failed drives run. The options:
+
+| Option | Consequence |
+| --- | --- |
+| A two-site code of 3+5 | A write needs all eight drives, so one more failure stops the group during an outage. |
+| Replace without a fence if no extent is open | The writers of the dark site leave open extents in many groups. |
+| Drop the allowance for a rolled-back fence | Weakens I3. |
+| **The node answers the fence for its closed drive** | Chosen. The rule and its allowance are unchanged. |
+
+The node answers once its map has the new generation and the drive has no write in progress. Every append is
+checked against the map, and a new process reads the committed map before it opens a drive, so the fence holds
+if the drive returns. A silent machine cannot be told from one that is cut off together with a stale writer, so
+two dead machines in one site still block the group.
 
 ## Cost of 18+18 against 6+6
 

@@ -55,3 +55,28 @@ A machine that restarts with its drives unmounted reports them all as failed. If
 ## A re-created control group
 
 An empty extent table makes every shard file an orphan. Each node records the cluster's incarnation before it uses its first map, and then refuses other maps and never helps to create a group. The first voter also asks every configured control node before it creates one, because an edited cluster file could otherwise select nine new, empty nodes as voters of a second cluster.
+
+## Deleted buckets and revoked keys
+
+An update lists the entities above a version, so it cannot say that one is gone, and tombstones stayed for ever. Their names counted toward the 32 MiB for buckets. The header now has a floor, which the leader raises when there are 200 tombstones, to keep 100. Every node drops those at or below it, and an update from an older version carries all buckets and keys. A list of dropped IDs would itself need dropping. An age limit would not bound a burst.
+
+## 1,002 real processes
+
+`test/scale`, on 22 cores. The simulated run above had no CPU cost, no writers and no repair, and showed none of these. With 450 processes, one run before and one after the first four changes; the second also had huge pages off and restarted the site over 4.5 s, so the return is not a clean comparison:
+
+| | Before | After |
+| --- | --- | --- |
+| Start until every gateway serves | 22.8 s | 14.2 s |
+| Idle data node; control leader, % of a core | 0.5; 58 | 0.3; 41 |
+| Idle sockets of an index node, mean | 639 | 350 |
+| PUTs that failed while the site returned | 40% | none |
+
+| Defect | Change |
+| --- | --- |
+| Every maintainer made two linearizable reads every 2 s, and scanned all groups for each. | The leader surveys once a second, and a heartbeat's answer says whether to poll. Repair starts up to 2 s later. |
+| A search for the leader probed all 39 control nodes, and each probe left a connection. | It asks only the voters for the first 5 s. |
+| Until an outage is in the map, a group of nodes that a writer has never contacted looks healthy. A writer tried a new one twice a second: 15 groups in 7 s in the regression test. | The interval grows by 10 ms per node while the writer has any writable spare. |
+| The huge-page advice allocated the heap in one piece. After a large cluster file was parsed, the runtime zeroed all of it: 10% of the CPU time of a start. | It allocates 4 MiB pieces. |
+| A new leader is slow while 1,000 nodes connect, so it handed off to the next: 12 hand-offs in the first run of 1,002. | Arrivals excuse slowness for 5 s: 3 hand-offs in the second. |
+
+What remains at the leader is heartbeats: a profile showed 70% of its time in system calls and the scheduler, and under 15% in control. A longer interval would slow failure detection, and relays would add a failure mode, so neither was built. The return of a site still saturates one machine. I attribute its new connections to recovery seals, inventories and writers that change groups, and did not separate them.

@@ -30,11 +30,11 @@ Replacing a slot and letting repair refill it is the simplest move, and it lower
 
 A wrong guess: the first version raised the generation at the start of a move and left the group active, since no drive changed yet. The sealer takes an active group's generation as proof that earlier ones are fenced, so that could have sealed an extent under a live writer. Moves now begin with a fence, and the state machine rejects a generation that rises in any other way.
 
-Load is stored bytes plus a tenth of a mean slot's capacity per slot. With bytes alone, a burst into a few groups of a nearly empty cluster would look like a gross imbalance and move data during the burst. The consequence is that a nearly empty cluster is balanced by slot count, not by bytes.
+Load was first stored bytes plus a tenth of a mean slot's capacity per slot. With bytes alone, a burst into a few groups of a nearly empty cluster would look like a gross imbalance and move data during the burst. The consequence is that a nearly empty cluster is balanced by slot count, not by bytes.
 
 New groups are created only after the moves end. Created first, they would all land on the new drives.
 
-## How even it gets
+## How even it got with groups of equal size
 
 `TestGrowthEvensOutBytes`: 48 drives per site filled to 70% through the real allocator, then growth. Largest deviation of a drive's fill from the mean:
 
@@ -64,3 +64,33 @@ New writes did not close the gap at first. The allocator's cost is open extents 
 The preference threshold was the gain; a higher fill weight alone made it worse, because writers stayed on the group that had been emptiest. The chosen values are 100 (clamped, so that empty drives cannot attract every writer or outweigh a dead drive), 0.005 and 0.5. The first table also lets the rebalancer run after the writes, as it does in a cluster.
 
 Concurrent extents are not on disjoint drives, as first assumed: 4 groups of 12 on 120 drives already overlapped. The allocator only minimizes the overlap; 10 groups use at least 90 drives, where random ones would use 78.
+
+## Reaching 10%: unequal groups and exchanges
+
+With equal groups the miss above is arithmetic. The options:
+
+| Option | Why not, or result |
+| --- | --- |
+| More groups per drive | Raises the outage risk in proportion. Not built. |
+| Split a group | An extent ID names its group, in locators and in directory names. Not built. |
+| Rewrite the surplus into other groups | One index update per object. Not built. |
+| Groups of unequal size, and exchanges of slots | Chosen. |
+
+A new group gets a size from 75% to 125%, the allocator fills it in proportion, and `CreateGroups` evens out each drive's total size to 2%. A drive that is more than 7% from the mean, and that no single move helps, exchanges slots with another. Largest deviation after the moves, over the 20 cases of `TestGrowthEvensOutBytes`:
+
+| Sizes | Search | Worst | Cases above 10% | Bytes moved / minimum |
+| --- | --- | --- | --- | --- |
+| Equal | single moves (16 cases, above) | 20.2% | 13 | 0.95 to 1.01 |
+| Equal | up to three moves | 17.4% | 13 | 0.92 to 1.50 |
+| Unequal | single moves | 14.3% | 16 | 0.97 to 1.16 |
+| Unequal | one slot for one | 13.9% | 7 | 1.04 to 1.62 |
+| **Unequal** | **also one slot for two** | **7.0%** | **0** | 1.04 to 1.50 |
+
+Neither half works alone. I expected one for one to suffice, but a drive with three large slots is too empty, and needs four small ones. Adding 20 or 24 nodes to 16 also ends at 7%; adding 28 to 44 ends at 14 to 20%, with about three slots per drive. Three nodes with drives of four times the size stayed at 14.9%: each has 14% of its site's capacity, and may hold only one of a group's eight slots there.
+
+The costs: the largest slot takes 25% longer to rebuild (51 minutes in place of 41), the first drive fills 2% early unless slots move, and an exchange needs space for its slots on both drives, so there is none above 95% fill. The outage risk is unchanged, because the number of groups is.
+
+- The reservation for future writes now fades to zero at 10% fill. A constant one turns a tolerance of 7% of load into 9% of bytes at 35% fill.
+- The first search checked the spread constraints of every slot before it compared weights, and creating 2,000 groups took 20 s. Checking only exchanges that would gain, with a tolerance of 2% in place of 1%, takes 4 s.
+- A new group attracts the writers, and its slots are then the cheapest to move. One run moved at least 12 slots of such a group one after another. They are small, and nothing prevents it.
+- On real processes, one drain ended at +11.2%. The scenario had accepted 3 MB of stale files in all, and one such file is 4% of a drive there. It now waits until each drive is clean; the limit is unchanged.

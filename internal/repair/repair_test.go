@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +31,29 @@ func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEndOfTimeSliceCostsNoFurtherRead(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{290_000}, 100)...)
+		var readCount atomic.Int64
+		for _, node := range f.Nodes[1:] {
+			node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice}) // Each slice reads one window.
+			node.Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+				if operation == drivefs.OperationRead && strings.HasPrefix(name, "shards/") {
+					readCount.Add(1)
+				}
+				return nil
+			})
+		}
+		f.replaceSlots(1, 0)
+		f.requireRestored(stored, 0)
+		// Each window repeats less than a unit of the previous one.
+		windowCount := stored.BlockCount/(windowBlocks-stored.stripes[0].UnitBlockCount) + 1
+		if limit := 6 * int64(windowCount); readCount.Load() > limit {
+			f.Errorf("the rebuild of %d blocks made %d reads, expected at most %d", stored.BlockCount, readCount.Load(), limit)
+		}
+	})
 }
 
 func TestRebuildProceedsDuringSiteOutageAtZeroMargin(t *testing.T) {
