@@ -46,8 +46,10 @@ func main() {
 }
 
 func run(ctx context.Context, o options) (err error) {
-	// Small extents give each group about 60.
-	o.Settings = map[string]string{"extent_max_bytes": strconv.FormatInt(o.driveBytes/64, 10), "extent_max_age": "10s"}
+	// Small extents give each group about 60. A move leaves quarantined extents on the former drive.
+	o.Settings = map[string]string{
+		"extent_max_bytes": strconv.FormatInt(o.driveBytes/64, 10), "extent_max_age": "10s", "quarantine_period": "5s", "collection_interval": "10s",
+	}
 	layout := o.Layout
 	layout.NodesPerSite += o.addedNodesPerSite
 	grown, err := layout.BuildConfig()
