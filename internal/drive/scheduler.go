@@ -144,12 +144,16 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 	if class == ClassScrub {
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
-	maxRunningCount := maxBackgroundOperations
-	if isContended || now.Sub(s.classes[ClassClient].finishTime) < clientMemory {
+	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
+	hasRecentClient := now.Sub(s.classes[ClassClient].finishTime) < clientMemory
+	if isContended || hasRecentClient {
 		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
 	}
+	if hasRecentClient && class != ClassScrub {
+		runningCount = s.classes[ClassRepairCritical].runningCount + s.classes[ClassRepairUrgent].runningCount + s.classes[ClassRepair].runningCount
+	}
 	switch {
-	case state.runningCount >= maxRunningCount:
+	case runningCount >= maxRunningCount:
 		return untilRelease
 	case isContended && now.Before(state.pauseEnd):
 		return min(state.pauseEnd.Sub(now), activityWindow)

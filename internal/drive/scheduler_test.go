@@ -70,10 +70,11 @@ func TestOccasionalClientWaitsBehindAtMostOneRepairOperation(t *testing.T) {
 		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: seekTime})
 		ctx, cancel := context.WithCancel(f.Context())
 		defer cancel()
-		for range 8 {
+		for index := range 9 {
+			class := []drive.Class{drive.ClassRepair, drive.ClassRepairUrgent, drive.ClassRepairCritical}[index%3]
 			go func() {
 				for ctx.Err() == nil {
-					_, _ = f.Client.Verify(ctx, drive.ClassRepair, f.shard, 0, 1) // Only the load matters.
+					_, _ = f.Client.Verify(ctx, class, f.shard, 0, 1) // Only the load matters.
 				}
 			}()
 		}
