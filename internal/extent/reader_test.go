@@ -71,6 +71,26 @@ func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 	})
 }
 
+func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(1000)[0]
+		reader := f.startReader(ReaderConfig{})
+		f.requireReadable(reader, record)
+		rebuilding, group := erasure.SlotSetOf(0, 1, 4, 5), f.Source.Map().Groups[1].CloneVT()
+		group.RebuildingSlots = uint64(rebuilding)
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		counts := f.countDriveReads()
+		for range 10 {
+			f.requireReadable(reader, record)
+		}
+		requireEqual(t, "rebuilding slots that were read", findReadSlots(counts)&rebuilding, 0)
+		for _, slot := range []int{2, 3, 6, 7, 8} {
+			f.Nodes[slot].Stop()
+		}
+		f.requireReadable(reader, record)
+	})
+}
+
 func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(minBulkRecordSize - 1)[0]

@@ -34,6 +34,7 @@ type segmentRead struct {
 	extentID   uint64
 	geometry   erasure.Geometry
 	driveIDs   []uint64
+	rebuilding erasure.SlotSet // Asking one of these first would often cost a further round trip.
 
 	unresolved []segment
 	windows    []blockWindow // By slot, for the resolved segments.
@@ -58,12 +59,13 @@ func (r *Reader) readSegments(ctx context.Context, extentID uint64, geometry era
 // fetchSegments returns a read whose windows contain segments. The caller releases it.
 func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry erasure.Geometry, segments []segment) (*segmentRead, error) {
 	clusterMap := r.config.Source.Map()
-	driveIDs := clusterMap.Groups[cluster.ExtentGroupID(extentID)].GetDriveIds()
+	group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]
+	driveIDs := group.GetDriveIds()
 	if len(driveIDs) != geometry.Width() {
 		return nil, fmt.Errorf("%w: the group of extent %#x has %d drives in the map, expected %d", ErrUnavailable, extentID, len(driveIDs), geometry.Width())
 	}
 	read := &segmentRead{
-		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs,
+		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs, rebuilding: erasure.SlotSet(group.RebuildingSlots),
 		unresolved: segments, windows: make([]blockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		answers: answerQueue{ready: make(chan struct{}, 1)},
 	}
@@ -88,7 +90,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	}
 	unavailable, _ := r.health.assessSlots(s.clusterMap, s.driveIDs, slots)
 	for _, needed := range s.unresolved {
-		if !unavailable.Contains(needed.slot) {
+		if !(unavailable | s.rebuilding).Contains(needed.slot) {
 			s.startFetch(needed)
 		}
 	}
@@ -205,12 +207,12 @@ func (s *segmentRead) resolveSegments() error {
 }
 
 // chooseSources returns up to count of candidates: first available ones in this node's site, then other
-// available ones, then the rest. Equals are chosen at random, which spreads the load of an outage.
+// available ones, rebuilding ones, and the rest. Equals are chosen at random, which spreads the load of an outage.
 func (s *segmentRead) chooseSources(candidates erasure.SlotSet, count int) []int {
 	unavailable, _ := s.reader.health.assessSlots(s.clusterMap, s.driveIDs, candidates)
-	available, site := candidates&^unavailable, s.reader.config.Site
+	available, site := candidates&^(unavailable|s.rebuilding), s.reader.config.Site
 	var chosen []int
-	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), unavailable} {
+	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), candidates & s.rebuilding &^ unavailable, unavailable} {
 		slots := slices.Collect(tier.All())
 		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
 		chosen = append(chosen, slots...)

@@ -1177,9 +1177,11 @@ type Group struct {
 	// Set while a slot is copied to another drive. No extent is allocated meanwhile.
 	Move *SlotMove `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
 	// The bytes that the group should hold, relative to the others. Zero stands for 100.
-	SizePercent   uint32 `protobuf:"varint,7,opt,name=size_percent,json=sizePercent,proto3" json:"size_percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizePercent uint32 `protobuf:"varint,7,opt,name=size_percent,json=sizePercent,proto3" json:"size_percent,omitempty"`
+	// Bit i: slot i was replaced and is still being rebuilt. Readers prefer the other slots.
+	RebuildingSlots uint64 `protobuf:"varint,8,opt,name=rebuilding_slots,json=rebuildingSlots,proto3" json:"rebuilding_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1257,6 +1259,13 @@ func (x *Group) GetMove() *SlotMove {
 func (x *Group) GetSizePercent() uint32 {
 	if x != nil {
 		return x.SizePercent
+	}
+	return 0
+}
+
+func (x *Group) GetRebuildingSlots() uint64 {
+	if x != nil {
+		return x.RebuildingSlots
 	}
 	return 0
 }
@@ -2267,7 +2276,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1f\n" +
 	"\vmount_point\x18\t \x01(\bR\n" +
-	"mountPoint\"\xb5\x02\n" +
+	"mountPoint\"\xe0\x02\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -2277,7 +2286,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x123\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\x12.\n" +
 	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\x12!\n" +
-	"\fsize_percent\x18\a \x01(\rR\vsizePercent\",\n" +
+	"\fsize_percent\x18\a \x01(\rR\vsizePercent\x12)\n" +
+	"\x10rebuilding_slots\x18\b \x01(\x04R\x0frebuildingSlots\",\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +

@@ -280,6 +280,7 @@ func (m *Group) CloneVT() *Group {
 	r.State = m.State
 	r.Move = m.Move.CloneVT()
 	r.SizePercent = m.SizePercent
+	r.RebuildingSlots = m.RebuildingSlots
 	if rhs := m.DriveIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1030,6 +1031,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		return false
 	}
 	if this.SizePercent != that.SizePercent {
+		return false
+	}
+	if this.RebuildingSlots != that.RebuildingSlots {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2275,6 +2279,11 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RebuildingSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildingSlots))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SizePercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizePercent))
 		i--
@@ -3444,6 +3453,9 @@ func (m *Group) SizeVT() (n int) {
 	}
 	if m.SizePercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizePercent))
+	}
+	if m.RebuildingSlots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebuildingSlots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6134,6 +6146,25 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizePercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildingSlots", wireType)
+			}
+			m.RebuildingSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebuildingSlots |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

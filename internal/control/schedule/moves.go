@@ -21,20 +21,25 @@ const (
 // fence or a move. The others continue to take writes.
 func CountPausableGroups(m *cluster.Map) int { return max(1, len(m.Groups)/4) }
 
-// PlanGrowth cancels moves that cannot complete, starts moves that drain drives or balance them,
-// and creates groups once no move is left. Existing data is spread over added drives first, so that
-// new groups do not concentrate on those drives.
+// PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, starts moves that drain drives
+// or balance them, and creates groups once no move is left. Existing data is spread over added drives
+// first, so that new groups do not concentrate on those drives.
 func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
 	moveCount := 0
 	for _, group := range o.Map.Groups {
-		if group.Move == nil {
-			continue
+		move, rebuildingSlots := group.Move, group.RebuildingSlots
+		if move != nil {
+			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) {
+				move = nil
+			}
 		}
-		moveCount++
-		if !o.canReceiveMove(group.Move.DestinationDriveId) {
+		if group.State != clusterpb.Group_FENCING { // A change would conflict with the one that ends the fence.
+			rebuildingSlots = o.findRebuildingSlots(group)
+		}
+		if move != group.Move || rebuildingSlots != group.RebuildingSlots {
 			next := group.CloneVT()
-			next.Move = nil
+			next.Move, next.RebuildingSlots = move, rebuildingSlots
 			changed = append(changed, next)
 		}
 	}

@@ -55,6 +55,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 			// A site without a spare drive keeps the slot as it is; the health report says so.
 			if driveID, err := replaceSlot(group.Id, slot); err == nil {
 				next.DriveIds[slot], next.Move = driveID, nil
+				next.RebuildingSlots |= 1 << slot
 			}
 		}
 		if next.Move != nil && o.isMoveComplete(group) {
@@ -65,6 +66,16 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		}
 	}
 	return changed
+}
+
+// findRebuildingSlots returns those of the group's rebuilding slots that an extent still lacks.
+func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots uint64) {
+	for _, class := range o.Summaries[group.Id].GetClasses() {
+		if class.State != clusterpb.Extent_QUARANTINED && !class.Unrecoverable {
+			slots |= class.MissingSlots
+		}
+	}
+	return slots & group.RebuildingSlots
 }
 
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed

@@ -204,6 +204,20 @@ func TestSlotsAreReplacedLowestMarginFirst(t *testing.T) {
 	}
 }
 
+func TestReplacedSlotIsMarkedUntilItIsRebuilt(t *testing.T) {
+	m := newModel(t, 12, 3)
+	m.addExtent(1, 1e9)
+	m.failDrives(m.Map.Groups[1].DriveIds[2])
+	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
+	for _, missingSlots := range []uint64{0b101, 0b001} {
+		m.Summaries[1].Classes[0].MissingSlots = missingSlots
+		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+		if actual, expected := m.Map.Groups[1].RebuildingSlots, missingSlots&0b100; actual != expected {
+			t.Errorf("with missing slots %b, the rebuilding slots are %b, expected %b", missingSlots, actual, expected)
+		}
+	}
+}
+
 // Drives that fail to mount after a restart still hold their shards.
 func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
