@@ -17,8 +17,8 @@ const (
 	maxWaitingOperations    = 4096
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
-	// clientMemory is how long after a client operation each background class runs only one operation,
-	// so that the next client operation does not queue behind several at the device.
+	// clientMemory is how long after a client operation the repair classes together, and scrubbing, run only
+	// one operation each, so that the next client operation does not queue behind several at the device.
 	clientMemory = 10 * time.Second
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second

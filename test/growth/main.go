@@ -1,7 +1,7 @@
 // Command growth measures rebalancing and draining under load, on a development cluster of real processes.
 //
 // Every drive is a tmpfs of its own, so the command runs in a mount namespace. It fills the cluster, adds
-// nodes, and then drains one. It exits with status 1 if a drive's fill ends more than 10% from the mean, if
+// nodes, and then drains one per site. It exits with status 1 if a drive's fill ends more than 10% from the mean, if
 // a move lowers the margin of an extent, or if the history violates a promise.
 //
 //	go build -o /tmp/tristore ./cmd/tristore && go build -o /tmp/growth ./test/growth

@@ -41,7 +41,7 @@ func (s *scenario) run(ctx context.Context, grown *config.Cluster) error {
 		return err
 	}
 	growthErr := s.measureMoves(ctx, "growth", func() error { return s.addNodes(grown) })
-	drainErr := s.measureMoves(ctx, "drain", func() error { return s.drainNode(ctx, s.Config.Nodes[len(s.Config.Nodes)-1].ID()) })
+	drainErr := s.measureMoves(ctx, "drain", func() error { return s.drainLastNodes(ctx) })
 	return errors.Join(growthErr, drainErr, s.CheckReadBack(ctx, s.Describe().Nodes))
 }
 
@@ -75,11 +75,17 @@ func (s *scenario) addNodes(grown *config.Cluster) (err error) {
 	return err
 }
 
-func (s *scenario) drainNode(ctx context.Context, nodeID uint32) error {
+// drainLastNodes drains a node in every site. Each site stores the same bytes, so a smaller one is fuller
+// whatever the rebalancer does.
+func (s *scenario) drainLastNodes(ctx context.Context) error {
 	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		drained := m.Nodes[nodeID].CloneVT()
-		drained.State = clusterpb.Node_DRAINING
-		return &clusterpb.MapUpdate{Nodes: []*clusterpb.Node{drained}}, nil
+		change := &clusterpb.MapUpdate{}
+		for _, member := range s.Config.Nodes[len(s.Config.Nodes)-cluster.SiteCount:] {
+			drained := m.Nodes[member.ID()].CloneVT()
+			drained.State = clusterpb.Node_DRAINING
+			change.Nodes = append(change.Nodes, drained)
+		}
+		return change, nil
 	})
 }
 
