@@ -93,4 +93,4 @@ The costs: the largest slot takes 25% longer to rebuild (51 minutes in place of 
 - The reservation for future writes now fades to zero at 10% fill. A constant one turns a tolerance of 7% of load into 9% of bytes at 35% fill.
 - The first search checked the spread constraints of every slot before it compared weights, and creating 2,000 groups took 20 s. Checking only exchanges that would gain, with a tolerance of 2% in place of 1%, takes 4 s.
 - A new group attracts the writers, and its slots are then the cheapest to move. One run moved at least 12 slots of such a group one after another. They are small, and nothing prevents it.
-- On real processes, one drain ended at +11.2%. The scenario had accepted 3 MB of stale files in all, and one such file is 4% of a drive there. It now waits until each drive is clean; the limit is unchanged.
+- On real processes, the drain of one large node ended at +11.2%. I blamed a stale file, made the scenario wait until each drive is clean, and got +11.1%. The cause was the site: with 7% less capacity than the others and the same bytes, it was 5% fuller than the cluster. The scenario now drains a node in every site, with the same limit.

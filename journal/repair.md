@@ -90,6 +90,37 @@ the second are within it. My guess was that a client arrives behind four queued 
 time the change does bound that wait to one operation, but on real processes it showed no gain above the
 noise, and the read path changed between the rows. It needs a quiet machine and longer runs.
 
+### Both again, with longer rebuilds
+
+Throughput: `-nodes-per-site 13 -drives-per-node 1 -failed-drives 2 -preload-bytes 3000000000 -extent-bytes 67108864
+-preload-gateways 2 -size-scale 1 -disk-slowdown 10 -rate 0 -timing deferred`, alternated. Skew was not the main loss.
+A time slice ended by completing the unit that its last window had cut, and that short read cost a seek on all 18
+sources. A slice now ends at the last whole unit, and the next one reads the rest again.
+
+| End of a slice | MB/s, of 7.8 | Inter-site bytes per byte |
+| --- | --- | --- |
+| Complete the unit | 5.2, 4.8, 5.1 | 1.00 |
+| Drop the partial unit | 6.1, 6.2, 6.1 | 1.03 |
+
+The repeated bytes grow with the unit. If a starved 6+6 rebuild reads one window per slice, they can reach half of its output.
+
+Latency: the same with `-drives-per-node 3 -failed-drives 6 -preload-bytes 5000000000 -preload-gateways 4 -disk-slowdown 1
+-rate 50 -window 15s`, on 22 cores of its own. p99 in ms without / with repair, from about 700 PUTs and 280 GETs; seeds 1 and 2.
+
+| Version | PUT | GET | Repair, MB/s |
+| --- | --- | --- | --- |
+| Before | 133/446, 130/307 | 71/227, 79/231 | 35, 37 |
+| Readers avoid slots that are being rebuilt | 133/614 | 77/307 | 44 |
+| One repair operation per drive, over all three classes | 133/248 | 81/178 | 44 |
+| Both | 223/244, 114/190 | 93/141, 77/124 | 39, 42 |
+
+- I guessed that the tail was the fence at the start. The latency per second showed that it lasts while the weakest
+  extents are rebuilt. The limit of one operation applied to each class, so a client waited behind three.
+- A replaced slot is online and empty, so a read asked it first and decoded one or two round trips later. The map now marks
+  such slots. Alone that showed no gain, and it makes reads of new extents in those groups decode too.
+- **The target of 1.5 is still missed.** A client waits for one repair read of 17 ms on the slowest of its drives, and a
+  write waits twice, for the data and for the sync. Smaller windows would shorten that and cost throughput; they were not tried.
+
 ## Not built
 
 Repair has its own connections, so it never queues in front of client bytes in a socket, but nothing
