@@ -9,6 +9,7 @@ The client shares cores with the servers on one machine, and has to offer 80,000
 - **A purpose-built HTTP/1.1 client.** `net/http` runs two more goroutines per connection and hands each request between them, and on this virtual machine a thread wake-up costs more than signing a request. Here one goroutine writes header and body with one system call and reads the answer. No comparison with `net/http` or an SDK was measured.
 - **AES-CTR bodies:** 26.5 µs per 160 KB (6.0 GB/s) on an idle core, with random access for parts. Slices of a shared random buffer would cost nothing, but a store could deduplicate or compress them.
 - **ETags are compared with the MD5 for one PUT in 64.** MD5 takes 288 µs per 160 KB, more than the rest of the client. Every GET still verifies every byte, and its ETag against the PUT's.
+- **Ten parts of an upload are in flight,** as in the AWS CLI. One at a time measured latency; see [read-path.md](read-path.md).
 - **Operations are counted in the second in which they were scheduled.** A stall then appears where it began, and the results of many clients add up with no coordination.
 
 ## Measured cost
