@@ -88,4 +88,6 @@ its source's ETag, because the model must know what a copy without a response ma
 client: the checker already understood common prefixes.
 
 Each of three mutants failed all three default seeds: the index ignores the ETag of `If-Match`; a range starts at the even
-offset below; a listing drops some common prefixes. The new requests found no defect in the server.
+offset below; a listing drops some common prefixes. The new requests found no defect in the server, in 410
+schedules at three commits. The three default schedules took 28 to 35 s of CPU with them and 23 to 29 s without, in three alternating
+runs on a busy machine.
