@@ -118,6 +118,9 @@ Latency: the same with `-drives-per-node 3 -failed-drives 6 -preload-bytes 50000
   extents are rebuilt. The limit of one operation applied to each class, so a client waited behind three.
 - A replaced slot is online and empty, so a read asked it first and decoded one or two round trips later. The map now marks
   such slots. Alone that showed no gain, and it makes reads of new extents in those groups decode too.
+- **Sharing one operation caused a deadlock**, which review found. A repair write takes its grant before it enters the
+  file's queue. If a late append of a rewrite was waiting for a grant at the head of that queue, neither could proceed, and
+  all repair on the drive stopped for as long as it had clients. Such an append now runs under the repair write's grant.
 - **The target of 1.5 is still missed.** A client waits for one repair read of 17 ms on the slowest of its drives, and a
   write waits twice, for the data and for the sync. Smaller windows would shorten that and cost throughput; they were not tried.
 

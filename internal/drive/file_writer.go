@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -34,6 +35,7 @@ type fileWriter struct {
 	queue      []operation
 	isRunning  bool
 	idleChecks int
+	cancelWait context.CancelFunc // Of the last background append that asked the scheduler.
 
 	// Used only by the running goroutine.
 	file          drivefs.File
@@ -53,6 +55,9 @@ func (d *drive) findWriterLocked(key fileKey) *fileWriter {
 
 func (w *fileWriter) enqueueLocked(next operation) {
 	w.queue, w.idleChecks = append(w.queue, next), 0
+	if next.isRepair && w.cancelWait != nil {
+		w.cancelWait()
+	}
 	if !w.isRunning {
 		w.isRunning = true
 		w.drive.goroutines.Go(w.run)
@@ -120,11 +125,11 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 		return valid, err
 	}
 	if !isRepair {
-		grant, err := d.scheduler.acquire(context.Background(), class, byteCount)
-		if err != nil {
+		if grant, err := w.acquireGrant(class, byteCount); err == nil {
+			defer d.scheduler.release(grant)
+		} else if !errors.Is(err, context.Canceled) {
 			return valid, err
 		}
-		defer d.scheduler.release(grant)
 	}
 	start := time.Now()
 	if err := w.writeAndSync(valid); err != nil {
@@ -133,6 +138,23 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 	d.metrics.writeSeconds.Observe(time.Since(start).Seconds())
 	d.metrics.writtenBytes[class].Add(float64(byteCount))
 	return valid, d.getFailure()
+}
+
+// acquireGrant waits for the scheduler on behalf of appends. It returns context.Canceled once a repair write
+// is queued behind them: that holds a grant which they may be waiting for, so they proceed under it.
+func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
+	if class == ClassClient { // Never waits for another class.
+		return w.drive.scheduler.acquire(context.Background(), class, byteCount)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	w.drive.mutex.Lock()
+	w.cancelWait = cancel
+	if slices.ContainsFunc(w.queue, func(queued operation) bool { return queued.isRepair }) {
+		cancel()
+	}
+	w.drive.mutex.Unlock()
+	return w.drive.scheduler.acquire(ctx, class, byteCount)
 }
 
 func (w *fileWriter) writeAndSync(batch []operation) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // measureReads runs readers of each class for ten virtual seconds on a drive that serves 100 reads per
@@ -86,5 +87,22 @@ func TestOccasionalClientWaitsBehindAtMostOneRepairOperation(t *testing.T) {
 				f.Fatalf("read took %v of virtual time, expected at most two operations of %v", elapsed, seekTime)
 			}
 		}
+	})
+}
+
+// The repair write takes the one grant that the repair classes share, and queues behind the append.
+func TestRepairWriteDoesNotDeadlockWithWaitingBackgroundAppend(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.requireError(f.appendBlocks(0, 1), nil)
+		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: 100 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
+		defer cancel()
+		go func() { _, _ = f.Client.Verify(ctx, drive.ClassRepairUrgent, f.shard, 0, 1) }() // It only holds the grant.
+		time.Sleep(10 * time.Millisecond)
+		appended := make(chan error, 1)
+		f.Client.Append(drive.ClassRepair, f.shard, 1, 1, rpc.Payload{Bytes: makeBlocks(f.shard, 1, 1)}, 5*time.Second, func(err error) { appended <- err })
+		time.Sleep(10 * time.Millisecond)
+		f.requireError(f.Client.WriteRepair(ctx, drive.ClassRepairUrgent, f.shard, 1, rpc.Payload{Bytes: makeBlocks(f.shard, 1, 1)}), nil)
+		f.requireError(<-appended, nil)
 	})
 }
