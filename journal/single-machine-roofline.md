@@ -94,6 +94,12 @@ obtains memory, so all keep waiting. `docs/performance.md` has the result: goodp
 latency is still seconds, because the full buffers alone take over a second to drain. The gain of this change by
 itself was not measured: the first comparison relied on the disk's slow regime, which ended during most runs.
 
+Counting successful requests overstates goodput while the buffers still fill: one run showed 825 MB/s on drives that can take 720.
+`docs/performance.md` therefore uses the writers' payload counter. The buffers are sized in bytes, so a slower gateway has a longer
+queue. With drives of 10 MB/s and twice their capacity offered for 30 s, the median latency was 7.4 s, 8% of the requests
+exceeded the client's timeout of 10 s, and the successful ones carried 91% of the peak (one run). Refusing requests once the
+queue holds two seconds of work would bound that. It was not built, because it must not refuse the backlog of a failover.
+
 ## Short steps overstate the gains
 
 The tables above have a warm-up and reached 6,500 to 8,600 photo PUT/s. The final comparison, on another host

@@ -100,6 +100,9 @@ while the gateway has five or more concurrent uploads; below that they are sent 
 
 No PUT waits for the slow drive, but the third case misses the objective. The cause was not isolated. A 6+6 stripe that skips one drive needs all 11 others,
 and writers that leave the slow drive's groups crowd the remaining hard disks.
+Two later pairs of runs, with the main job at 600 PUT/s, point to the second. The slow drive caused no failover and only four skipped
+units, so the writers left it at once. But the mean write on a drive rose from 33 to 43 ms, and the mean stripe from 100 to 144 ms. On 36 drives,
+a third of the groups contain any one drive; on 9,000 it is 0.4%.
 
 **Limit on the interval, 500 ms to 80 ms** (9528384). The p99 of 582 ms above suggested that an interval which follows the queueing delay doubles
 that delay when the disk is out of bandwidth. The measurement did not confirm it: p99 at 4,000 PUT/s was 274, 332 and 324 before, and 283, 315 and
