@@ -49,6 +49,16 @@ Seed 13 on two mutants, one run each:
 
 The first margin is thin. A duplicate is visible only if another write of the same key falls between its two applications, which is why 30% of the requests go to 50 keys.
 
+## A connection of the previous process
+
+Seeds 601 and 704 each reported one LIST that failed on a live gateway during a masked fault. Both failed within 0.3 ms, 4 s
+after that gateway had been killed and started again by the preceding episode. The client of the delimiter listings sends
+five requests per second to twelve gateways, so it had not used its idle connection while the gateway was down, and sent the
+request into a socket that the dead process had closed. A busy client finds that out during the fault, where it is allowed.
+
+Retrying would hide real failures, and excusing the listings from P4 would weaken the check. The client now peeks at a socket
+that was idle for 100 ms before it sends, and connects again if the socket is closed. The test and the checker are unchanged.
+
 ## Observed and not fixed
 
 - When only the link between two sites fails, a gateway cannot reach leaders in the other site, although the third site reaches both. Forwarding, or moving leaders to the third site, would fix it.

@@ -26,6 +26,8 @@ const (
 	probeKey = "tristore-bench-probe"
 	// maximumIdleTime is below the keep-alive timeout of common servers.
 	maximumIdleTime = 15 * time.Second
+	// maximumUncheckedIdleTime is below the time of a server's restart. Busy connections save the check's system call.
+	maximumUncheckedIdleTime = 100 * time.Millisecond
 )
 
 // endpoint is one server address, its health and its idle connections.
@@ -156,7 +158,7 @@ func (c *Client) probeUntilHealthy(target *endpoint) {
 // acquireConnection returns an idle connection or a new one.
 func (c *Client) acquireConnection(target *endpoint, now time.Time) (*connection, error) {
 	if idle := target.popIdleConnection(); idle != nil {
-		if now.Sub(idle.lastUse) < maximumIdleTime {
+		if idleTime := now.Sub(idle.lastUse); idleTime < maximumUncheckedIdleTime || idleTime < maximumIdleTime && !idle.isClosedByPeer() {
 			return idle, nil
 		}
 		idle.socket.Close()

@@ -2,7 +2,11 @@ package s3client
 
 import (
 	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,4 +42,33 @@ func TestChoiceAvoidsStalledAndEjectedEndpoints(t *testing.T) {
 		c.ejected.Store(true)
 		expectChoices("a", "b", "c")
 	})
+}
+
+// A request on a connection of a server's previous process would be recorded as a failure of the running one.
+func TestIdleConnectionIsReusedUnlessTheServerHasClosedIt(t *testing.T) {
+	var connectionCount atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	client, err := New(Config{Endpoints: []string{server.URL}, Bucket: "photos", Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	expectSuccess := func(expectedConnectionCount int32) {
+		t.Helper()
+		time.Sleep(maximumUncheckedIdleTime)
+		if err := client.EnsureBucket(); err != nil || connectionCount.Load() != expectedConnectionCount {
+			t.Fatalf("error %v after %d connections, expected none after %d", err, connectionCount.Load(), expectedConnectionCount)
+		}
+	}
+	expectSuccess(1)
+	expectSuccess(1)
+	server.CloseClientConnections()
+	expectSuccess(2)
 }

@@ -3,6 +3,7 @@ package s3client
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
@@ -46,6 +48,27 @@ func newConnection(socket net.Conn, timeout time.Duration) *connection {
 
 func (c *connection) extendDeadline() {
 	_ = c.socket.SetDeadline(time.Now().Add(c.timeout)) // It fails only on a closed socket, as does the next transfer.
+}
+
+// isClosedByPeer reports whether an idle connection has received its end, a reset or any bytes. It does
+// not block, and is false for a connection without a file descriptor.
+func (c *connection) isClosedByPeer() (isClosed bool) {
+	socket := c.socket
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	systemSocket, ok := socket.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := systemSocket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			isClosed = !errors.Is(err, syscall.EAGAIN)
+		})
+	}
+	return isClosed || err != nil
 }
 
 func (c *connection) formatTimestamp(now time.Time) string {
