@@ -89,6 +89,13 @@ exactly `k` = 2 drives. The seal kept it, and one of the two was replaced before
 extent could never be collected or re-encoded, and would have been reported as unrecoverable. Dropping a decodable stripe on the
 durability proof was rejected for the reason above. The sealer now writes the missing units of such stripes before it records the seal.
 
+Real-process seed 601 produced such an extent in another way. A two-site stripe had reached three drives. The seal took
+seconds, because other drives were just returning from a partition, and control replaced two of the three slots 1.3 s before it
+ended. The logged seal counted all three, so the survey must have used the former drives. The scrubber then logged the stripe as
+unrecoverable, which fails the test. No acknowledged object was affected, and the extent was collected. The sealer now reads the
+row again before it records the seal, and starts over if a slot has changed; the second survey drops the stripe. That shrinks the
+window to one call and does not close it: control can also plan a replacement while the extent is open and commit it after the seal.
+
 ## Evidence
 
 - `TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback` enumerates, for widths 9 and 12 and all their geometries, every

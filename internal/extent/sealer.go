@@ -74,6 +74,13 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 		return nil, err
 	}
 	s.completeStripes(ctx, seal, shards, partial)
+	// An unacknowledged stripe may have been kept for units on drives that have left the group since.
+	if row, err = s.dependencies.Table.GetExtent(ctx, extentID); err != nil {
+		return nil, fmt.Errorf("seal extent %#x: %w", extentID, err)
+	}
+	if changed := erasure.SlotSet(row.MissingSlots) &^ replaced; changed != 0 && row.State == clusterpb.Extent_OPEN {
+		return nil, fmt.Errorf("%w: slots %v of extent %#x were replaced or damaged during the survey", ErrSealUndecided, changed, extentID)
+	}
 	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", erasure.SlotSet(seal.MissingSlots))
 	return recordSeal(ctx, s.dependencies, seal, shards)
 }

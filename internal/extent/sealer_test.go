@@ -188,6 +188,27 @@ func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
 	})
 }
 
+// The only units of an unacknowledged stripe are on drives that leave the group during the survey.
+func TestRecoverySealIsRepeatedIfSlotsAreReplacedMeanwhile(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+		extentID, _ := f.abandonExtent(twoSites, erasure.SlotSetOf(5, 10, 11))
+		dependencies := f.dependencies
+		dependencies.Hook = func(reached fault.Point) {
+			if reached == PointRecoveryAfterFence {
+				f.replaceSlot(1, 5)
+				f.replaceSlot(1, 11)
+			}
+		}
+		_, err := NewSealer(dependencies).Seal(t.Context(), extentID)
+		requireError(t, err, ErrSealUndecided)
+		_, err = NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		requireNoError(t, err)
+		_, err = f.scanExtent(f.startReader(ReaderConfig{}), extentID)
+		requireNoError(t, err)
+	})
+}
+
 func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
 	for _, point := range []fault.Point{PointBeforeAppend, PointDuringAppend} {
 		t.Run(string(point), func(t *testing.T) {
