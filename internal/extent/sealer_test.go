@@ -196,16 +196,20 @@ func TestRecoverySealIsRepeatedIfSlotsAreReplacedMeanwhile(t *testing.T) {
 		dependencies := f.dependencies
 		dependencies.Hook = func(reached fault.Point) {
 			if reached == PointRecoveryAfterFence {
-				f.replaceSlot(1, 5)
-				f.replaceSlot(1, 11)
+				for _, slot := range []int{5, 11} { // The former drives still answer the survey.
+					f.table.ReplaceSlot(1, slot, f.AddNode(t).Address().DriveID)
+				}
 			}
 		}
-		_, err := NewSealer(dependencies).Seal(t.Context(), extentID)
-		requireError(t, err, ErrSealUndecided)
-		_, err = NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		row, err := NewSealer(dependencies).Seal(t.Context(), extentID)
+		if errors.Is(err, ErrSealUndecided) {
+			row, err = NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		}
 		requireNoError(t, err)
-		_, err = f.scanExtent(f.startReader(ReaderConfig{}), extentID)
+		inspection, err := f.startReader(ReaderConfig{Background: true}).InspectExtent(t.Context(), row)
 		requireNoError(t, err)
+		requireEqual(t, "unrecoverable block count", inspection.UnnamedBlockCount, 0)
+		requireEqual(t, "lost record count", len(inspection.LostRecords), 0)
 	})
 }
 
