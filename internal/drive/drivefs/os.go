@@ -112,7 +112,7 @@ func (o OS) Stat(directory string) (Volume, error) {
 	if err := cmp.Or(unix.Statfs(path, &volume), unix.Stat(path, &self), unix.Stat(path+"/..", &parent)); err != nil {
 		return Volume{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	blockSize := uint64(volume.Bsize)
+	blockSize := getBlockSize(&volume)
 	return Volume{
 		CapacityBytes:  int64(volume.Blocks * blockSize),
 		AvailableBytes: int64(volume.Bavail * blockSize),

@@ -19,3 +19,5 @@ func syncData(descriptor int) error {
 func disableReadahead(int) {}
 
 func evictCachedPages(int) error { return nil }
+
+func getBlockSize(volume *unix.Statfs_t) uint64 { return uint64(volume.Bsize) }

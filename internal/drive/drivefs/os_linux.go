@@ -19,3 +19,6 @@ func disableReadahead(descriptor int) {
 func evictCachedPages(descriptor int) error {
 	return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
 }
+
+// getBlockSize returns the unit of the block counts of volume. Bsize is the preferred size of a transfer.
+func getBlockSize(volume *unix.Statfs_t) uint64 { return uint64(volume.Frsize) }

@@ -42,3 +42,9 @@ func TestReadOfMediumWithoutDirectIOEvictsCachedPages(t *testing.T) {
 		requireSuccess(t, file.Close())
 	}
 }
+
+func TestBlockCountsAreInUnitsOfFragmentSize(t *testing.T) {
+	if actual := getBlockSize(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096}); actual != 4096 {
+		t.Errorf("block size %d, expected 4096", actual)
+	}
+}
