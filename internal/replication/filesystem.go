@@ -10,8 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// markerPrefix begins the names of the files in which Pebble records its current MANIFEST and format.
-const markerPrefix = "marker."
+const (
+	// markerPrefix begins the names of the files in which Pebble records its current MANIFEST and format.
+	markerPrefix = "marker."
+	// optionsPrefix begins the name of the file in which Pebble records the options of its last start.
+	optionsPrefix = "OPTIONS-"
+)
 
 // failStopFS reports the first I/O error to the store, and from then on discards every mutation
 // while reporting success. Pebble answers a failed WAL or MANIFEST write with a panic or an exit,
@@ -40,11 +44,16 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 	})
 	if file == nil {
 		var err error
-		if file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified); err != nil {
+		if file, err = newEmptyFile(); err != nil {
 			return nil, err
 		}
 	}
 	return &failStopFile{File: file, fs: fs, name: name}, nil
+}
+
+// newEmptyFile returns a file in memory.
+func newEmptyFile() (vfs.File, error) {
+	return vfs.NewMem().Create("empty", vfs.WriteCategoryUnspecified)
 }
 
 // Create syncs the directory before and after it creates a marker. Pebble creates a MANIFEST, creates
@@ -69,7 +78,12 @@ func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 }
 
 // Open fails the store on an I/O error, because Pebble retries a failed compaction without a delay.
+// An OPTIONS file reads as empty: it has no checksum, Pebble refuses a store if some of its values are
+// damaged, and those never change.
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), optionsPrefix) {
+		return newEmptyFile()
+	}
 	file, err := fs.FS.Open(name, options...)
 	if err != nil {
 		if !errors.Is(err, os.ErrNotExist) {

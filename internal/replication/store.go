@@ -74,8 +74,11 @@ func openDatabase(config *Config) (*store, error) {
 	s := &store{config: config, failure: newFailureLatch(), filters: filterBudget{cacheBytes: config.CacheBytes}}
 	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
 	s.options = s.makeOptions()
-	var err error
-	if s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options); err != nil {
+	err := checkManifest(config.FS, s.joinPath(databaseDirectory))
+	if err == nil {
+		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
+	}
+	if err != nil {
 		if cause := s.failure.get(); cause != nil {
 			return nil, cause
 		}

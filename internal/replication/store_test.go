@@ -88,12 +88,12 @@ func TestDeletedDirectoryFailsStoreAndIsReplaced(t *testing.T) {
 	})
 }
 
-// flipBit damages every file with suffix at percent of its length.
-func flipBit(t *testing.T, disk *vfs.MemFS, suffix string, percent int) {
+// flipBit damages every file whose name contains part at percent of its length.
+func flipBit(t *testing.T, disk *vfs.MemFS, part string, percent int) {
 	names, err := disk.List(databaseDirectory)
 	requireNoError(t, err)
 	for _, name := range names {
-		if !strings.HasSuffix(name, suffix) {
+		if !strings.Contains(name, part) {
 			continue
 		}
 		file, err := disk.OpenReadWrite(databaseDirectory+"/"+name, vfs.WriteCategoryUnspecified)
@@ -128,6 +128,26 @@ func TestCorruptStoreIsQuarantinedAndReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Pebble drops a damaged edit of its MANIFEST, and so a table, and then replays the later writes of the WAL.
+func TestStoreWithDamagedManifestServesNoStaleRow(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		// The last flush must not be followed by a compaction, whose deleted inputs would show the loss.
+		for _, value := range []string{"oldest", "old", "new"} {
+			c.put("key", value)
+			c.requireConvergence(rootGroupID)
+			c.Stop(5)
+			c.Start(5) // Flushes the WAL.
+		}
+		c.putMany("filler", 10, 20_000) // Truncates the log, whose gap would show the loss.
+		c.requireConvergence(rootGroupID)
+		c.Stop(5)
+		flipBit(t, c.Disk(5), "MANIFEST-", 95)
+		c.Start(5)
+		c.moveLeader(rootGroupID, 5)
+		c.requireValue("key", "new")
+	})
 }
 
 func TestStoreWithLostOrGarbledFileRecoversUnaided(t *testing.T) {
