@@ -37,20 +37,33 @@ func (r *request) createBucket() error {
 	if err := r.readCheckedXML(maxConfigurationBytes, r.validateBucketConfiguration); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
-	defer cancel()
-	_, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner)
-	if errors.Is(err, cluster.ErrBucketExists) {
-		// Creating one's own bucket again succeeds and changes nothing, as in S3's us-east-1.
-		if err = r.refreshMap(); err == nil && r.clusterMap.FindBucket(r.bucketName).GetOwner() != r.accessKey.Owner {
-			err = errBucketAlreadyExists
-		}
-	}
-	if err != nil {
+	if err := r.claimBucketName(); err != nil {
 		return err
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeEmpty(http.StatusOK)
+}
+
+// claimBucketName creates the bucket. Creating one's own bucket again succeeds and changes nothing, as in
+// S3's us-east-1.
+func (r *request) claimBucketName() error {
+	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
+	defer cancel()
+	for {
+		if _, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner); !errors.Is(err, cluster.ErrBucketExists) {
+			return err
+		}
+		if err := r.refreshMap(); err != nil {
+			return err
+		}
+		switch existing := r.clusterMap.FindBucket(r.bucketName); {
+		case existing == nil: // It was deleted after the refusal.
+		case existing.Owner == r.accessKey.Owner:
+			return nil
+		default:
+			return errBucketAlreadyExists
+		}
+	}
 }
 
 func (r *request) validateBucketConfiguration(document []byte) error {
