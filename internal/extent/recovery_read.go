@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -21,9 +23,11 @@ type slotContents struct {
 	blocks   blockRange
 	buffers  []*buffer.Buffer // By slot; nil if the drive did not answer.
 	survey   blockSurvey      // Indexed from blocks.start.
+	awaited  erasure.SlotSet  // Slots with a former drive that did not answer and has not failed.
 }
 
-// readAllSlots reads blocks from the medium of every reachable slot, whatever their state.
+// readAllSlots reads blocks from the medium of every reachable slot, whatever their state. If fewer
+// than k slots have all of them, it also reads the former drives of the others.
 func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID uint64, geometry erasure.Geometry, blocks blockRange) *slotContents {
 	timeout := backgroundReadTimeout
 	if class == drive.ClassClient {
@@ -32,20 +36,68 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	clusterMap := r.config.Source.Map()
-	contents := &slotContents{extentID, geometry, blocks, make([]*buffer.Buffer, geometry.Width()), blockSurvey{states: make([]drive.BlockStates, geometry.Width())}}
+	contents := newSlotContents(extentID, geometry, blocks)
 	runForSlots(geometry.Slots(), func(slot int) {
-		if shard := drive.LocateShard(clusterMap, extentID, slot); shard.NodeID != 0 && r.config.Drives.IsReachable(shard.NodeID) {
-			if result, states, err := r.config.Drives.ReadAvailable(ctx, class, shard, blocks.start, blocks.count()); err == nil {
-				contents.buffers[slot], contents.survey.states[slot] = result, states
-			}
-		}
+		contents.addShard(ctx, r.config.Drives, class, drive.LocateShard(clusterMap, extentID, slot))
 	})
+	var complete erasure.SlotSet
 	for slot := range geometry.Slots().All() {
 		if contents.buffers[slot] == nil {
 			contents.survey.unreachable = contents.survey.unreachable.With(slot)
+		} else if contents.survey.states[slot].AllValid() {
+			complete = complete.With(slot)
 		}
 	}
+	if geometry.Margin(complete) < 0 {
+		contents.addFormerDrives(ctx, r.config.Drives, class, clusterMap, geometry.Slots()&^complete)
+	}
 	return contents
+}
+
+func newSlotContents(extentID uint64, geometry erasure.Geometry, blocks blockRange) *slotContents {
+	return &slotContents{
+		extentID: extentID, geometry: geometry, blocks: blocks,
+		buffers: make([]*buffer.Buffer, geometry.Width()), survey: blockSurvey{states: make([]drive.BlockStates, geometry.Width())},
+	}
+}
+
+// addShard adds the valid blocks of shard that its slot lacks, and reports whether the drive answered.
+// Calls for different slots may overlap.
+func (c *slotContents) addShard(ctx context.Context, drives *drive.Client, class drive.Class, shard drive.Shard) bool {
+	if shard.NodeID == 0 || !drives.IsReachable(shard.NodeID) {
+		return false
+	}
+	result, states, err := drives.ReadAvailable(ctx, class, shard, c.blocks.start, c.blocks.count())
+	if err != nil {
+		return false
+	}
+	if c.buffers[shard.Slot] == nil {
+		c.buffers[shard.Slot], c.survey.states[shard.Slot] = result, states
+		return true
+	}
+	defer result.Release()
+	for index, state := range states {
+		if known := &c.survey.states[shard.Slot][index]; state == drive.BlockValid && *known != drive.BlockValid {
+			*known = state
+			copy(c.getBlock(shard.Slot, c.blocks.start+uint32(index)), result.Bytes[index*drive.BlockSize:])
+		}
+	}
+	return true
+}
+
+// addFormerDrives adds the blocks that remain on the replaced drives of slots. A block never changes
+// after it was written, so it is correct on any drive.
+func (c *slotContents) addFormerDrives(ctx context.Context, drives *drive.Client, class drive.Class, clusterMap *cluster.Map, slots erasure.SlotSet) {
+	var awaited atomic.Uint64
+	runForSlots(slots, func(slot int) {
+		for _, former := range clusterMap.Groups[cluster.ExtentGroupID(c.extentID)].GetFormerDrives() {
+			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, former.DriveId), ExtentID: c.extentID, Slot: slot}
+			if int(former.Slot) == slot && !c.addShard(ctx, drives, class, shard) && clusterMap.IsDriveUsable(former.DriveId) {
+				awaited.Or(1 << slot)
+			}
+		}
+	})
+	c.awaited = erasure.SlotSet(awaited.Load())
 }
 
 func (c *slotContents) release() {
@@ -56,11 +108,11 @@ func (c *slotContents) release() {
 
 // explainShortage returns the error for a block that is valid in too few slots.
 func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, neededCount int) error {
-	cause := ErrCorrupt
-	if (valid | c.survey.unreachable).Count() >= neededCount {
+	cause, unreachable := ErrCorrupt, c.survey.unreachable|c.awaited
+	if (valid | unreachable).Count() >= neededCount {
 		cause = ErrUnavailable
 	}
-	return fmt.Errorf("%w: block %d is valid in slots %v, slots %v are unreachable, and %d are needed", cause, block, valid, c.survey.unreachable, neededCount)
+	return fmt.Errorf("%w: block %d is valid in slots %v, slots %v are unreachable, and %d are needed", cause, block, valid, unreachable, neededCount)
 }
 
 // electHeader returns the unit header that most slots have in block.

@@ -69,7 +69,10 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 		}
 	}
 	finder := headerFinder{drives: s.dependencies.Drives, shards: shards, survey: survey}
-	seal, partial, err := survey.findSeal(extentID, func(block uint32) (UnitHeader, error) { return finder.readHeader(ctx, block) })
+	seal, partial, err := survey.findSeal(extentID, sealReader{
+		readHeader:        func(block uint32) (UnitHeader, error) { return finder.readHeader(ctx, block) },
+		findFormerHolders: func(block uint32) erasure.SlotSet { return s.findFormerHolders(ctx, extentID, replaced, block) },
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +86,18 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	}
 	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", erasure.SlotSet(seal.MissingSlots))
 	return recordSeal(ctx, s.dependencies, seal, shards)
+}
+
+// findFormerHolders returns those of the replaced slots whose former drives hold block, or may return with it.
+func (s *Sealer) findFormerHolders(ctx context.Context, extentID uint64, replaced erasure.SlotSet, block uint32) erasure.SlotSet {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	clusterMap := s.dependencies.Source.Map() // It is at least as new as the row.
+	width := len(clusterMap.Groups[cluster.ExtentGroupID(extentID)].DriveIds)
+	contents := newSlotContents(extentID, erasure.DefaultGeometry(width), blockRange{block, block + 1})
+	defer contents.release()
+	contents.addFormerDrives(ctx, s.dependencies.Drives, sealClass, clusterMap, replaced)
+	return contents.survey.assessBlock(0).valid | contents.awaited
 }
 
 // completeStripes writes the missing units of stripes that are about to enter the seal with little or

@@ -206,10 +206,7 @@ func TestRecoverySealIsRepeatedIfSlotsAreReplacedMeanwhile(t *testing.T) {
 			row, err = NewSealer(f.dependencies).Seal(t.Context(), extentID)
 		}
 		requireNoError(t, err)
-		inspection, err := f.startReader(ReaderConfig{Background: true}).InspectExtent(t.Context(), row)
-		requireNoError(t, err)
-		requireEqual(t, "unrecoverable block count", inspection.UnnamedBlockCount, 0)
-		requireEqual(t, "lost record count", len(inspection.LostRecords), 0)
+		f.requireNoLostStripe(row)
 	})
 }
 

@@ -3,6 +3,7 @@ package extent
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -15,6 +16,13 @@ type blockSurvey struct {
 	unreachable erasure.SlotSet     // They may hold any block, and may return.
 	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and are not awaited.
 	failed      erasure.SlotSet     // The lost slots that still have their drive, which may yet return.
+}
+
+// sealReader performs the reads that findSeal needs beyond the survey.
+type sealReader struct {
+	readHeader func(block uint32) (UnitHeader, error)
+	// findFormerHolders returns the replaced slots whose former drives hold block, or may return with it.
+	findFormerHolders func(block uint32) erasure.SlotSet
 }
 
 // blockEvidence classifies the slots of one block index. The remaining slots never synced that block.
@@ -91,11 +99,11 @@ type partialStripe struct {
 
 // findSeal walks the stripes from block zero and returns the seal that ends before the first one that
 // is proved unacknowledged. Stripes are acknowledged in order, so no later one was acknowledged either.
-func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (UnitHeader, error)) (seal cluster.Seal, partial []partialStripe, err error) {
+func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster.Seal, partial []partialStripe, err error) {
 	seal.ExtentID = extentID
 	geometries := erasure.GroupGeometries(len(s.states))
 	for {
-		header, err := s.findNextHeader(seal.BlockCount, geometries, readHeader)
+		header, err := s.findNextHeader(seal.BlockCount, geometries, reader)
 		if err != nil {
 			return seal, nil, fmt.Errorf("%w: extent %#x: %w", ErrSealUndecided, extentID, err)
 		}
@@ -134,13 +142,17 @@ func (s *blockSurvey) findSeal(extentID uint64, readHeader func(block uint32) (U
 // findNextHeader returns the header at block start, or the zero value if the extent ends there. If a
 // stripe at start may have been acknowledged in one of geometries, but is lost together with its header,
 // waiting cannot help: the result is the next header that any drive has.
-func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry, readHeader func(block uint32) (UnitHeader, error)) (UnitHeader, error) {
+func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry, reader sealReader) (UnitHeader, error) {
 	first := s.assessBlock(start)
 	if first.valid != 0 {
-		return readHeader(start)
+		return reader.readHeader(start)
 	}
-	// Without a header the seal would end here, so even a failed drive is worth waiting for.
+	// Without a header the seal would end here, so even a failed drive is worth waiting for. So is a former
+	// drive, which copies its blocks to the slot's current drive while the extent is open.
 	first.unreachable |= s.failed
+	if slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return first.judge(geometry) == verdictKeep }) {
+		first.unreachable |= reader.findFormerHolders(start)
+	}
 	mayBeLost := false
 	for _, geometry := range geometries {
 		switch first.judge(geometry) {
@@ -156,7 +168,7 @@ func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry
 	}
 	for block := start + 1; mayBeLost && int(block) < end; block++ {
 		if s.assessBlock(block).valid != 0 {
-			if header, err := readHeader(block); !errors.Is(err, ErrCorrupt) {
+			if header, err := reader.readHeader(block); !errors.Is(err, ErrCorrupt) {
 				return header, err
 			}
 		}

@@ -214,7 +214,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Extent_State int32
@@ -263,7 +263,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1180,8 +1180,10 @@ type Group struct {
 	SizePercent uint32 `protobuf:"varint,7,opt,name=size_percent,json=sizePercent,proto3" json:"size_percent,omitempty"`
 	// Bit i: slot i was replaced and is still being rebuilt. Readers prefer the other slots.
 	RebuildingSlots uint64 `protobuf:"varint,8,opt,name=rebuilding_slots,json=rebuildingSlots,proto3" json:"rebuilding_slots,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replaced drives of the slots that some extent still lacks.
+	FormerDrives  []*FormerDrive `protobuf:"bytes,9,rep,name=former_drives,json=formerDrives,proto3" json:"former_drives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1270,6 +1272,66 @@ func (x *Group) GetRebuildingSlots() uint64 {
 	return 0
 }
 
+func (x *Group) GetFormerDrives() []*FormerDrive {
+	if x != nil {
+		return x.FormerDrives
+	}
+	return nil
+}
+
+// FormerDrive left its slot before its shards were copied. It may still hold them, and may return.
+type FormerDrive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	DriveId       uint64                 `protobuf:"fixed64,2,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerDrive) Reset() {
+	*x = FormerDrive{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerDrive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerDrive) ProtoMessage() {}
+
+func (x *FormerDrive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
+func (*FormerDrive) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FormerDrive) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *FormerDrive) GetDriveId() uint64 {
+	if x != nil {
+		return x.DriveId
+	}
+	return 0
+}
+
 // SlotMove is a slot change that keeps the old drive in the group until the destination holds a
 // complete shard file of every extent, so that redundancy never drops.
 type SlotMove struct {
@@ -1283,7 +1345,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1357,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1370,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -1344,7 +1406,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1418,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1431,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -1408,7 +1470,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1482,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1495,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -1502,7 +1564,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1576,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1589,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -1598,7 +1660,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1672,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1685,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Scope) GetBucket() string {
@@ -1681,7 +1743,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1755,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1768,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -1850,7 +1912,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1924,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1937,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -1931,7 +1993,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2005,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2018,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -2038,7 +2100,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2112,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2125,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -2126,7 +2188,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2200,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2213,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -2276,7 +2338,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x12\n" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x1f\n" +
 	"\vmount_point\x18\t \x01(\bR\n" +
-	"mountPoint\"\xe0\x02\n" +
+	"mountPoint\"\xa4\x03\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -2287,13 +2349,17 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\x12.\n" +
 	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\x12!\n" +
 	"\fsize_percent\x18\a \x01(\rR\vsizePercent\x12)\n" +
-	"\x10rebuilding_slots\x18\b \x01(\x04R\x0frebuildingSlots\",\n" +
+	"\x10rebuilding_slots\x18\b \x01(\x04R\x0frebuildingSlots\x12B\n" +
+	"\rformer_drives\x18\t \x03(\v2\x1d.tristore.cluster.FormerDriveR\fformerDrives\",\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aFENCING\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x02\"`\n" +
+	"\x06CLOSED\x10\x02\"<\n" +
+	"\vFormerDrive\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x19\n" +
+	"\bdrive_id\x18\x02 \x01(\x06R\adriveId\"`\n" +
 	"\bSlotMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x120\n" +
@@ -2399,7 +2465,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Node_State)(0),      // 0: tristore.cluster.Node.State
 	(Drive_State)(0),     // 1: tristore.cluster.Drive.State
@@ -2415,42 +2481,44 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Drive)(nil),        // 11: tristore.cluster.Drive
 	(*DriveReport)(nil),  // 12: tristore.cluster.DriveReport
 	(*Group)(nil),        // 13: tristore.cluster.Group
-	(*SlotMove)(nil),     // 14: tristore.cluster.SlotMove
-	(*Cell)(nil),         // 15: tristore.cluster.Cell
-	(*Bucket)(nil),       // 16: tristore.cluster.Bucket
-	(*AccessKey)(nil),    // 17: tristore.cluster.AccessKey
-	(*Scope)(nil),        // 18: tristore.cluster.Scope
-	(*Extent)(nil),       // 19: tristore.cluster.Extent
-	(*GroupSummary)(nil), // 20: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),  // 21: tristore.cluster.ExtentClass
-	(*Locator)(nil),      // 22: tristore.cluster.Locator
-	(*ExtentBytes)(nil),  // 23: tristore.cluster.ExtentBytes
+	(*FormerDrive)(nil),  // 14: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),     // 15: tristore.cluster.SlotMove
+	(*Cell)(nil),         // 16: tristore.cluster.Cell
+	(*Bucket)(nil),       // 17: tristore.cluster.Bucket
+	(*AccessKey)(nil),    // 18: tristore.cluster.AccessKey
+	(*Scope)(nil),        // 19: tristore.cluster.Scope
+	(*Extent)(nil),       // 20: tristore.cluster.Extent
+	(*GroupSummary)(nil), // 21: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),  // 22: tristore.cluster.ExtentClass
+	(*Locator)(nil),      // 23: tristore.cluster.Locator
+	(*ExtentBytes)(nil),  // 24: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
 	9,  // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
 	11, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
 	13, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	15, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	16, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	17, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	16, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	17, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	18, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	7,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
 	8,  // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
 	10, // 9: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	0,  // 10: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
 	1,  // 11: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
 	2,  // 12: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	14, // 13: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	3,  // 14: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	18, // 15: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	4,  // 16: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	21, // 17: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	4,  // 18: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 13: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	14, // 14: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	3,  // 15: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	19, // 16: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	4,  // 17: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	22, // 18: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	4,  // 19: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2464,7 +2532,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

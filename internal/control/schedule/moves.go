@@ -28,18 +28,18 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
 	moveCount := 0
 	for _, group := range o.Map.Groups {
-		move, rebuildingSlots := group.Move, group.RebuildingSlots
+		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots, group.FormerDrives
 		if move != nil {
 			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) {
 				move = nil
 			}
 		}
 		if group.State != clusterpb.Group_FENCING { // A change would conflict with the one that ends the fence.
-			rebuildingSlots = o.findRebuildingSlots(group)
+			rebuildingSlots, formerDrives = o.findRebuildingSlots(group), o.findNeededFormerDrives(group)
 		}
-		if move != group.Move || rebuildingSlots != group.RebuildingSlots {
+		if move != group.Move || rebuildingSlots != group.RebuildingSlots || len(formerDrives) != len(group.FormerDrives) {
 			next := group.CloneVT()
-			next.Move, next.RebuildingSlots = move, rebuildingSlots
+			next.Move, next.RebuildingSlots, next.FormerDrives = move, rebuildingSlots, formerDrives
 			changed = append(changed, next)
 		}
 	}

@@ -54,6 +54,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		for slot := range candidate.lostSlots.All() {
 			// A site without a spare drive keeps the slot as it is; the health report says so.
 			if driveID, err := replaceSlot(group.Id, slot); err == nil {
+				next.FormerDrives = append(next.FormerDrives, &clusterpb.FormerDrive{Slot: uint32(slot), DriveId: group.DriveIds[slot]})
 				next.DriveIds[slot], next.Move = driveID, nil
 				next.RebuildingSlots |= 1 << slot
 			}
@@ -76,6 +77,16 @@ func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots uint64)
 		}
 	}
 	return slots & group.RebuildingSlots
+}
+
+// findNeededFormerDrives returns those of the group's former drives that may hold a shard that an extent lacks.
+func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterpb.FormerDrive {
+	return slices.DeleteFunc(slices.Clone(group.FormerDrives), func(former *clusterpb.FormerDrive) bool {
+		isLacking := slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
+			return class.State != clusterpb.Extent_QUARANTINED && erasure.SlotSet(class.MissingSlots).Contains(int(former.Slot))
+		})
+		return !isLacking || o.Map.Drives[former.DriveId].State == clusterpb.Drive_REMOVED || group.DriveIds[former.Slot] == former.DriveId
+	})
 }
 
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed

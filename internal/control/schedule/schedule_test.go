@@ -218,6 +218,23 @@ func TestReplacedSlotIsMarkedUntilItIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestFormerDriveIsRecordedWhileAnExtentLacksItsSlot(t *testing.T) {
+	m := newModel(t, 12, 3)
+	m.addExtent(1, 1e9)
+	former := &clusterpb.FormerDrive{Slot: 2, DriveId: m.Map.Groups[1].DriveIds[2]}
+	m.failDrives(former.DriveId)
+	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
+	class := m.Summaries[1].Classes[0]
+	class.Unrecoverable = true
+	for _, class.MissingSlots = range []uint64{0b101, 0b001} {
+		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+		actual := m.Map.Groups[1].FormerDrives
+		if isExpected := class.MissingSlots&0b100 != 0; slices.ContainsFunc(actual, former.EqualVT) != isExpected {
+			t.Errorf("with missing slots %b, the former drives are %v; expected %v among them: %t", class.MissingSlots, actual, former, isExpected)
+		}
+	}
+}
+
 // Drives that fail to mount after a restart still hold their shards.
 func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
