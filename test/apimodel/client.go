@@ -38,14 +38,18 @@ func (r response) getError() error {
 	return fmt.Errorf("status %d %s", r.status, r.errorCode)
 }
 
-// send sends one request, once, to the next endpoint. An empty key addresses the bucket.
-func (w *Workload) send(method, key string, header http.Header, body []byte) (result response) {
+func (w *Workload) send(method, key string, header http.Header, body []byte) response {
+	return w.sendToBucket(bucket, method, key, header, body)
+}
+
+// sendToBucket sends one request, once, to the next endpoint. An empty key addresses the bucket.
+func (w *Workload) sendToBucket(bucketName, method, key string, header http.Header, body []byte) (result response) {
 	result.start = w.clock.Now()
 	defer func() { result.end = w.clock.Now() }()
 	ctx, cancel := context.WithTimeout(context.Background(), w.config.Timeout)
 	defer cancel()
 	endpoint := w.config.Endpoints[w.requestCount.Add(1)%uint64(len(w.config.Endpoints))]
-	request, err := http.NewRequestWithContext(ctx, method, endpoint+"/"+bucket+"/"+key, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, endpoint+"/"+bucketName+"/"+key, bytes.NewReader(body))
 	if err == nil {
 		maps.Copy(request.Header, header)
 		err = w.signer.Sign(request, sigv4.UnsignedPayload, time.Now())

@@ -1,6 +1,6 @@
-// Package apimodel sends conditional writes, copies and range reads to a cluster under faults, and checks
-// that each key is linearizable. Package history cannot: its checker is fast because it allows only
-// unconditional writes of unique bodies.
+// Package apimodel sends conditional writes, copies, range reads and bucket deletions to a cluster under
+// faults, and checks that each key and bucket is linearizable. Package history cannot: its checker is fast
+// because it allows only unconditional writes of unique bodies.
 package apimodel
 
 import (
@@ -44,13 +44,15 @@ type step struct {
 	start, end  int64
 	condition   condition
 	isWrite     bool
-	written     string
+	// isOptional is set if the request also succeeds, without effect, when the condition does not hold.
+	isOptional bool
+	written    string
 }
 
 func (s step) apply(state string) (isPossible bool, next string) {
 	switch {
 	case !s.condition.holds(state):
-		return s.end == never, state
+		return s.end == never || s.isOptional, state
 	case s.isWrite:
 		return true, s.written
 	default:

@@ -11,15 +11,18 @@ import (
 )
 
 const (
-	noSuchKey = "NoSuchKey"
+	noSuchKey    = "NoSuchKey"
+	noSuchBucket = "NoSuchBucket"
 	// unwrittenETag is the condition for a key of which no version is known.
 	unwrittenETag = `"00000000000000000000000000000000"`
 )
 
-// version is a body that some PUT has sent.
+// version is a body that some PUT has sent, or a range of it.
 type version struct {
-	seed uint64
-	size int
+	seed         uint64
+	offset, size int
+	// copyETag is that of a copy to another key, which is never a multipart object.
+	copyETag string
 }
 
 // byteRange has the offsets of its first and last byte, as the Range header does.
@@ -36,7 +39,7 @@ func (w *Workload) drawBody() (body []byte, etag string) {
 	seed := uint64(len(w.versions) + 1)
 	body = payload.Generate(seed, size)
 	etag = fmt.Sprintf(`"%x"`, md5.Sum(body))
-	w.versions[etag] = version{seed, size}
+	w.versions[etag] = version{seed: seed, size: size, copyETag: etag}
 	return body, etag
 }
 
@@ -93,23 +96,37 @@ func (w *Workload) releaseKey(key *keyHistory) {
 // written. A copy onto the source itself replaces only the metadata.
 func (w *Workload) prepareCopy(source, destination *keyHistory) func() {
 	etag := cmp.Or(source.lastETag, unwrittenETag)
-	header := http.Header{
-		"X-Amz-Copy-Source": {bucket + "/" + source.name}, "X-Amz-Copy-Source-If-Match": {etag}, "X-Amz-Metadata-Directive": {"REPLACE"},
-	}
+	header, written := buildCopyHeader(source, etag), cmp.Or(w.versions[etag].copyETag, etag)
+	header.Set("X-Amz-Metadata-Directive", "REPLACE")
 	return func() {
 		result := w.send(http.MethodPut, destination.name, header, nil)
-		switch {
-		case result.isSuccess():
-			w.recordStep(source, result, step{description: "copy-source", condition: requireState(etag)})
-		case result.status == http.StatusPreconditionFailed:
-			w.recordStep(source, result, step{description: "copy-source", condition: requireState(etag, absent).negate()})
-		case result.errorCode == noSuchKey:
-			w.recordStep(source, result, step{description: "copy-source", condition: requireState(absent)})
-		}
+		w.recordCopySource(source, result, "copy-source", etag)
 		if source != destination && !result.hadNoEffect() {
-			w.recordWrite(destination, result, step{description: "copy", written: etag})
+			w.recordWrite(destination, result, step{description: "copy", written: written})
 		}
 	}
+}
+
+func buildCopyHeader(source *keyHistory, etag string) http.Header {
+	return http.Header{"X-Amz-Copy-Source": {bucket + "/" + source.name}, "X-Amz-Copy-Source-If-Match": {etag}}
+}
+
+// recordCopySource records what the result of a copy of the version etag shows about its source.
+func (w *Workload) recordCopySource(source *keyHistory, result response, description, etag string) {
+	switch {
+	case result.isSuccess():
+		w.recordStep(source, result, step{description: description, condition: requireState(etag)})
+	case result.status == http.StatusPreconditionFailed:
+		w.recordStep(source, result, step{description: description, condition: requireState(etag, absent).negate()})
+	case result.errorCode == noSuchKey:
+		w.recordStep(source, result, step{description: description, condition: requireState(absent)})
+	}
+}
+
+func (w *Workload) recordWrongAnswer(format string, arguments ...any) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.wrongAnswers = append(w.wrongAnswers, fmt.Errorf(format, arguments...))
 }
 
 // recordWrite records what result shows about a write.
@@ -163,18 +180,18 @@ func (w *Workload) read(key *keyHistory, selected *byteRange) response {
 
 func (w *Workload) verifyBody(key *keyHistory, selected *byteRange, result response) {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	written := w.versions[result.header.Get("ETag")]
+	w.mutex.Unlock()
 	first, end, expectedRange := 0, written.size, ""
 	if selected != nil {
 		first, end = selected.first, min(selected.last+1, written.size)
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", first, end-1, written.size)
 	}
 	expected := make([]byte, max(end-first, 0))
-	payload.Fill(expected, written.seed, int64(first))
+	payload.Fill(expected, written.seed, int64(written.offset+first))
 	isComplete := len(result.body) == len(expected)
 	if !bytes.HasPrefix(expected, result.body) || (result.isSuccess() && !isComplete) || result.header.Get("Content-Range") != expectedRange {
-		w.wrongAnswers = append(w.wrongAnswers, fmt.Errorf("%s: a GET of range %v returned %d bytes with header %v, which are not those of version %+v",
-			key.name, selected, len(result.body), result.header, written))
+		w.recordWrongAnswer("%s: a GET of range %v returned %d bytes with header %v, which are not those of version %+v",
+			key.name, selected, len(result.body), result.header, written)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// A key is replaced by a new one at either limit. The check takes time exponential in the first.
 	maxUnresolvedCount = 6
 	maxStepCount       = 100
+	// partCopyIntervalFactor times Config.MeanInterval separates the part copies.
+	partCopyIntervalFactor = 4
 )
 
 // Config describes the cluster and the load.
@@ -39,26 +42,31 @@ type Config struct {
 	Seed         uint64
 }
 
-// Workload sends requests to a bucket of its own, and records them. Its methods must not overlap.
+// Workload sends requests to buckets of its own, and records them. Its methods must not overlap.
 type Workload struct {
-	config        Config
-	signer        *sigv4.Signer
-	transport     *http.Transport
-	clock         *history.Clock
-	random        *rand.Rand
-	requestCount  atomic.Uint64
-	unvisitedKeys []*keyHistory
+	config    Config
+	signer    *sigv4.Signer
+	transport *http.Transport
+	clock     *history.Clock
+	random    *rand.Rand
+	// Each kind of request has its own random source, so that one does not change the draws of another.
+	partCopyRandom, bucketRandom *rand.Rand
+	requestCount                 atomic.Uint64
+	unvisitedKeys                []*keyHistory
 
 	mutex      sync.Mutex
 	keys       []*keyHistory
 	activeKeys [activeKeyCount]*keyHistory
-	versions   map[string]version // by ETag
+	// buckets are the histories of the buckets that are created and deleted.
+	buckets      []*keyHistory
+	activeBucket *keyHistory
+	versions     map[string]version // by ETag
 	// answerCounts counts the responses by kind of request and status.
 	answerCounts map[string]int
 	wrongAnswers []error
 }
 
-// keyHistory is guarded by Workload.mutex, except for name.
+// keyHistory is the history of a key or of a bucket. It is guarded by Workload.mutex, except for name.
 type keyHistory struct {
 	name  string
 	steps []step
@@ -75,6 +83,7 @@ func New(config Config) *Workload {
 		// The transport would repeat some requests that fail on a reused connection.
 		transport: &http.Transport{DialContext: config.Dial, DisableKeepAlives: true},
 		clock:     history.NewClock(), random: rand.New(rand.NewPCG(config.Seed, 4)),
+		partCopyRandom: rand.New(rand.NewPCG(config.Seed, 5)), bucketRandom: rand.New(rand.NewPCG(config.Seed, 6)),
 		versions: map[string]version{}, answerCounts: map[string]int{},
 	}
 }
@@ -91,40 +100,58 @@ func (w *Workload) CreateBucket() error {
 func (w *Workload) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for {
+	repeat := func(random *rand.Rand, meanInterval time.Duration, startBurst func()) {
+		requests.Go(func() {
+			for isRunning := true; isRunning; isRunning = timing.Sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanInterval))) {
+				startBurst()
+			}
+		})
+	}
+	repeat(w.random, w.config.MeanInterval, func() {
 		index := w.random.IntN(activeKeyCount)
 		for range 1 + w.random.IntN(3) {
 			requests.Go(w.prepareRequest(index))
 		}
-		select {
-		case <-time.After(time.Duration(w.random.ExpFloat64() * float64(w.config.MeanInterval))):
-		case <-ctx.Done():
-			return
+	})
+	repeat(w.partCopyRandom, partCopyIntervalFactor*w.config.MeanInterval, func() { requests.Go(w.preparePartCopy(w.partCopyRandom)) })
+	repeat(w.bucketRandom, w.config.MeanInterval, func() {
+		for range 1 + w.bucketRandom.IntN(3) {
+			requests.Go(w.prepareBucketRequest(w.bucketRandom))
 		}
-	}
+	})
 }
 
 // acquireKey returns the active key at index for one request. The caller holds the mutex.
 func (w *Workload) acquireKey(index int) *keyHistory {
-	key := w.activeKeys[index]
+	return acquireHistory(&w.activeKeys[index], &w.keys, "key")
+}
+
+// acquireHistory returns *active for one request, after it has replaced one that is at a limit.
+func acquireHistory(active **keyHistory, all *[]*keyHistory, namePrefix string) *keyHistory {
+	key := *active
 	if key == nil || key.unresolvedCount >= maxUnresolvedCount || len(key.steps) >= maxStepCount {
-		key = &keyHistory{name: fmt.Sprint("key", len(w.keys))}
-		w.activeKeys[index], w.keys = key, append(w.keys, key)
+		key = &keyHistory{name: fmt.Sprint(namePrefix, len(*all))}
+		*active, *all = key, append(*all, key)
 	}
 	key.unresolvedCount++
 	return key
 }
 
-// visitKeys calls send for all keys at once. After a failure, the next call continues with the keys that failed.
-func (w *Workload) visitKeys(send func(*keyHistory) error) error {
+// visitKeys calls visitKey for all keys and visitBucket for all buckets at once. After a failure, the next
+// call continues with those that failed.
+func (w *Workload) visitKeys(visitKey, visitBucket func(*keyHistory) error) error {
 	keys := w.unvisitedKeys
 	if len(keys) == 0 {
-		keys = w.keys
+		keys = slices.Concat(w.keys, w.buckets)
 	}
 	failures := make([]error, len(keys))
 	var requests sync.WaitGroup
 	for index, key := range keys {
-		requests.Go(func() { failures[index] = send(key) })
+		visit := visitKey
+		if slices.Contains(w.buckets, key) {
+			visit = visitBucket
+		}
+		requests.Go(func() { failures[index] = visit(key) })
 	}
 	requests.Wait()
 	w.unvisitedKeys = nil
@@ -143,18 +170,18 @@ func (w *Workload) ReadBack() error {
 			return result.getError()
 		}
 		return nil
-	})
+	}, w.readBucket)
 }
 
-// DeleteKeys empties the bucket, and records nothing. Repeat it until it succeeds.
+// DeleteKeys empties the buckets, and records nothing. Repeat it until it succeeds.
 func (w *Workload) DeleteKeys() error {
-	return w.visitKeys(func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() })
+	return w.visitKeys(func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() }, w.deleteBucketObject)
 }
 
-// Check returns the wrong answers, and the keys that are not linearizable.
+// Check returns the wrong answers, and the keys and buckets that are not linearizable.
 func (w *Workload) Check() error {
 	violations := slices.Clone(w.wrongAnswers)
-	for _, key := range w.keys {
+	for _, key := range slices.Concat(w.keys, w.buckets) {
 		if err := checkSteps(key.steps); err != nil {
 			violations = append(violations, fmt.Errorf("%s: %w", key.name, err))
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -17,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
@@ -25,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/apimodel"
 )
 
 // quietDuration precedes the first fault, so that every schedule has objects to lose.
@@ -75,13 +78,23 @@ func drawSchedule(j *injector, random *rand.Rand) *schedule {
 		choose(random, kinds...)()
 	}
 	for range random.IntN(10) {
-		s.addTrigger()
+		s.addTrigger(faultPoints)
 	}
 	if random.IntN(5) == 0 {
 		s.addDrain()
 	}
 	if random.IntN(3) > 0 {
 		s.addDataLoss()
+	}
+	// New kinds of fault are drawn last, so that a seed keeps the faults that it had without them.
+	for range random.IntN(3) {
+		s.addBucketSplit()
+	}
+	if random.IntN(3) == 0 {
+		s.addTrigger(index.FaultPoints)
+	}
+	if random.IntN(5) == 0 {
+		s.addFullIndexDrives()
 	}
 	return s
 }
@@ -236,18 +249,61 @@ func (s *schedule) addIndexErrors() {
 	}, "fail one in %d operations (writes: %v) on the index disk of %s for %v", period, failing == errorfs.OpIsWrite, s.formatNodes(index), length)
 }
 
+// addFullIndexDrives leaves only the reserve free on some index disks. On some of those, writes then fail.
+func (s *schedule) addFullIndexDrives() {
+	const totalBytes = 100 << 30
+	offset, length := s.drawOffset(), s.drawLength()
+	for _, index := range choose(s.random, []int{s.drawNode()}, s.cluster.ListSite(s.random.IntN(cluster.SiteCount)), s.cluster.ListNodes()) {
+		reserveDuration := drawDuration(s.random, 0, 3*length+time.Millisecond)
+		s.add(offset, func() {
+			filesystem := s.cluster.Disks(index).Index
+			filesystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes})
+			s.injector.background.Go(func() {
+				s.injector.wait(context.Background(), min(reserveDuration, length))
+				if reserveDuration < length {
+					s.cluster.InjectIndexErrors(index, refuseAllocation)
+					s.injector.wait(context.Background(), length-reserveDuration)
+					s.cluster.InjectIndexErrors(index, nil)
+				}
+				filesystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes})
+			})
+		}, "fill the index disk of %s for %v; its reserve lasts %v", s.formatNodes(index), length, reserveDuration)
+	}
+}
+
+// refuseAllocation fails the operations that need free space.
+func refuseAllocation(operation errorfs.Op) error {
+	switch operation.Kind {
+	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
+		return syscall.ENOSPC
+	default:
+		return nil
+	}
+}
+
+// addBucketSplit puts the object of a bucket that the model will create, and the record of that bucket's
+// deletion, in different ranges.
+func (s *schedule) addBucketSplit() {
+	const firstBucketOffset, bucketCount = 2, 6
+	s.addSplitAt(s.drawNode(), 0, index.Key{BucketID: s.cluster.BucketID + firstBucketOffset + s.random.Uint64N(bucketCount), Name: apimodel.BucketObjectKey})
+}
+
 func (s *schedule) addSplit() {
 	var keys []index.Key
 	for range 1 + s.random.IntN(3) {
 		keys = append(keys, index.Key{BucketID: s.cluster.BucketID, Name: formatKey(s.random.IntN(4 * overwrittenKeyCount))})
 	}
-	s.addRequest(func(ctx context.Context, requester *node.Node) error { return requester.Index.Split(ctx, keys) }, "split at %v", keys)
+	s.addSplitAt(s.drawNode(), s.drawOffset(), keys...)
+}
+
+func (s *schedule) addSplitAt(nodeIndex int, offset time.Duration, keys ...index.Key) {
+	s.addRequest(nodeIndex, offset, func(ctx context.Context, requester *node.Node) error { return requester.Index.Split(ctx, keys) }, "split at %v", keys)
 }
 
 // addDrain moves the slots of one drive to the other drives of its site.
 func (s *schedule) addDrain() {
 	path := choose(s.random, s.cluster.Config.Nodes[s.drawStorageNode(isAnyNode)].Drives...)
-	s.addRequest(func(ctx context.Context, requester *node.Node) error {
+	s.addRequest(s.drawNode(), s.drawOffset(), func(ctx context.Context, requester *node.Node) error {
 		return requester.Control.ChangeMap(ctx, func(current *cluster.Map) (*clusterpb.MapUpdate, error) {
 			for _, entity := range current.Drives {
 				if entity.Path == path && entity.State == clusterpb.Drive_ACTIVE {
@@ -261,10 +317,9 @@ func (s *schedule) addDrain() {
 	}, "drain %s", path)
 }
 
-// addRequest sends an operator's request through a random node. The faults may prevent it.
-func (s *schedule) addRequest(send func(context.Context, *node.Node) error, format string, arguments ...any) {
-	index := s.drawNode()
-	s.add(s.drawOffset(), func() {
+// addRequest sends an operator's request through the node at index. The faults may prevent it.
+func (s *schedule) addRequest(index int, offset time.Duration, send func(context.Context, *node.Node) error, format string, arguments ...any) {
+	s.add(offset, func() {
 		if requester := s.cluster.Node(index); requester != nil {
 			s.injector.background.Go(func() {
 				ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
@@ -276,9 +331,9 @@ func (s *schedule) addRequest(send func(context.Context, *node.Node) error, form
 }
 
 // addTrigger crashes or pauses the node that next reaches a fault point.
-func (s *schedule) addTrigger() {
+func (s *schedule) addTrigger(points []fault.Point) {
 	j, length := s.injector, s.drawLength()
-	armed := trigger{point: choose(s.random, faultPoints...), skipCount: choose(s.random, 0, 0, 1, 5)}
+	armed := trigger{point: choose(s.random, points...), skipCount: choose(s.random, 0, 0, 1, 5)}
 	switch s.random.IntN(7) {
 	case 0, 1:
 		armed.description = "crash"
