@@ -97,7 +97,7 @@ func OpenServer(config ServerConfig) (*Server, error) {
 		done:          make(chan struct{}),
 		replicaChange: make(chan struct{}, 1),
 	}
-	if err := server.openHost(config.Registerer); err != nil {
+	if err := server.openHost(); err != nil {
 		return nil, err
 	}
 	server.registerHandlers()
@@ -133,7 +133,7 @@ func (s *Server) Close() {
 	<-s.done
 }
 
-func (s *Server) openHost(registerer prometheus.Registerer) error {
+func (s *Server) openHost() error {
 	host, err := replication.Open(replication.Config{
 		Name: "control", FS: s.config.FS, Directory: s.config.Directory,
 		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
@@ -142,7 +142,7 @@ func (s *Server) openHost(registerer prometheus.Registerer) error {
 		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
-		Logger:           s.logger, Registerer: registerer, FaultHook: s.config.FaultHook,
+		Logger:           s.logger, Registerer: s.config.Registerer, FaultHook: s.config.FaultHook,
 	})
 	if err != nil {
 		return fmt.Errorf("open the control store in %s: %w", s.config.Directory, err)
@@ -177,8 +177,7 @@ func (s *Server) run(ctx context.Context) {
 // opens and fails again must not cause a busy loop, and a heartbeat must report its failure.
 func (s *Server) reopenHost(ctx context.Context) bool {
 	for timing.Sleep(ctx, reopenInterval) {
-		// The first host has registered the metrics, and a registry accepts each name once.
-		err := s.openHost(nil)
+		err := s.openHost()
 		if err == nil {
 			return true
 		}

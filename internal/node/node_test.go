@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -107,6 +108,24 @@ func TestFailedIndexDiskLeavesNodeServingAndIsReopened(t *testing.T) {
 		})
 		if status, text := sendAdminRequest(t, c, config.RootKey{}, "GET", node.MetricsPath, ""); status != http.StatusOK || !strings.Contains(text, `store="index"`) {
 			t.Fatalf("metrics after the reopening: status %d with %.200q", status, text)
+		}
+	})
+}
+
+func TestReopenedControlStoreExportsMetrics(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := testcluster.New(t, testcluster.Options{DrivesPerNode: 1, LogLevel: slog.LevelError + 1})
+		var hasFailed atomic.Bool
+		c.InjectIndexErrors(0, func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpStat && strings.Contains(operation.Path, "/control/") && !hasFailed.Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		time.Sleep(10 * time.Second)
+		_, text := sendAdminRequest(t, c, config.RootKey{}, http.MethodGet, "/metrics", "")
+		if metric := `tristore_replication_replicas{store="control"}`; !hasFailed.Load() || !strings.Contains(text, metric) {
+			t.Errorf("the store has failed: %t; expected that, and the metric %s", hasFailed.Load(), metric)
 		}
 	})
 }
