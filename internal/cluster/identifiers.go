@@ -2,10 +2,14 @@
 // the other packages use them. The control package implements those interfaces.
 package cluster
 
-import "hash/fnv"
+import (
+	"hash/fnv"
+
+	"github.com/tristore/tristore/internal/erasure"
+)
 
 // SiteCount is the number of sites in every cluster.
-const SiteCount = 3
+const SiteCount = erasure.SiteCount
 
 const extentSequenceBits = 44
 

@@ -12,11 +12,6 @@ func (g Geometry) Margin(available SlotSet) int {
 	return (available & g.Slots()).Count() - g.DataShards()
 }
 
-// SiteMargin returns the margin that remains after the loss of the site with the most available shards.
-func (g Geometry) SiteMargin(available SlotSet) int {
-	return g.countAfterSiteLoss(available) - g.DataShards()
-}
-
 func (g Geometry) countAfterSiteLoss(slots SlotSet) int {
 	slots &= g.Slots()
 	return min(slots.OutsideSite(0).Count(), slots.OutsideSite(1).Count(), slots.OutsideSite(2).Count())

@@ -66,11 +66,11 @@ func TestDurableMeansSurvivingAnySitePlusAnyDrive(t *testing.T) {
 	}
 }
 
-func TestMargins(t *testing.T) {
+func TestMargin(t *testing.T) {
 	geometry := DefaultGeometry(36)
 	available := geometry.Slots().OutsideSite(2).Without(0)
-	if margin, siteMargin := geometry.Margin(available), geometry.SiteMargin(available); margin != 5 || siteMargin != -7 {
-		t.Errorf("margin %d and site margin %d, expected 5 and -7", margin, siteMargin)
+	if margin := geometry.Margin(available); margin != 5 {
+		t.Errorf("margin %d, expected 5", margin)
 	}
 }
 

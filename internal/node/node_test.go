@@ -123,7 +123,7 @@ func TestReopenedControlStoreExportsMetrics(t *testing.T) {
 			return nil
 		})
 		time.Sleep(10 * time.Second)
-		_, text := sendAdminRequest(t, c, config.RootKey{}, http.MethodGet, "/metrics", "")
+		_, text := sendAdminRequest(t, c, config.RootKey{}, http.MethodGet, node.MetricsPath, "")
 		if metric := `tristore_replication_replicas{store="control"}`; !hasFailed.Load() || !strings.Contains(text, metric) {
 			t.Errorf("the store has failed: %t; expected that, and the metric %s", hasFailed.Load(), metric)
 		}

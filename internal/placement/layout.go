@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -228,73 +227,4 @@ func (l *Layout) chooseDestination(group *Group, slot int, reservedBytes float64
 	return l.chooseDrive(group, slot, func(drive *driveState) float64 {
 		return drive.computeLoad(reservedBytes, group.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
 	})
-}
-
-// spreadPenalty ranks how much a drive exceeds the share of slots that its machine and its rack
-// should hold in one group. An excess on a machine outweighs any excess in a rack.
-type spreadPenalty int
-
-// computePenalty requires that markMembers has marked the group's other slots.
-func (s *siteState) computePenalty(drive *driveState, slotsPerSite int) spreadPenalty {
-	// rackShareTolerance keeps racks of nearly equal capacity at the same limit.
-	const rackShareTolerance = 0.1
-	penalty := 0
-	if drive.machine.slotCount > 0 {
-		machineLimit := (slotsPerSite + s.machineCount - 1) / s.machineCount
-		penalty += max(0, drive.machine.slotCount+1-machineLimit) * slotsPerSite
-	}
-	if drive.rack.slotCount > 0 {
-		// The limit follows capacity: an equal limit would overfill a small rack.
-		rackLimit := int(math.Ceil(float64(slotsPerSite)*drive.rack.eligibleBytes/s.eligibleBytes - rackShareTolerance))
-		penalty += max(0, drive.rack.slotCount+1-max(1, rackLimit))
-	}
-	return spreadPenalty(penalty)
-}
-
-// markMembers marks the group's drives in the site of slot and counts all of them, except the one
-// in slot, toward their failure domains. The returned function reverts this.
-func (l *Layout) markMembers(group *Group, slot int) (unmark func()) {
-	update := func(inGroup bool, increment int) {
-		for other := slot % SiteCount; other < len(group.Drives); other += SiteCount {
-			drive := l.drives[group.Drives[other]]
-			if drive == nil {
-				continue
-			}
-			drive.inGroup = inGroup
-			if other != slot {
-				drive.machine.slotCount += increment
-				drive.rack.slotCount += increment
-			}
-		}
-	}
-	update(true, 1)
-	return func() { update(false, -1) }
-}
-
-// canReceive requires that markMembers has marked the group.
-func (d *driveState) canReceive(group *Group) bool {
-	return !d.inGroup && !d.Full && d.storedBytes+float64(group.SlotBytes) <= float64(d.CapacityBytes)
-}
-
-// chooseDrive returns, among the eligible drives outside the group that have space for the slot,
-// the one with the lowest spread penalty and then the lowest cost. It returns nil if there is none.
-func (l *Layout) chooseDrive(group *Group, slot int, computeCost func(*driveState) float64) (*driveState, spreadPenalty) {
-	defer l.markMembers(group, slot)()
-	site := &l.sites[slot%SiteCount]
-	var best *driveState
-	bestPenalty, bestCost := spreadPenalty(math.MaxInt), math.Inf(1)
-	for _, drive := range site.eligibleDrives {
-		cost := computeCost(drive)
-		if bestPenalty == 0 && cost >= bestCost {
-			continue
-		}
-		if !drive.canReceive(group) {
-			continue
-		}
-		penalty := site.computePenalty(drive, len(group.Drives)/SiteCount)
-		if penalty < bestPenalty || penalty == bestPenalty && cost < bestCost {
-			best, bestPenalty, bestCost = drive, penalty, cost
-		}
-	}
-	return best, bestPenalty
 }

@@ -13,11 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 const (
 	// SiteCount is the number of sites of every cluster.
-	SiteCount = 3
+	SiteCount = erasure.SiteCount
 	// VotersPerSite is the number of members that a voter set has in each site.
 	VotersPerSite = 3
 	// VoterCount is the size of a voter set.

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -105,86 +103,6 @@ func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied logPo
 
 func (r *replica) getLogger() *slog.Logger {
 	return r.host.config.Logger.With("group_id", r.groupID, "replica_id", r.id)
-}
-
-// writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
-func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied logPosition) {
-	groupID := descriptor.GroupId
-	set(makeStateKey(groupID, suffixApplied), applied.encode())
-	set(makeStateKey(groupID, suffixDescriptor), descriptor)
-	set(makeStateKey(groupID, suffixHardState), state.encode())
-	set(makeStateKey(groupID, suffixTruncated), applied.encode())
-}
-
-func (h *Host) loadReplicas() error {
-	err := scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixTombstone}), func(_, value []byte) error {
-		descriptor := &Descriptor{}
-		err := descriptor.UnmarshalVT(value)
-		h.tombstones[descriptor.GroupId] = descriptor
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, _ []byte) error {
-		groupID := binary.BigEndian.Uint64(key[1:])
-		switch key[groupPrefixLength] {
-		case suffixDescriptor:
-			return h.loadReplica(groupID)
-		case suffixDiverged: // sorts after the descriptor
-			h.directory.byGroupID[groupID].isDiverged = true
-		}
-		return nil
-	})
-}
-
-func (h *Host) loadReplica(groupID uint64) error {
-	descriptor, state, applied, truncated := &Descriptor{}, &pb.HardState{}, &pb.LogPosition{}, &pb.LogPosition{}
-	if err := errors.Join(
-		h.store.readMessage(makeStateKey(groupID, suffixDescriptor), descriptor),
-		h.store.readMessage(makeStateKey(groupID, suffixHardState), state),
-		h.store.readMessage(makeStateKey(groupID, suffixApplied), applied),
-		h.store.readMessage(makeStateKey(groupID, suffixTruncated), truncated),
-	); err != nil {
-		return err
-	}
-	log, err := loadRaftLog(h.store, groupID, decodePosition(truncated))
-	if err != nil {
-		return err
-	}
-	if !log.contains(decodePosition(applied)) || state.Commit > log.lastIndex() {
-		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
-			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.lastIndex())
-	}
-	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, decodePosition(applied), log)
-	if err == nil {
-		err = r.loadStateMachine()
-	}
-	if err != nil {
-		return err
-	}
-	h.directory.add(r)
-	r.publishStatus()
-	r.wake()
-	return nil
-}
-
-func (r *replica) loadStateMachine() (err error) {
-	r.stateMachine, err = r.host.newStateMachine(r.descriptor)
-	return err
-}
-
-func (h *Host) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
-	view, err := h.openView(descriptor)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	stateMachine, err := h.config.Application.NewStateMachine(view)
-	if err != nil {
-		return nil, fmt.Errorf("load the state machine of group %d: %w", descriptor.GroupId, err)
-	}
-	return stateMachine, nil
 }
 
 // startNode makes the replica a running follower without a leader.

@@ -127,20 +127,20 @@ func (s *simulation) injectFault(ctx context.Context) {
 	nodeIDs := s.ListNodeIDs()
 	s.random.Shuffle(len(nodeIDs), func(i, j int) { nodeIDs[i], nodeIDs[j] = nodeIDs[j], nodeIDs[i] })
 	leader, host, descriptor := s.chooseLeader()
-	victim, cut := nodeIDs[0], 1+s.random.IntN(len(nodeIDs)/2)
+	targetID, cut := nodeIDs[0], 1+s.random.IntN(len(nodeIDs)/2)
 	if leader != 0 && s.random.IntN(2) == 0 {
-		victim = leader
+		targetID = leader
 	} else if leader != 0 {
-		victim = descriptor.Replicas[s.random.IntN(len(descriptor.Replicas))].NodeId
+		targetID = descriptor.Replicas[s.random.IntN(len(descriptor.Replicas))].NodeId
 	}
 	action := s.random.IntN(17)
-	s.t.Logf("%s action %d, victim %d, leader %d", time.Now().Format("04:05.000"), action, victim, leader)
+	s.t.Logf("%s action %d, node %d, leader %d", time.Now().Format("04:05.000"), action, targetID, leader)
 	switch action {
 	case 0:
-		s.Crash(victim)
+		s.Crash(targetID)
 	case 1:
-		s.Crash(victim)
-		s.Start(victim)
+		s.Crash(targetID)
+		s.Start(targetID)
 	case 2:
 		s.Crash(nodeIDs[:2*cut]...)
 		s.Start(nodeIDs...)
@@ -149,9 +149,9 @@ func (s *simulation) injectFault(ctx context.Context) {
 	case 4:
 		s.Network.PartitionOneWay(nodeIDs[:cut], nodeIDs[cut:])
 	case 5:
-		s.Network.Isolate(victim)
+		s.Network.Isolate(targetID)
 	case 6:
-		s.Network.ResetConnections(victim)
+		s.Network.ResetConnections(targetID)
 	case 7, 8:
 		s.Network.Heal()
 		s.Start(nodeIDs...)
@@ -160,13 +160,13 @@ func (s *simulation) injectFault(ctx context.Context) {
 			s.oldDisks[nodeID] = s.CopyDisk(nodeID)
 		}
 	case 10, 11:
-		if disk := s.oldDisks[victim]; s.mayLoseDisk {
+		if disk := s.oldDisks[targetID]; s.mayLoseDisk {
 			if s.mayLoseDisk = false; disk == nil {
 				disk = vfs.NewCrashableMem()
 			}
-			delete(s.oldDisks, victim)
-			s.ReplaceDisk(victim, disk)
-			s.Start(victim)
+			delete(s.oldDisks, targetID)
+			s.ReplaceDisk(targetID, disk)
+			s.Start(targetID)
 		}
 	default:
 		if leader != 0 {

@@ -33,13 +33,13 @@ func TestCrashesAtRandomPointsLeaveNoObjectBytes(t *testing.T) {
 			for _, point := range points {
 				armed[point] = crashesByPoint[point] <= 2*crashed/len(points) && random.IntN(2) == 0
 			}
-			victim := make(chan int, 1)
+			crashedNode := make(chan int, 1)
 			var isUsed atomic.Bool
 			f.setHook(func(_ context.Context, nodeIndex int, point fault.Point) {
 				if armed[point] && nodeIndex != 0 && !isUsed.Swap(true) {
 					f.Crash(nodeIndex)
 					crashesByPoint[point]++
-					victim <- nodeIndex
+					crashedNode <- nodeIndex
 				}
 			})
 			// Two objects share an extent, and deleting the larger one gives the collector work.
@@ -63,7 +63,7 @@ func TestCrashesAtRandomPointsLeaveNoObjectBytes(t *testing.T) {
 			if !isUsed.Swap(true) {
 				continue
 			}
-			f.Start(<-victim)
+			f.Start(<-crashedNode)
 			f.WaitUntilReady()
 			crashed++
 		}

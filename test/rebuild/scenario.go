@@ -1,16 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
-	"maps"
-	"math/rand/v2"
-	"os"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,11 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/result"
-	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/harness"
 )
 
@@ -113,84 +104,6 @@ func (s *scenario) run(ctx context.Context) error {
 	return errors.Join(readBackErr, s.CheckReadBack(ctx, s.listNodes(false)))
 }
 
-// preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
-// extent size.
-func (s *scenario) preload(ctx context.Context) error {
-	const roundBytes = 32 << 20
-	var isFinished atomic.Bool
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.closeFilledGroups(taskContext, &isFinished) })
-	tasks.Go(func() (err error) {
-		step := bench.Step{Concurrency: 64, Duration: 5 * time.Minute}
-		if s.preloadBytes > 0 {
-			defer isFinished.Store(true)
-			_, err = s.runClients(taskContext, preloadWorkload, step, s.preloadBytes)
-			return err
-		}
-		for totalBytes := 0; err == nil && !isFinished.Load(); totalBytes += roundBytes {
-			if totalBytes > maxFillBytes {
-				return fmt.Errorf("%d bytes did not reach every group; lower -extent-bytes", totalBytes)
-			}
-			_, err = s.runClients(taskContext, preloadWorkload, step, roundBytes)
-		}
-		return err
-	})
-	if err := tasks.Wait(); err != nil {
-		return err
-	}
-	p, err := s.measureProgress(ctx, nil)
-	if err != nil {
-		return err
-	}
-	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.Control.Map().Drives), len(p.hasData), len(s.Control.Map().Groups), p.extentCount, p.storedBytes/1e6)
-	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		header := m.Header.CloneVT()
-		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
-		return &clusterpb.MapUpdate{Header: header}, nil
-	})
-}
-
-// closeFilledGroups directs new extents to the empty groups, because writers otherwise keep a group for
-// several extents. It reopens all groups when none is empty or isFinished is set, and sets isFinished.
-func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Bool) error {
-	defer isFinished.Store(true)
-	for shouldReopen := false; !shouldReopen; time.Sleep(progressInterval / 2) {
-		p, err := s.measureProgress(ctx, nil)
-		if err != nil {
-			return err
-		}
-		if err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-			shouldReopen = isFinished.Load() || len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
-			update := &clusterpb.MapUpdate{}
-			for groupID := range p.hasData {
-				group := m.Groups[groupID].CloneVT()
-				if shouldReopen && group.State == clusterpb.Group_CLOSED {
-					group.State = clusterpb.Group_ACTIVE
-				} else if !shouldReopen && group.State == clusterpb.Group_ACTIVE {
-					group.State = clusterpb.Group_CLOSED
-				} else {
-					continue
-				}
-				update.Groups = append(update.Groups, group)
-			}
-			return update, nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
-	siteName := s.Config.SiteNames()[stoppedSite]
-	return slices.DeleteFunc(s.Describe().Nodes, func(member devcluster.NodeDescription) bool { return (member.Site == siteName) != inStoppedSite })
-}
-
-func (s *scenario) computeDiskSpeed() drivefs.Speed {
-	speed := drivefs.HardDiskSpeed()
-	return drivefs.Speed{SeekTime: speed.SeekTime * time.Duration(s.diskSlowdown), BytesPerSecond: speed.BytesPerSecond / s.diskSlowdown}
-}
-
 // computeRoofline returns the rebuilt bytes per second if all live drives of two sites are always busy
 // with the k reads and one synced write of each MiB.
 func (s *scenario) computeRoofline() float64 {
@@ -198,60 +111,6 @@ func (s *scenario) computeRoofline() float64 {
 	speed := s.computeDiskSpeed()
 	operationSeconds := speed.SeekTime.Seconds() + windowBytes/float64(speed.BytesPerSecond)
 	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(s.width/2+1) * operationSeconds)
-}
-
-func (s *scenario) setDiskSpeed(ctx context.Context, nodes []devcluster.NodeDescription, speed drivefs.Speed) error {
-	for _, member := range nodes {
-		faults := node.Faults{Drives: map[string]node.DriveFault{}}
-		for _, path := range member.Drives {
-			faults.Drives[path] = node.DriveFault{SeekTimeMs: speed.SeekTime.Milliseconds(), BytesPerSecond: speed.BytesPerSecond}
-		}
-		if err := s.SetFaults(ctx, member.Name, faults); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *scenario) signalStoppedSite(signal syscall.Signal) (err error) {
-	for _, member := range s.listNodes(true) {
-		err = errors.Join(err, s.SignalNode(member.Name, signal))
-	}
-	log.Printf("site %d: %v", stoppedSite+1, signal)
-	return err
-}
-
-func (s *scenario) deleteDrives() error {
-	clusterMap := s.Control.Map()
-	drives := slices.SortedFunc(maps.Values(clusterMap.Drives), func(a, b *clusterpb.Drive) int { return cmp.Compare(a.Path, b.Path) })
-	drives = slices.DeleteFunc(drives, func(d *clusterpb.Drive) bool { return clusterMap.Nodes[d.NodeId].Site == stoppedSite })
-	if s.failedDriveCount > len(drives) {
-		return fmt.Errorf("-failed-drives is %d, and two sites have %d drives", s.failedDriveCount, len(drives))
-	}
-	rand.New(rand.NewPCG(s.seed, 0)).Shuffle(len(drives), func(i, j int) { drives[i], drives[j] = drives[j], drives[i] })
-	s.isDeleted = map[uint64]bool{}
-	for _, victim := range drives[:s.failedDriveCount] {
-		s.isDeleted[victim.Id] = true
-		// The rename is atomic, so the node cannot create files during the deletion.
-		if err := errors.Join(os.Rename(victim.Path, victim.Path+".deleted"), os.RemoveAll(victim.Path+".deleted")); err != nil {
-			return err
-		}
-	}
-	log.Printf("deleted %d drives", s.failedDriveCount)
-	return nil
-}
-
-// suspendRepair puts every node in maintenance, during which control replaces no drive.
-func (s *scenario) suspendRepair(ctx context.Context, duration time.Duration) error {
-	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		update := &clusterpb.MapUpdate{}
-		for _, member := range m.Nodes {
-			member = member.CloneVT()
-			member.MaintenanceUntilMs = time.Now().Add(duration).UnixMilli()
-			update.Nodes = append(update.Nodes, member)
-		}
-		return update, nil
-	})
 }
 
 // runClients sends a workload to the gateways of the two live sites.
