@@ -70,3 +70,40 @@ directories are synced separately; and an error is reported once, so a failed sy
 - The 32 MiB for buckets and the limit of 10,000 are shared by all owners.
 - `deadcode -test` reports nothing, but it treats exported methods as reachable. A search by name found four unused
   ones, which were removed.
+
+## Second review, before 0.2.0
+
+It covered the changes since commit `b1e8aef`, except the recovery seal, and the statements of `docs/` other than the measured figures.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| Pebble drops a damaged MANIFEST edit silently, and replays the WAL on the older tables. | After one inverted bit, a linearizable read returned an overwritten value. | The MANIFEST is checked before `Open`; see [store-recovery.md](store-recovery.md#one-inverted-bit). |
+| A damaged OPTIONS file kept a store from opening for good. | 47 of 2,938 offsets. | The file reads as empty. |
+| `statfs` counts blocks in units of `f_frsize`, not `f_bsize`. Where they differ, a drive's capacity and reserve were wrong. | Pebble's `vfs/disk_usage_linux.go`. No such filesystem was tested. | It uses `f_frsize`. |
+| A reopened control store exported no replication metrics, so their alerts could not fire. | The series were absent after one I/O error. | It registers them again. |
+
+| Library | Assumption that holds |
+| --- | --- |
+| Pebble 2.1.7 | `BackgroundError` receives failed flushes, compactions, reads of table statistics and `statfs` calls, but no canceled compaction. Failing the store on it is therefore not spurious. |
+| | The statistics job repeats a failed read without a delay until `Close`, so a failed store must be closed promptly. It is. |
+| | Damage in a WAL other than the newest is marked as corruption. |
+| | A new table reader reads the properties block with the corruption callback. |
+| reedsolomon 1.14.2, raft 3.7.0 | The calls into them have not changed since the first review. |
+
+Design:
+
+- The `depguard` rules cover every package of the layer table, and `deadcode -test` reports nothing. A search for repeated runs of
+  six lines found only imports, declarations and generated code among its 90 longest matches.
+- The macOS files were removed: the command does not build there. `Geometry.SiteMargin` had no caller but its test. The site count
+  had three definitions.
+- Six files with two jobs were split: loading a replica, the spread of slots over racks, a node's shutdown, the cluster file's
+  encoding, the simulated listener, and the rebuild scenario's preload and faults.
+
+Left as it is:
+
+- Control replicas are never compared, unlike those of the index. The simulation does compare them.
+- The control server reopens its store in a loop of its own, beside the node's supervisor, which does that for the index. The metrics
+  defect came from this duplication.
+- `NodeStatus.silence_ms` is sent and never read.
+- "Dark" for a site that is mostly down, and "judge" for the collector's liveness check, are not standard terms. They are in metric
+  names and the admin API.
