@@ -95,6 +95,60 @@ ended. The logged seal counted all three, so the survey must have used the forme
 unrecoverable, which fails the test. No acknowledged object was affected, and the extent was collected. The sealer now reads the
 row again before it records the seal, and starts over if a slot has changed; the second survey drops the stripe. That shrinks the
 window to one call and does not close it: control can also plan a replacement while the extent is open and commit it after the seal.
+The next section has the cause.
+
+## Former drives
+
+Long simulations sometimes logged a stripe as unrecoverable and still read every key back. I expected the race above, and so only
+unacknowledged stripes. That was wrong. Seeds 50000 to 50899 at `52608be` logged it in one schedule, and a temporary variant with more
+faults (`rebuild_delay` of 4 s, data loss, four more partitions and four more node stops in every schedule) in 2 of 95.
+
+| Seed | Replaced while absent | Then lost | Effect |
+| --- | --- | --- | --- |
+| 50306 | Slots 4 and 7 | A site, and a drive that was rolled back | GETs of an acknowledged object answered 500, and succeeded 9 s after the report |
+| 60000, variant | Slots 3 and 6 | A site; the writer had skipped a slot | The same, for 19 s |
+| 60902, variant | Two slots in each of several groups | A site | Records that the index referred to were reported as unrecoverable |
+
+All three have one cause, and so does seed 601. A drive that is replaced while it is merely absent keeps its shards, but only its own
+sweep, every 20 s, knew that. Until the sweep copied them, readers, repair and the sealer saw an empty new drive, and concluded that the
+stripe was lost. No object was lost in these runs, because the former drive keeps a file while its slot is marked missing.
+
+The sealer could turn that conclusion into a loss. If one site of an acknowledged two-site stripe is destroyed, and its slots in the
+other were replaced, no current drive has its header, and the seal ended before it. That is within P1. No schedule reached it; it was found by
+reading, and `TestRecoverySealWaitsForFormerDrivesThatHoldTheOnlyHeaders` builds the state.
+
+| Option | Verdict |
+| --- | --- |
+| Record the seal only if the row's revision is unchanged | It closes the last call of the window, but not a replacement just after the seal, and none of the three seeds. |
+| Drop a decodable stripe that is proved unacknowledged | The proof allows for one rollback. A site whose shard files were deleted also answers "absent". |
+| Replace no slot of a group with open or degraded extents | An absent drive would block the repair of its own slot. |
+| Sweep sooner | It shortens the interval, and leaves the seal's decision to timing. |
+| List former drives in the extent row | Control's state machine would write them, so replicas of different releases would diverge. |
+| **List them in the group** | The leader plans the list like any other change of the map. A group without it behaves as before. |
+
+A group lists a former drive until no extent lacks its slot, or the drive is removed. A read of all slots adds the former drives' blocks if fewer
+than `k` slots are complete, so other reads never wait for them. A former drive that does not answer, and has not failed, counts as
+unreachable: the read gets 503, and repair does not mark the extent. A seal without a header waits for those drives, and for the sweep of
+those that have the block. The price is that such an extent waits for a dead node until the operator removes it.
+
+The order of a seal and a replacement then no longer matters while the former drive exists. The sealer's second read of the row remains for
+drives that fail during the survey.
+
+| Runs that logged an unrecoverable stripe | Before | After |
+| --- | --- | --- |
+| Seed 50306, 8 runs | 2 | 0 |
+| Seeds 60000 and 60902 of the variant, 8 runs each | 13 | 0 |
+| Other seeds of the variant | 2 of 95 | 1 of 554 |
+
+### The case that remains
+
+In that one schedule, seed 84600, a site and one more drive were destroyed while two stripes were in flight. One had reached 8 surviving drives of a
+site and needed 9. With the destroyed drive and one rollback, 10 slots of that site may have held it, which satisfies the durability rule. The
+drives therefore cannot show that it was unacknowledged, and the seal keeps it. Repair then marks the extent, and the scrubber logs it. No GET
+failed as corrupt, and the collector found no reference to a lost record and deleted the extents.
+
+Only the dead writer and the index know whether such a stripe was acknowledged. Ending the seal before it would save no bytes, and would hide
+a real loss when the faults exceed P1. So the report stays, and `tristore admin damaged` tells the two cases apart.
 
 ## Evidence
 

@@ -91,3 +91,22 @@ Each of three mutants failed all three default seeds: the index ignores the ETag
 offset below; a listing drops some common prefixes. The new requests found no defect in the server, in 410
 schedules at three commits. The three default schedules took 28 to 35 s of CPU with them and 23 to 29 s without, in three alternating
 runs on a busy machine.
+
+## Bucket deletion, part copies and full index drives
+
+| Addition | Design |
+| --- | --- |
+| Bucket deletion | `test/apimodel` creates, fills, empties, reads and deletes a bucket with one key. The bucket is one more register: absent, empty, or the key's ETag. A PUT that is acknowledged into a deleted bucket is then not linearizable. |
+| Its two-phase commit | Up to two splits put the key and the deletion's record in different ranges. One schedule in three crashes or pauses the deleter at one of its steps. |
+| `UploadPartCopy` | A random range of a model key becomes the only part of an upload. The completion is conditional, and names the ETag that the expected bytes have. |
+| Full index drives | In one schedule in five, a node, a site or all nodes have only their reserve left. On a third of those disks, writes then fail with `ENOSPC`. |
+
+The requests have their own random sources, and the faults are drawn last, so a seed keeps its earlier faults. Schedules that are checked
+against P4 get no new fault. `test/faults` sends the new requests too, but cannot fill an index drive.
+
+The third default seed found a defect at once. CreateBucket was refused because the name was in use, the bucket was deleted, and the gateway then
+found no owner and answered `BucketAlreadyExists`. It now tries again. A mutant that deletes a bucket although a range reported an object fails 13
+of seeds 1 to 19, and one that copies a part from the even offset below fails all of seeds 1 to 3.
+
+After the fix, seeds 70000 to 70599 pass at `54a529c`, as do 554 schedules of the variant that `sealing.md` describes. That file also traces the
+stripes that were logged as unrecoverable. The long mode now keeps the log of such a schedule.

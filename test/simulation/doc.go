@@ -3,7 +3,7 @@
 //
 // Each schedule sends S3 requests while faults are injected, ends the faults, and then requires:
 //  1. The recorded history satisfies P1 to P4, and every key reads back. The conditional writes,
-//     copies and range reads of package apimodel are linearizable.
+//     copies, range reads and bucket deletions of package apimodel are linearizable.
 //  2. Every range, and the control group, has nine confirmed, identical replicas, three in each site.
 //  3. Every extent has a three-site geometry, and every block of every slot verifies on its drive.
 //  4. No index entry dangles.

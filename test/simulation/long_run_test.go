@@ -19,7 +19,7 @@ var (
 	isLong          = flag.Bool("long", false, "run TestLongRun")
 	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
 	scheduleTimeout = flag.Duration("schedule-timeout", 2*time.Minute, "real time after which TestLongRun fails a schedule, with its goroutines' stacks")
-	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of failed schedules")
+	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of schedules that failed or reported an unrecoverable stripe")
 )
 
 // TestLongRun runs each schedule in its own process, so that a panic or a deadlock names its seed
@@ -31,6 +31,7 @@ func TestLongRun(t *testing.T) {
 	failurePattern := regexp.MustCompile(`(FAILURE|panic|fatal error|DATA RACE).*`)
 	pointPattern := regexp.MustCompile(`SIMULATION point (\S+)`)
 	errorPattern := regexp.MustCompile(`level=ERROR msg="([^"]*)"`)
+	unrecoverablePattern := regexp.MustCompile(`level=ERROR msg="[^"]*unrecoverable`)
 	var mutex sync.Mutex
 	var cpuTime time.Duration
 	failureCount, pointCounts, errorCounts := 0, make(map[string]int), make(map[string]int)
@@ -56,12 +57,17 @@ func TestLongRun(t *testing.T) {
 			for _, match := range errorPattern.FindAllSubmatch(output, -1) {
 				errorCounts[string(match[1])]++
 			}
+			logPath := filepath.Join(*outputDirectory, fmt.Sprintf("tristore-seed-%d.log", seed))
+			if err == nil && unrecoverablePattern.Match(output) {
+				// A stripe that was never acknowledged can be lost within P1 (journal/sealing.md).
+				t.Logf("passed seed %d, but a stripe was reported as unrecoverable: see %s", seed, logPath)
+				return os.WriteFile(logPath, output, 0o644)
+			}
 			if err == nil {
 				t.Logf("passed seed %d in %v", seed, time.Since(start).Round(time.Millisecond))
 				return nil
 			}
 			failureCount++
-			logPath := filepath.Join(*outputDirectory, fmt.Sprintf("tristore-seed-%d.log", seed))
 			t.Errorf("seed %d: %.300s", seed, failurePattern.Find(output))
 			return os.WriteFile(logPath, output, 0o644)
 		})
