@@ -18,6 +18,9 @@ const (
 	// therefore limited to one in readsPerWastedHedge reads, after a burst of maxWastedHedges.
 	readsPerWastedHedge = 50
 	maxWastedHedges     = 16
+	// A hedge asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
+	// the slowest of k drives, which is rarely faster than the late one.
+	sourcesPerSpareSource = 5
 )
 
 // hedgingPolicy decides when a read stops relying on a slow drive. Its updates may race; it is a heuristic.

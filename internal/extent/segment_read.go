@@ -43,6 +43,8 @@ type segmentRead struct {
 	failed     erasure.SlotSet
 	decoded    []*buffer.Buffer
 	isDegraded bool // A segment was requested from other slots than its own.
+	// spareSourceCount is the number of slots beyond k from which a decoding requests its blocks.
+	spareSourceCount int
 }
 
 // readSegments calls consume with windows that contain segments, which are in distinct slots. The
@@ -120,6 +122,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-timer.C:
 			if hasHedgeToken = hasHedgeToken || r.hedging.takeToken(); hasHedgeToken || delay >= maxHedgeDelay {
 				r.metrics.hedgedReads.Inc()
+				s.spareSourceCount = s.geometry.DataShards() / sourcesPerSpareSource
 				for _, outstanding := range s.fetches {
 					outstanding.isLate = true
 				}
@@ -195,7 +198,7 @@ func (s *segmentRead) resolveSegments() error {
 		s.reader.metrics.degradedReads.Inc()
 		return s.decodeSegments(toDecode, sources, succeeded)
 	}
-	if shortage := -s.geometry.Margin(succeeded | timely); shortage > 0 {
+	if shortage := s.spareSourceCount - s.geometry.Margin(succeeded|timely); shortage > 0 {
 		for _, slot := range s.chooseSources(s.geometry.Slots()&^(succeeded|timely|late|s.failed), shortage) {
 			s.startFetch(segment{slot, columns})
 		}
