@@ -213,6 +213,19 @@ func TestSlowDriveIsHedged(t *testing.T) {
 	})
 }
 
+func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(100)[0]
+		reader := f.startReader(ReaderConfig{})
+		for _, node := range []int{0, 3} { // Both are in the reader's site, whose slots a hedge asks first.
+			f.Nodes[node].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
+		}
+		for range maxWastedHedges {
+			f.requireReadableWithin(reader, record, 60*time.Millisecond)
+		}
+	})
+}
+
 func TestFastestRemoteReadShowsTheDistanceBetweenSites(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record, reader := f.writeSealedRecords(300_000)[0], f.startReader(ReaderConfig{})
