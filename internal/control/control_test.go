@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 func TestNewClusterFormsAndServesBuckets(t *testing.T) {
@@ -311,5 +313,35 @@ func TestNodeCannotChangeItsSite(t *testing.T) {
 		c.nodes[12].description.Site = 0
 		c.start(12)
 		c.waitUntil("the refusal", func() bool { return errors.Is(c.nodes[12].HeartbeatError(), ErrInvalidRequest) })
+	})
+}
+
+func TestDivergedControlReplicaIsReplacedWithinAuditPeriod(t *testing.T) {
+	configure := func(settings *clusterpb.Settings) { settings.AuditPeriodMs = time.Minute.Milliseconds() }
+	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+		nodeID, strayKey := c.nodes[1].Map().Header.ControlNodes[4], []byte("d")
+		node := c.nodes[nodeID]
+		findStrayRow := func() (hasReplica, found bool) {
+			view, err := node.server.Host().ReadLocal(controlGroupID)
+			if err != nil {
+				return false, false
+			}
+			defer view.Close()
+			_, found, err = view.Get(strayKey)
+			c.check(err)
+			return true, found
+		}
+		c.stop(nodeID)
+		options := replication.MakeDatabaseOptions(replication.Config{FS: node.disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+		database, err := pebble.Open("/data/control/database", options)
+		c.check(err)
+		c.check(errors.Join(database.Set(strayKey, nil, pebble.Sync), database.Close()))
+		c.start(nodeID)
+		storeID := node.server.Host().StoreID()
+		c.waitUntil("the stray row", func() bool { _, found := findStrayRow(); return found })
+		c.waitUntil("the replacement of the rows", func() bool { hasReplica, found := findStrayRow(); return hasReplica && !found })
+		if node.server.Host().StoreID() != storeID {
+			t.Error("the store has a new identity, expected a snapshot into the same store")
+		}
 	})
 }
