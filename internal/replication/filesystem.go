@@ -6,15 +6,18 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 const (
 	// markerPrefix begins the names of the files in which Pebble records its current MANIFEST and format.
 	markerPrefix = "marker."
 	// optionsPrefix begins the name of the file in which Pebble records the options of its last start.
-	optionsPrefix = "OPTIONS-"
+	optionsPrefix  = "OPTIONS-"
+	manifestPrefix = "MANIFEST-"
 )
 
 // failStopFS reports the first I/O error to the store, and from then on discards every mutation
@@ -23,7 +26,8 @@ const (
 // failed sync is never retried. Callers check the store's failure after every commit.
 type failStopFS struct {
 	vfs.FS
-	failure *failureLatch
+	failure     *failureLatch
+	syncMarkers syncMarkers
 }
 
 // mutate runs operation unless the store has failed.
@@ -48,7 +52,15 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 			return nil, err
 		}
 	}
-	return &failStopFile{File: file, fs: fs, name: name}, nil
+	opened := &failStopFile{File: file, fs: fs, name: name, isManifest: strings.HasPrefix(fs.PathBase(name), manifestPrefix)}
+	if _, _, isWAL := wal.ParseLogFilename(fs.PathBase(name)); isWAL {
+		fs.mutate("mark the WAL before", name, func() error { return fs.syncMarkers.markPreviousWAL(fs.FS, opened) })
+	}
+	return opened, nil
+}
+
+func (fs *failStopFS) removeSyncMarker(name string) {
+	fs.mutate("remove the sync marker of", name, func() error { return fs.syncMarkers.unmark(fs.FS, name) })
 }
 
 // newEmptyFile returns a file in memory.
@@ -70,6 +82,7 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.removeSyncMarker(oldName)
 	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
 }
 
@@ -108,6 +121,7 @@ func (fs *failStopFS) Link(oldName, newName string) error {
 }
 
 func (fs *failStopFS) Remove(name string) error {
+	fs.removeSyncMarker(name)
 	if fs.failure.get() != nil {
 		return nil
 	}
@@ -126,8 +140,11 @@ func syncDirectory(fs vfs.FS, path string) error {
 
 type failStopFile struct {
 	vfs.File
-	fs   *failStopFS
-	name string
+	fs         *failStopFS
+	name       string
+	isManifest bool
+	// Pebble writes a WAL or a MANIFEST from offset 0 without gaps, so for those these are file offsets.
+	writtenSize, syncedSize atomic.Int64
 }
 
 func (f *failStopFile) Write(data []byte) (int, error) {
@@ -135,6 +152,7 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 		_, err := f.File.Write(data)
 		return err
 	})
+	f.writtenSize.Add(int64(len(data)))
 	return len(data), nil
 }
 
@@ -150,13 +168,21 @@ func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 // while the store is nearly empty. See journal/code-review.md.
 func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
 
-func (f *failStopFile) Sync() error {
-	f.fs.mutate("sync", f.name, f.File.Sync)
-	return nil
-}
+func (f *failStopFile) Sync() error     { return f.runSync(f.File.Sync) }
+func (f *failStopFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
-func (f *failStopFile) SyncData() error {
-	f.fs.mutate("sync", f.name, f.File.SyncData)
+func (f *failStopFile) runSync(syncFile func() error) error {
+	f.fs.mutate("sync", f.name, func() error {
+		size := f.writtenSize.Load()
+		if err := syncFile(); err != nil {
+			return err
+		}
+		f.syncedSize.Store(size)
+		return nil
+	})
+	if f.isManifest {
+		f.fs.mutate("mark", f.name, func() error { return f.fs.syncMarkers.markManifest(f.fs.FS, f) })
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,8 +10,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // A MANIFEST consists of blocks of chunks (package record of Pebble). A chunk has a 4-byte checksum of
@@ -27,32 +29,59 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// checkManifest returns ErrCorrupt if the database in directory has a damaged MANIFEST. Pebble takes
-// every invalid chunk for an interrupted append: it drops the tables that the remaining edits added, and
-// replays the WAL on the older ones. The store would lack rows below its applied indexes, which Raft
-// cannot detect. See journal/store-recovery.md.
-func checkManifest(fs vfs.FS, directory string) error {
-	description, err := pebble.Peek(directory, fs)
-	if err != nil || !description.Exists {
-		return nil // pebble.Open creates the database, or reports the same error.
-	}
-	lock, err := pebble.LockDirectory(directory, fs)
+// manifestSummary describes the current MANIFEST. The zero value stands for none.
+type manifestSummary struct {
+	fileName string
+	// validSize is the offset of the first invalid chunk, at which Pebble stops reading.
+	validSize       int64
+	minUnflushedWAL wal.NumWAL
+}
+
+func (m manifestSummary) needsWAL(number wal.NumWAL) bool {
+	return m.fileName != "" && number >= m.minUnflushedWAL
+}
+
+// readManifest returns ErrCorrupt if the MANIFEST at path is damaged. Pebble takes every invalid chunk
+// for an interrupted append: it drops the tables that the remaining edits added, and replays the WAL on
+// the older ones.
+func readManifest(fs vfs.FS, path string) (manifestSummary, error) {
+	file, err := fs.Open(path)
 	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	file, err := fs.Open(description.ManifestFilename)
-	if err != nil {
-		return err
+		return manifestSummary{}, err
 	}
 	manifest, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
+	// A killed process can leave its last edit unsynced, and Pebble deletes the WALs that the edit flushed.
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return manifestSummary{}, err
 	}
-	if offset, found := findDamagedChunk(manifest); found {
-		return fmt.Errorf("%w: %s has a wrong checksum at offset %d", ErrCorrupt, description.ManifestFilename, offset)
+	offset, found := findDamagedChunk(manifest)
+	if found {
+		return manifestSummary{}, fmt.Errorf("%w: %s has a wrong checksum at offset %d", ErrCorrupt, path, offset)
 	}
-	return nil
+	return manifestSummary{fileName: fs.PathBase(path), validSize: int64(offset), minUnflushedWAL: findMinUnflushedWAL(manifest)}, nil
+}
+
+// findMinUnflushedWAL returns the number from which Pebble replays WALs. An edit that sets it has it as
+// its first field, or after the comparer's name (VersionEdit.Encode, which Pebble does not export).
+func findMinUnflushedWAL(manifest []byte) (number wal.NumWAL) {
+	const tagComparer, tagMinUnflushedWAL = 1, 2
+	for edits := record.NewReader(bytes.NewReader(manifest), 0); ; {
+		var edit []byte
+		reader, err := edits.Next()
+		if err == nil {
+			edit, err = io.ReadAll(reader)
+		}
+		if err != nil { // The end of the file, or an interrupted append.
+			return number
+		}
+		if fields, found := bytes.CutPrefix(edit, []byte{tagComparer}); found {
+			_, edit, _ = cutField(fields) // Pebble rejects a malformed edit.
+		}
+		if fields, found := bytes.CutPrefix(edit, []byte{tagMinUnflushedWAL}); found {
+			value, _ := binary.Uvarint(fields)
+			number = wal.NumWAL(value)
+		}
+	}
 }
 
 // findDamagedChunk returns the first invalid chunk, unless an interrupted append explains it.

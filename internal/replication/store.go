@@ -74,7 +74,7 @@ func openDatabase(config *Config) (*store, error) {
 	s := &store{config: config, failure: newFailureLatch(), filters: filterBudget{cacheBytes: config.CacheBytes}}
 	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
 	s.options = s.makeOptions()
-	err := checkManifest(config.FS, s.joinPath(databaseDirectory))
+	err := checkDatabaseFiles(config.FS, s.joinPath(databaseDirectory))
 	if err == nil {
 		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
 	}
@@ -94,6 +94,27 @@ func openDatabase(config *Config) (*store, error) {
 	s.hasQuarantine = err == nil
 	s.checkDrive()
 	return s, nil
+}
+
+// checkDatabaseFiles returns ErrCorrupt for damage that pebble.Open accepts. The store would then lack
+// rows below its applied indexes, which Raft cannot detect. See journal/store-recovery.md.
+func checkDatabaseFiles(fs vfs.FS, directory string) error {
+	description, err := pebble.Peek(directory, fs)
+	if err != nil {
+		return nil // pebble.Open creates the directory, or reports the same error.
+	}
+	lock, err := pebble.LockDirectory(directory, fs)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var manifest manifestSummary
+	if description.Exists {
+		if manifest, err = readManifest(fs, description.ManifestFilename); err != nil {
+			return err
+		}
+	}
+	return checkSyncMarkers(fs, directory, manifest)
 }
 
 // isDamage reports whether an error of pebble.Open shows a damaged or missing file. It lists the

@@ -57,7 +57,7 @@ func (i *storeImage) readFile(part string) (path string, contents []byte) {
 	names, err := i.disk.List("/store/database")
 	i.requireNoError(err)
 	path = "/store/database/" + slices.Max(slices.DeleteFunc(names, func(name string) bool {
-		return !strings.Contains(name, part) || strings.HasPrefix(name, markerPrefix)
+		return !strings.Contains(name, part) || strings.HasPrefix(name, markerPrefix) || strings.HasPrefix(name, syncMarkerPrefix)
 	}))
 	file, err := i.disk.Open(path)
 	i.requireNoError(err)

@@ -1,0 +1,280 @@
+package replication
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var crashSeedCount = flag.Int("crash.seed-count", 3, "number of seeds of TestCrashedStoreIsNeverTakenForCorrupt")
+
+const testDatabasePath = "/store/" + databaseDirectory
+
+// A writeMethod is one of the ways in which a row reaches Pebble.
+type writeMethod int
+
+const (
+	writeUnsynced writeMethod = iota
+	writeSynced
+	writeLargeBatch // Bypasses the memtable.
+	ingestDirectly
+	ingestOverMemTable // Pebble logs it in a WAL of its own.
+	writeMethodCount
+)
+
+func makeRowKey(index int) []byte { return fmt.Appendf(nil, "z%06d", index) }
+
+// writeRow writes the row with index, and overwrites a shared row so that compactions have work.
+func writeRow(opened *store, index int, method writeMethod) error {
+	sharedKey, key := []byte("y"), makeRowKey(index)
+	if method == ingestDirectly || method == ingestOverMemTable {
+		tables := &tableReplacer{store: opened, sessionID: uint64(index)}
+		defer tables.discard()
+		if method == ingestOverMemTable {
+			tables.beginSpan(makePrefixSpan(sharedKey))
+		}
+		tables.beginSpan(makePrefixSpan(key))
+		tables.Set(key, nil)
+		return tables.commitReplacement()
+	}
+	valueSize := map[writeMethod]int{writeUnsynced: 10_000, writeSynced: 500, writeLargeBatch: 150_000}[method]
+	batch := newBatch(opened.database, nil)
+	batch.Set(key, nil)
+	batch.Set(sharedKey, slices.Repeat([]byte{1}, valueSize))
+	return opened.commit(batch, &pebble.WriteOptions{Sync: method != writeUnsynced})
+}
+
+// countRows fails if a row is missing before the last one.
+func countRows(opened *store) (rowCount int, err error) {
+	err = scanSpan(opened.newIterator, Span{Start: makeRowKey(0)}, func(key, _ []byte) error {
+		if expected := makeRowKey(rowCount); !slices.Equal(key, expected) {
+			return fmt.Errorf("found row %s, expected %s", key, expected)
+		}
+		rowCount++
+		return nil
+	})
+	return rowCount, err
+}
+
+// crashedDisk is what a crash leaves of a store that has acknowledged durableRowCount rows.
+type crashedDisk struct {
+	disk            *vfs.MemFS
+	durableRowCount int
+}
+
+// crashRecorder copies a disk as after a power loss before random operations, and fails the operation
+// after remainingOperationCount, which stops the store like a killed process.
+type crashRecorder struct {
+	vfs.FS
+	mutex                   sync.Mutex
+	random                  *rand.Rand
+	current                 crashedDisk
+	remainingOperationCount int
+	removedPaths            []string
+	crashes                 []crashedDisk
+}
+
+func (r *crashRecorder) recordOperation(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpLock {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.random.IntN(8) == 0 {
+		retainedPercent := []int{0, 30, 70, 100}[r.random.IntN(4)]
+		disk := r.current.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: retainedPercent, RNG: r.random})
+		for _, removedPath := range r.removedPaths { // CrashClone undoes every unsynced removal.
+			if r.random.IntN(100) < retainedPercent {
+				_ = disk.Remove(removedPath) // It is absent if the removal was synced.
+			}
+		}
+		r.crashes = append(r.crashes, crashedDisk{disk, r.current.durableRowCount})
+	}
+	if operation.Kind == errorfs.OpRemove {
+		r.removedPaths = append(r.removedPaths, operation.Path)
+	} else if r.remainingOperationCount--; r.remainingOperationCount <= 0 && operation.Kind == errorfs.OpFileSyncData {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// Link and ReuseForWrite exclude CrashClone, because those of MemFS take its read lock twice.
+func (r *crashRecorder) Link(oldName, newName string) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.FS.Link(oldName, newName)
+}
+
+func (r *crashRecorder) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.FS.ReuseForWrite(oldName, newName, category)
+}
+
+// runUntilFailure opens the store and writes rows until the injected error.
+func (r *crashRecorder) runUntilFailure(image *storeImage, random *rand.Rand) error {
+	opened, err := image.open(errorfs.Wrap(r, errorfs.InjectorFunc(r.recordOperation)))
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	for rowCount, err := countRows(opened); ; rowCount++ {
+		method := writeMethod(max(random.IntN(3*int(writeMethodCount))-2*int(writeMethodCount), random.IntN(2)))
+		if err = errors.Join(err, writeRow(opened, rowCount, method)); err != nil {
+			return errors.Join(err, opened.failure.get())
+		}
+		if method != writeUnsynced {
+			r.mutex.Lock()
+			r.current.durableRowCount = rowCount + 1
+			r.mutex.Unlock()
+		}
+	}
+}
+
+// Each start continues from a crash of the previous one, so crashes also interrupt recoveries. A seed
+// fixes the random choices but not the goroutine schedule.
+func TestCrashedStoreIsNeverTakenForCorrupt(t *testing.T) {
+	const startCount = 8
+	for seed := range uint64(*crashSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			image, random := newStoreImage(t), rand.New(rand.NewPCG(seed, 0))
+			current, crashCount := crashedDisk{disk: image.disk}, 0
+			for start := range uint64(startCount) {
+				recorder := &crashRecorder{
+					FS: current.disk, current: current, random: rand.New(rand.NewPCG(seed, start+1)),
+					remainingOperationCount: random.IntN([]int{40, 1000}[random.IntN(2)]),
+				}
+				if err := recorder.runUntilFailure(image, random); !errors.Is(err, syscall.EIO) {
+					t.Fatalf("start %d: error %v, expected EIO", start, err)
+				}
+				for _, crash := range recorder.crashes {
+					opened, err := image.open(crash.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
+					image.requireNoError(err)
+					rowCount, err := countRows(opened)
+					if err = errors.Join(err, opened.close()); err != nil || opened.id != image.storeID || rowCount < crash.durableRowCount {
+						t.Fatalf("start %d: store %x has %d rows and error %v, expected store %x with at least %d rows",
+							start, opened.id, rowCount, err, image.storeID, crash.durableRowCount)
+					}
+				}
+				crashCount += len(recorder.crashes)
+				if current = recorder.current; len(recorder.crashes) > 0 && random.IntN(2) == 0 {
+					current = recorder.crashes[random.IntN(len(recorder.crashes))]
+				}
+			}
+			t.Logf("opened %d crashed disks", crashCount)
+		})
+	}
+}
+
+// recordHistory writes rows in every way, and ends with two closed WALs whose flush has not begun. If
+// needsRecycling, they reuse the files of earlier WALs.
+func (i *storeImage) recordHistory(needsRecycling bool) {
+	var flushMutex sync.RWMutex
+	opened, err := i.open(errorfs.Wrap(i.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && path.Dir(operation.Path) == testDatabasePath && path.Ext(operation.Path) == ".sst" {
+			flushMutex.RLock()
+			defer flushMutex.RUnlock()
+		}
+		return nil
+	})))
+	i.requireNoError(err)
+	rowCount := 0
+	writeRows := func(methods ...writeMethod) {
+		for _, method := range methods {
+			i.requireNoError(writeRow(opened, rowCount, method))
+			rowCount++
+		}
+	}
+	if needsRecycling {
+		writeRows(writeSynced, writeLargeBatch, writeSynced, ingestOverMemTable, writeSynced, writeSynced, writeSynced)
+		i.requireNoError(opened.database.Flush())
+	}
+	writeRows(ingestDirectly)
+	flushMutex.Lock()
+	for range 2 {
+		writeRows(writeSynced, writeSynced)
+		_, err := opened.database.AsyncFlush()
+		i.requireNoError(err)
+	}
+	writeRows(writeSynced)
+	i.disk = i.disk.CrashClone(vfs.CrashCloneCfg{})
+	flushMutex.Unlock()
+	i.requireNoError(opened.close())
+}
+
+func (i *storeImage) listFiles(pattern string) []string {
+	names, err := i.disk.List(testDatabasePath)
+	i.requireNoError(err)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
+}
+
+func (i *storeImage) requireNoMissingRow(description string, disk vfs.FS) {
+	opened, err := i.open(disk)
+	i.requireNoError(err)
+	if _, err := countRows(opened); err != nil {
+		i.t.Errorf("%s: %v", description, err)
+	}
+	i.requireNoError(opened.close())
+}
+
+func TestStoreThatLostSyncedDataHasNoMissingRow(t *testing.T) {
+	for _, needsRecycling := range []bool{false, true} {
+		image := newStoreImage(t)
+		image.recordHistory(needsRecycling)
+		manifests, logs := image.listFiles("MANIFEST-*"), image.listFiles("*.log")
+		for _, name := range slices.Concat(manifests[len(manifests)-1:], logs[len(logs)-3:len(logs)-1]) {
+			t.Run(fmt.Sprintf("recycling=%t/%s", needsRecycling, name), func(t *testing.T) {
+				image.t = t
+				filePath, contents := image.readFile(name)
+				_, oldestWAL := image.readFile(logs[0]) // Stands for the earlier contents of a recycled file.
+				step := 1
+				if path.Ext(name) == ".log" {
+					step = 97
+				}
+				for length := 0; length < min(len(contents), 2048); length += step {
+					zeroed := append(slices.Clone(contents[:length]), make([]byte, len(contents)-length)...)
+					image.requireNoMissingRow(fmt.Sprint("truncated to ", length), image.cloneWithFile(filePath, contents[:length]))
+					stale := append(slices.Clone(contents[:length]), oldestWAL[min(length, len(oldestWAL)):]...)
+					image.requireNoMissingRow(fmt.Sprint("stale from ", length), image.cloneWithFile(filePath, stale))
+					image.requireNoMissingRow(fmt.Sprint("zeroed from ", length), image.cloneWithFile(filePath, zeroed))
+				}
+				disk := image.cloneWithFile(filePath, nil)
+				image.requireNoError(disk.Remove(filePath))
+				image.requireNoMissingRow("removed", disk)
+			})
+		}
+	}
+}
+
+// A release without sync markers ignores them, and can leave those of files that it has deleted.
+func TestStoreIgnoresAndRemovesMarkersOfObsoleteFiles(t *testing.T) {
+	image := newStoreImage(t)
+	for _, fileName := range []string{"MANIFEST-000001", "MANIFEST-999999", "000002.log"} {
+		image.disk = image.cloneWithFile(path.Join(testDatabasePath, makeSyncMarkerName(fileName, 1<<20)), nil).(*vfs.MemFS)
+		image.requireNoError(syncDirectory(image.disk, testDatabasePath))
+	}
+	opened, err := image.open(image.disk)
+	image.requireNoError(err)
+	for index := range 100 {
+		image.requireNoError(writeRow(opened, index, writeSynced), opened.database.Flush())
+	}
+	image.requireNoError(opened.close())
+	markers := image.listFiles(syncMarkerPrefix + "*")
+	hasStaleMarker := slices.ContainsFunc(markers, func(name string) bool { return strings.HasSuffix(name, fmt.Sprint(".", 1<<20)) })
+	if opened.id != image.storeID || hasStaleMarker || len(markers) > len(image.listFiles("*.log"))+len(image.listFiles("MANIFEST-*")) {
+		t.Errorf("store %x has markers %q, expected store %x with at most one for each file", opened.id, markers, image.storeID)
+	}
+}
