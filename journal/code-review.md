@@ -101,7 +101,7 @@ Design:
 
 Left as it is:
 
-- Control replicas are never compared, unlike those of the index. The simulation does compare them.
+- Control replicas were never compared, unlike those of the index. [Since fixed](store-recovery.md#control-replicas).
 - The control server reopens its store in a loop of its own, beside the node's supervisor, which does that for the index. The metrics
   defect came from this duplication.
 - `NodeStatus.silence_ms` is sent and never read.

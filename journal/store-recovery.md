@@ -34,14 +34,63 @@ overwritten value. Only the consistency check, once per audit period, would have
 | A row in each WAL that names the previous WAL | Exact, but a change of the disk format. |
 | **An invalid chunk that an interrupted append cannot explain** | An append leaves a prefix, possibly with zeroed sectors. The check reads the file once before `Open`. |
 
-Not detected at the start: a MANIFEST whose synced end is truncated or zeroed, and a missing WAL that has a successor. They leave the
-same gap until the consistency check. The row in each WAL would cover both.
+A MANIFEST whose synced end is truncated or zeroed, and a missing WAL that has a successor, leave the same gap. See
+[Lost synced data](#lost-synced-data).
 
 **OPTIONS.** It has no checksum, and `Open` failed for good at 47 of 2,938 offsets, in the names of the comparer and the merger and
 in the WAL directory. Those never change, and the MANIFEST has the comparer's name too, so the file now reads as empty.
 
 Wrong guess: that damage in a table's properties block, which Pebble reads without its corruption callback, would fail the store
 at every start without moving it aside. Opening the table reads that block first, with the callback. All 1,879 offsets of two tables recovered.
+
+## Lost synced data
+
+A MANIFEST without its end looks like one whose append was interrupted, and Pebble notices neither a missing WAL nor one that ends
+at a record boundary. It replays the later WALs, so rows are missing below the applied indexes. A false positive is worse than the
+defect, because after a power loss of all sites every store opens at once. The first three options were rejected from Pebble's
+source, without a prototype.
+
+| Option | Verdict |
+| --- | --- |
+| A gap in the sequence numbers | Inexact both ways. An edit's `LastSeqNum` is an upper bound that includes unflushed WALs, so it can hide the loss of one. A direct ingestion takes its numbers before its edit is written while later batches reach the WAL, so an interrupted ingestion and a lost one leave the same gap. |
+| A counter or a chain of rows in each batch | The log writer, the apply workers and the event loop commit concurrently. It needs a lock around their commits, and more keys in each batch. |
+| A row in each WAL that names the previous WAL | Pebble rotates inside a commit and has no hook there. The earlier verdict "exact" was also wrong: it misses a direct ingestion, which is only in the MANIFEST. |
+| **An empty file whose name has the synced size** | It is created after the sync, so a crash can only lose it or leave an older one. It is directory metadata, so it does not share the fate of file data, and a journaling filesystem orders it before the deletion of a flushed WAL. |
+
+A WAL's marker shares the directory sync of Pebble's rotation. A MANIFEST's costs a rename and a directory sync for each flush,
+compaction and ingestion. Whether a WAL is still needed is read from the MANIFEST, so the removal of a marker needs no order. The start
+also syncs the MANIFEST: a killed process can leave an unsynced edit, whose WALs Pebble would then delete.
+
+| Test | Result |
+| --- | --- |
+| The MANIFEST and two older WALs truncated, zeroed, with stale contents, or removed | 189 variants opened with a row missing without the size comparison, and none with it. |
+| 300 seeds of 8 starts, with power losses and kills before random file operations of commits, rotations, flushes, compactions, both kinds of ingestion and recoveries | All 44,654 disks opened with their identity and acknowledged rows. |
+| The same, with the marker written before the sync, or with the markers of flushed WALs checked | The first seed fails. |
+
+`BenchmarkPropose/groups=18/rate=80000`, 400,000 commands, nine stores on one ext4 disk and 22 cores, in alternating runs:
+
+| | CPU per command, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Before | 126.6, 129.1, 125.2, 132.0 | 42.9, 43.0, 43.2, 43.7 | 68.0, 76.4, 79.5, 75.0 |
+| With markers | 124.2, 129.4, 130.4, 135.5 | 42.3, 43.3, 44.0, 42.6 | 73.0, 68.8, 80.8, 63.7 |
+
+Not detected: a loss that includes the marker, and a loss in the newest WAL before a direct ingestion, which survives in the MANIFEST.
+A rotation before each ingestion would cover the second, but adds a small flush to every large snapshot.
+
+**Open defect: a failed store can hang.** The crash test first emulated a kill with an I/O error, and 4 of 200 seeds never ended
+(2 of 80 without the markers). A failed store discards new tables and links. The flush of a flushable ingestion reads tables, so it
+fails and repeats forever, and the next `Ingest` waits for it. The host waits for that call before it closes the store, so the store is not
+reopened. It acknowledges nothing. `Open` waits for the same flush. The crash test now copies the disk for a kill, and does not
+cover this. Keeping the discarded tables in memory would end the loop after a write error, but not after a read error.
+`DisableIngestAsFlushable` would end both, but blocks all commits during the flush before an ingestion.
+
+`CrashClone` of Pebble's `MemFS` can deadlock with its `Link` and `ReuseForWrite`, which take a read lock twice, and it undoes every
+unsynced removal. The crash test excludes the first and applies removals at random.
+
+## Control replicas
+
+The index's schedule of consistency checks moved into the replication package, and the control leader runs it too. A stray row in
+one control store stayed for good, and is now gone within one audit period.
 
 ## Background errors
 

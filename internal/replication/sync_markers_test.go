@@ -4,12 +4,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -73,16 +73,15 @@ type crashedDisk struct {
 	durableRowCount int
 }
 
-// crashRecorder copies a disk as after a power loss before random operations, and fails the operation
-// after remainingOperationCount, which stops the store like a killed process.
+// crashRecorder copies a disk before random operations, as a power loss or a killed process would leave it.
 type crashRecorder struct {
 	vfs.FS
-	mutex                   sync.Mutex
-	random                  *rand.Rand
-	current                 crashedDisk
-	remainingOperationCount int
-	removedPaths            []string
-	crashes                 []crashedDisk
+	t            *testing.T
+	mutex        sync.Mutex
+	random       *rand.Rand
+	current      crashedDisk
+	removedPaths []string
+	crashes      []crashedDisk
 }
 
 func (r *crashRecorder) recordOperation(operation errorfs.Op) error {
@@ -91,22 +90,57 @@ func (r *crashRecorder) recordOperation(operation errorfs.Op) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.random.IntN(8) == 0 {
-		retainedPercent := []int{0, 30, 70, 100}[r.random.IntN(4)]
-		disk := r.current.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: retainedPercent, RNG: r.random})
-		for _, removedPath := range r.removedPaths { // CrashClone undoes every unsynced removal.
-			if r.random.IntN(100) < retainedPercent {
-				_ = disk.Remove(removedPath) // It is absent if the removal was synced.
-			}
-		}
-		r.crashes = append(r.crashes, crashedDisk{disk, r.current.durableRowCount})
+	switch r.random.IntN(24) {
+	case 0, 1:
+		r.crashes = append(r.crashes, crashedDisk{r.copyAfterPowerLoss(), r.current.durableRowCount})
+	case 2:
+		r.crashes = append(r.crashes, crashedDisk{r.copyAfterKill(), r.current.durableRowCount})
 	}
 	if operation.Kind == errorfs.OpRemove {
 		r.removedPaths = append(r.removedPaths, operation.Path)
-	} else if r.remainingOperationCount--; r.remainingOperationCount <= 0 && operation.Kind == errorfs.OpFileSyncData {
-		return syscall.EIO
 	}
 	return nil
+}
+
+func (r *crashRecorder) copyAfterPowerLoss() *vfs.MemFS {
+	retainedPercent := []int{0, 30, 70, 100}[r.random.IntN(4)]
+	disk := r.current.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: retainedPercent, RNG: r.random})
+	for _, removedPath := range r.removedPaths { // CrashClone undoes every unsynced removal.
+		if r.random.IntN(100) < retainedPercent {
+			_ = disk.Remove(removedPath) // It is absent if the removal was synced.
+		}
+	}
+	return disk
+}
+
+// copyAfterKill keeps every write, and leaves unsynced the directory and the appends to its synced
+// entries, so that a later power loss can still undo them.
+func (r *crashRecorder) copyAfterKill() *vfs.MemFS {
+	disk := r.current.disk.CrashClone(vfs.CrashCloneCfg{})
+	syncedNames, syncedErr := disk.List(testDatabasePath)
+	names, err := r.List(testDatabasePath)
+	errs := []error{syncedErr, err}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(syncedNames, names)))) {
+		filePath := path.Join(testDatabasePath, name)
+		source, err := r.Open(filePath)
+		if err != nil {
+			_ = disk.Remove(filePath) // It is absent if its creation was unsynced.
+			continue
+		}
+		contents, readErr := io.ReadAll(source)
+		file, err := disk.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			if _, err = file.WriteAt(contents, 0); !slices.Contains(syncedNames, name) {
+				errs = append(errs, file.Sync())
+			}
+			errs = append(errs, file.Close())
+		}
+		errs = append(errs, readErr, err, source.Close())
+	}
+	if err := errors.Join(errs...); err != nil {
+		r.t.Error(err)
+	}
+	return disk
 }
 
 // Link and ReuseForWrite exclude CrashClone, because those of MemFS take its read lock twice.
@@ -122,24 +156,25 @@ func (r *crashRecorder) ReuseForWrite(oldName, newName string, category vfs.Disk
 	return r.FS.ReuseForWrite(oldName, newName, category)
 }
 
-// runUntilFailure opens the store and writes rows until the injected error.
-func (r *crashRecorder) runUntilFailure(image *storeImage, random *rand.Rand) error {
+// runStore opens the store, writes newRowCount rows and closes it.
+func (r *crashRecorder) runStore(image *storeImage, random *rand.Rand, newRowCount int) {
 	opened, err := image.open(errorfs.Wrap(r, errorfs.InjectorFunc(r.recordOperation)))
-	if err != nil {
-		return err
-	}
-	defer opened.close()
-	for rowCount, err := countRows(opened); ; rowCount++ {
-		method := writeMethod(max(random.IntN(3*int(writeMethodCount))-2*int(writeMethodCount), random.IntN(2)))
-		if err = errors.Join(err, writeRow(opened, rowCount, method)); err != nil {
-			return errors.Join(err, opened.failure.get())
+	image.requireNoError(err)
+	rowCount, err := countRows(opened)
+	image.requireNoError(err)
+	for index := rowCount; index < rowCount+newRowCount; index++ {
+		method := writeMethod(random.IntN(int(writeMethodCount)))
+		if random.IntN(3) > 0 {
+			method = []writeMethod{writeUnsynced, writeSynced}[random.IntN(2)]
 		}
+		image.requireNoError(writeRow(opened, index, method))
 		if method != writeUnsynced {
 			r.mutex.Lock()
-			r.current.durableRowCount = rowCount + 1
+			r.current.durableRowCount = index + 1
 			r.mutex.Unlock()
 		}
 	}
+	image.requireNoError(opened.close())
 }
 
 // Each start continues from a crash of the previous one, so crashes also interrupt recoveries. A seed
@@ -152,13 +187,8 @@ func TestCrashedStoreIsNeverTakenForCorrupt(t *testing.T) {
 			image, random := newStoreImage(t), rand.New(rand.NewPCG(seed, 0))
 			current, crashCount := crashedDisk{disk: image.disk}, 0
 			for start := range uint64(startCount) {
-				recorder := &crashRecorder{
-					FS: current.disk, current: current, random: rand.New(rand.NewPCG(seed, start+1)),
-					remainingOperationCount: random.IntN([]int{40, 1000}[random.IntN(2)]),
-				}
-				if err := recorder.runUntilFailure(image, random); !errors.Is(err, syscall.EIO) {
-					t.Fatalf("start %d: error %v, expected EIO", start, err)
-				}
+				recorder := &crashRecorder{FS: current.disk, t: t, current: current, random: rand.New(rand.NewPCG(seed, start+1))}
+				recorder.runStore(image, random, random.IntN(2)*random.IntN(80))
 				for _, crash := range recorder.crashes {
 					opened, err := image.open(crash.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
 					image.requireNoError(err)
@@ -169,7 +199,7 @@ func TestCrashedStoreIsNeverTakenForCorrupt(t *testing.T) {
 					}
 				}
 				crashCount += len(recorder.crashes)
-				if current = recorder.current; len(recorder.crashes) > 0 && random.IntN(2) == 0 {
+				if current = recorder.current; len(recorder.crashes) > 0 {
 					current = recorder.crashes[random.IntN(len(recorder.crashes))]
 				}
 			}
