@@ -68,6 +68,28 @@ two dead machines in one site still block the group.
 The smallest stripe matters at low load. One preload wrote about 930 MB of 16 KB objects, slowly and
 through 24 gateways, and with 18+18 it occupied 7.5 GB. Wide codes need gateways that fill their stripes.
 
+## The main job at each width
+
+`tristore dev --nodes-per-site 12 --site-rtt 20ms --range-write-limit 4000 --set group_width=W` at `bee39df`, on one 32-core
+virtual machine with one disk. `tristore bench --warm-up 2s --rate RATE:3s` uses 12 of the 36 gateways. Hard-disk speed is 10 ms a seek
+and 150 MB/s on every drive. Cells are the median and range of three alternating runs, with latencies in ms. No request failed.
+
+| Drives | Code | PUT p50 | PUT p99 | GET p99 | Server cores | Objective met | Shard bytes per payload byte |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Fast, 2,000 PUT/s | 6+6 | 119 (95–3,047) | 174 (137–4,915) | 64 (58–3,899) | 12.0 | 2 of 3 | 2.02 |
+| Fast, 2,000 PUT/s | 12+12 | 133 (117–239) | 215 (169–430) | 60 (58–145) | 10.9 | 2 of 3 | 2.04 |
+| Fast, 2,000 PUT/s | 18+18 | 149 (141–438) | 235 (235–679) | 61 (60–206) | 12.8 | 2 of 3 | 2.08 (2.07–2.08) |
+| Hard-disk speed, 1,000 PUT/s | 6+6 | 111 (107–111) | 161 (157–165) | 66 (65–68) | 7.8 | 3 of 3 | 2.04 |
+| Hard-disk speed, 1,000 PUT/s | 12+12 | 133 (125–161) | 247 (194–446) | 103 (84–111) | 9.0 | 2 of 3 | 2.07 (2.07–2.08) |
+| Hard-disk speed, 1,000 PUT/s | 18+18 | 239 (219–251) | 339 (323–614) | 117 (113–125) | 12.4 | 0 of 3 | 2.10 (2.09–2.11) |
+
+The host delayed the virtual CPUs by 860, 533 and 7 s in the three rounds of about 170 s. The first round is the upper end of every
+latency range on fast drives, and its 3 s for 6+6 says nothing about the code. In the third round, PUT p50 / p99 on fast drives was 95 / 137,
+117 / 169 and 149 / 235 ms, with 9.3, 10.2 and 12.6 cores.
+
+So 18+18 costs a third more CPU in that round, and on hard disks twice the PUT latency of 6+6, which misses the objective in every run. Each
+stripe needs three times as many syncs, and here all of them reach one disk. The widths were not compared on separate machines in these runs.
+
 ## Decision
 
 The default follows the cluster: 6+6 below 48 drives per site, 12+12 below 120, and 18+18 above. A small

@@ -100,11 +100,37 @@ queue. With drives of 10 MB/s and twice their capacity offered for 30 s, the med
 exceeded the client's timeout of 10 s, and the successful ones carried 91% of the peak (one run). Refusing requests once the
 queue holds two seconds of work would bound that. It was not built, because it must not refuse the backlog of a failover.
 
+With drives of 40 MB/s, the median latency was 3.9 to 5.8 s at `bd0d7e1`, and 7.8 to 10.6 s at `bee39df` on another host. To look for a
+regression, I alternated the two servers on one machine with 22 cores and the same client. The difference is smaller there, but the
+newer one refused fewer requests in one pair, and two runs cannot exclude a regression.
+
+| | `bd0d7e1` | `e6a1242` |
+| --- | --- | --- |
+| p50, s | 5.0; 3.0 | 4.5; 5.6 |
+| Send delay in the client, p99, s | 3.5; 1.6 | 3.1; 4.4 |
+| Refused, % | 28; 39 | 32; 20 |
+| Goodput, % of the peak | 96; 98 | 86; 100 |
+
 ## Short steps overstate the gains
 
-The tables above have a warm-up and reached 6,500 to 8,600 photo PUT/s. The final comparison, on another host
+The tables above have a warm-up and reached 6,500 to 8,600 photo PUT/s. The comparison at `3a500ff`, on another host
 and without a warm-up, gave 4,919 against 3,782 for `v0.1.0`, and 6,186 against 4,617 with one. It did not
 reproduce the gain for small requests: those were up to 23% slower than in `v0.1.0`, within overlapping ranges.
+
+At `52608be`, with a warm-up and more connections, photo PUT gave 5,529 (5,522–5,552) against 4,831 (4,658–6,085). The 6,085 came in the round
+in which plain appenders wrote 3,736 MB/s; before the runs of `52608be` they wrote 1,774 to 2,047. The disk's speed of the minute decides
+this case more than the version does. PUT 4 KiB was equal, and HEAD 44% faster. `docs/performance.md` has the table.
+
+## One PUT at a time
+
+It misses its target of twice the fastest peer. Two runs on 22 cores, p50 in ms:
+
+| Size | Disk | tmpfs |
+| --- | --- | --- |
+| 160 KB | 5.2; 4.7 | 2.6; 2.7 |
+| 4 KiB | 4.2; 3.8 | 2.3; 2.1 |
+
+The disk accounts for nearly half, and the object's size for a fifth. The rest was not profiled.
 
 ## What remains
 
