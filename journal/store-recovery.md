@@ -74,18 +74,56 @@ also syncs the MANIFEST: a killed process can leave an unsynced edit, whose WALs
 | Before | 126.6, 129.1, 125.2, 132.0 | 42.9, 43.0, 43.2, 43.7 | 68.0, 76.4, 79.5, 75.0 |
 | With markers | 124.2, 129.4, 130.4, 135.5 | 42.3, 43.3, 44.0, 42.6 | 73.0, 68.8, 80.8, 63.7 |
 
-Not detected: a loss that includes the marker, and a loss in the newest WAL before a direct ingestion, which survives in the MANIFEST.
-A rotation before each ingestion would cover the second, but adds a small flush to every large snapshot.
-
-**Open defect: a failed store can hang.** The crash test first emulated a kill with an I/O error, and 4 of 200 seeds never ended
-(2 of 80 without the markers). A failed store discards new tables and links. The flush of a flushable ingestion reads tables, so it
-fails and repeats forever, and the next `Ingest` waits for it. The host waits for that call before it closes the store, so the store is not
-reopened. It acknowledges nothing. `Open` waits for the same flush. The crash test now copies the disk for a kill, and does not
-cover this. Keeping the discarded tables in memory would end the loop after a write error, but not after a read error.
-`DisableIngestAsFlushable` would end both, but blocks all commits during the flush before an ingestion.
+Not detected: a loss that includes the marker. A loss in the newest WAL before an ingestion, which survives in the MANIFEST, also left
+a gap, until [each ingestion began with a flush](#a-failed-store-that-never-closed).
 
 `CrashClone` of Pebble's `MemFS` can deadlock with its `Link` and `ReuseForWrite`, which take a read lock twice, and it undoes every
 unsynced removal. The crash test excludes the first and applies removals at random.
+
+## A failed store that never closed
+
+The crash test first emulated a kill with an I/O error, and 4 of 200 seeds never ended (2 of 80 without the markers). A failed store
+discards new tables and links, so every job that reads tables fails, and Pebble repeats it forever. `Close` would end that, but the host
+first waits for its calls to return. Pebble makes a call wait for such a job in two cases:
+
+- An ingestion that overlaps a memtable is queued like one, and its flush reads tables to choose their level. A later ingestion, a
+  stalled commit and `Open` wait for that flush.
+- At `L0StopWritesThreshold`, commits wait for a compaction. This one was found in Pebble's source, and then reproduced.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the discarded tables in memory | It ends the loop after a write error, but not after a read error. |
+| Serve empty tables after the failure | A concurrent read could return a wrong answer. |
+| Abandon the database and its blocked goroutines | Each failure leaks the memtables and the block cache, and every commit needs a second goroutine. |
+| `DisableIngestAsFlushable` alone | All commits block during the flush before an ingestion. |
+| **The same, with a `Flush` before `Ingest`, and a level 0 stall outside Pebble** | Calls wait only for memtable flushes, which read nothing. The replica is frozen, so no new row overlaps its tables after the flush. |
+
+One store on tmpfs and 10 shared cores commits 100 rows of 200 bytes every 2 ms, and installs 20 snapshots of 8 MB in about 9 s, half of
+them over unflushed rows. Three alternating runs of a temporary test:
+
+| | Commit p99.9, ms | Slowest commit, ms | Install p50, ms | Flushes | Compacted, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.5, 1.9, 2.0 | 37, 35, 41 | 1.6, 1.6, 1.4 | 20 | 475, 484, 464 |
+| `DisableIngestAsFlushable` alone | 75, 65, 63 | 81, 76, 75 | 47, 37, 41 | 11 | 472, 491, 495 |
+| With the flush | 1.5, 1.3, 1.5 | 4.5, 1.7, 2.1 | 39, 38, 43 | 21 | 628, 572, 610 |
+
+The cost is one flush for each large snapshot, for which only that replica waits, and 27% more compaction at this rate of snapshots.
+
+Not fixed: `Open` still waits for the flush of a queued ingestion that it finds in a WAL. Only earlier releases write those, so it
+takes a failure or a damaged table in the first start after an upgrade. Pebble has no hook that ends that wait.
+
+The crash test injects `EIO` again, beside the kills, and now also into reads. That, and the review of the markers, found:
+
+| Finding | Fix |
+| --- | --- |
+| If the last directory listing of `Open` fails, `Open` returns while its compactions run, and they panic. | The error fails the store, and Pebble gets an empty list. |
+| Pebble panics if `fstat` of a recycled WAL fails. | The error fails the store, and Pebble gets size 0. |
+| An I/O error of `pebble.Peek` skipped the checks of the MANIFEST and the markers (found by reading). | It fails that start. |
+| `errorfs` does not wrap a recycled file, so the test never crashed or failed at a write or sync of a recycled WAL. | The test wraps it. |
+| The version of the test without `EIO` copied the disk for a power loss before 1 in 12 operations, and no longer 1 in 8. | 1 in 8 again. |
+
+With 300 seeds for each of four kinds of disk, all 439,840 copies opened with their identity and acknowledged rows. So did a store
+after one error, or lasting errors, at each operation of its start.
 
 ## Control replicas
 

@@ -53,7 +53,7 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 		}
 	}
 	opened := &failStopFile{File: file, fs: fs, name: name, isManifest: strings.HasPrefix(fs.PathBase(name), manifestPrefix)}
-	if _, _, isWAL := wal.ParseLogFilename(fs.PathBase(name)); isWAL {
+	if _, _, opened.isNewWAL = wal.ParseLogFilename(fs.PathBase(name)); opened.isNewWAL {
 		fs.mutate("mark the WAL before", name, func() error { return fs.syncMarkers.markPreviousWAL(fs.FS, opened) })
 	}
 	return opened, nil
@@ -107,6 +107,17 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return &failStopFile{File: file, fs: fs, name: name}, nil
 }
 
+// List fails the store on an error, and returns no names. pebble.Open would return that error while its
+// compactions run, and those then panic.
+func (fs *failStopFS) List(directory string) ([]string, error) {
+	names, err := fs.FS.List(directory)
+	if err != nil {
+		fs.failure.set(fmt.Errorf("list %s: %w", directory, err))
+		return nil, nil
+	}
+	return names, nil
+}
+
 func (fs *failStopFS) Rename(oldName, newName string) error {
 	fs.mutate("rename", oldName, func() error { return fs.FS.Rename(oldName, newName) })
 	return nil
@@ -143,6 +154,7 @@ type failStopFile struct {
 	fs         *failStopFS
 	name       string
 	isManifest bool
+	isNewWAL   bool
 	// Pebble writes a WAL or a MANIFEST from offset 0 without gaps, so for those these are file offsets.
 	writtenSize, syncedSize atomic.Int64
 }
@@ -162,6 +174,21 @@ func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 		f.fs.failure.set(fmt.Errorf("read %s at offset %d: %w", f.name, offset, err))
 	}
 	return count, err
+}
+
+// Stat turns an error of a recycled WAL, at which Pebble would panic, into a failure of the store.
+func (f *failStopFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	if err == nil || !f.isNewWAL {
+		return info, err
+	}
+	f.fs.failure.set(fmt.Errorf("stat %s: %w", f.name, err))
+	empty, err := newEmptyFile()
+	if err != nil {
+		return nil, err
+	}
+	defer empty.Close()
+	return empty.Stat()
 }
 
 // Preallocate does nothing. Pebble would reserve 110% of the largest memtable for every WAL file, also

@@ -19,7 +19,7 @@ func MakeDatabaseOptions(config Config) *pebble.Options {
 		MemTableSize:                config.MemTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       200,
+		L0StopWritesThreshold:       maxLevel0SublevelCount,
 		MaxOpenFiles:                computeMaxOpenTables(),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 
@@ -147,13 +146,10 @@ func (t *tableReplacer) closeWriter() {
 }
 
 func (t *tableReplacer) commitReplacement() error {
-	t.closeWriter()
-	// An ingestion bypasses the WAL. The sync keeps it from surviving a crash that loses earlier
-	// unsynced batches, such as the deletion of an overlapping replica.
-	if err := errors.Join(t.err, t.store.sync()); err != nil {
-		return err
+	if t.closeWriter(); t.err != nil {
+		return t.err
 	}
-	return errors.Join(t.store.database.Ingest(context.Background(), t.paths), t.store.failure.get())
+	return t.store.ingest(t.paths)
 }
 
 func (t *tableReplacer) discard() {

@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -42,6 +44,7 @@ type store struct {
 	hasQuarantine bool
 	isSpaceLow    atomic.Bool
 	filters       filterBudget
+	writeStall    writeStall
 }
 
 // openStore opens the database, and starts an empty one if it is corrupt.
@@ -87,7 +90,9 @@ func openDatabase(config *Config) (*store, error) {
 		}
 		return nil, err
 	}
-	if err := errors.Join(s.loadIdentity(), s.resetSnapshotDirectory(), s.failure.get()); err != nil {
+	err = errors.Join(s.loadIdentity(), s.resetSnapshotDirectory())
+	// The rows of a failed store are incomplete, so its failure overrides any verdict on them.
+	if err = cmp.Or(s.failure.get(), err); err != nil {
 		return nil, errors.Join(err, s.database.Close())
 	}
 	_, err = s.fs.Stat(s.joinPath(quarantineDirectory))
@@ -100,8 +105,11 @@ func openDatabase(config *Config) (*store, error) {
 // rows below its applied indexes, which Raft cannot detect. See journal/store-recovery.md.
 func checkDatabaseFiles(fs vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fs)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // pebble.Open creates the directory.
+	}
 	if err != nil {
-		return nil // pebble.Open creates the directory, or reports the same error.
+		return err
 	}
 	lock, err := pebble.LockDirectory(directory, fs)
 	if err != nil {
@@ -132,6 +140,10 @@ func (s *store) joinPath(elements ...string) string {
 func (s *store) makeOptions() *pebble.Options {
 	options := MakeDatabaseOptions(*s.config)
 	options.FS, options.Logger = s.fs, pebbleLogger{s.config.Logger, s.failure}
+	// A failed store cannot read its tables, so no call may wait inside Pebble for a job that reads them:
+	// a compaction, or the flush of a queued ingestion. See journal/store-recovery.md.
+	options.L0StopWritesThreshold = math.MaxInt32 // writeStall replaces it.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EventListener = &pebble.EventListener{
 		// Pebble repeats a failed flush or compaction at once, without a limit.
 		BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },
@@ -202,6 +214,7 @@ func (s *store) newIterator(span Span) (*pebble.Iterator, error) {
 
 // commit applies and releases batch. An error has failed the store.
 func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
+	s.writeStall.wait(s.failure)
 	if err := batch.commit(options); err != nil {
 		s.failure.set(fmt.Errorf("commit batch: %w", err))
 	}
@@ -211,6 +224,17 @@ func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
 // sync makes all committed batches durable.
 func (s *store) sync() error {
 	return errors.Join(s.database.LogData(nil, pebble.Sync), s.failure.get())
+}
+
+// ingest durably adds the table files at paths. An ingestion bypasses the WAL, so the flush keeps it from
+// outliving earlier batches, such as the deletion of an overlapping replica. Without it, Pebble would
+// also block all commits while it flushes the rows that the tables overlap.
+func (s *store) ingest(paths []string) error {
+	s.writeStall.wait(s.failure)
+	if err := errors.Join(s.database.Flush(), s.failure.get()); err != nil {
+		return err
+	}
+	return errors.Join(s.database.Ingest(context.Background(), paths), s.failure.get())
 }
 
 // close closes the database. A corrupt one is moved aside, so that the next open starts empty.
@@ -226,13 +250,16 @@ func (s *store) close() error {
 	return err
 }
 
+// monitorDrive checks the drive, and whether compactions keep up, until ctx ends.
 func (s *store) monitorDrive(ctx context.Context) {
 	ticker := time.NewTicker(driveCheckInterval)
 	defer ticker.Stop()
+	defer s.writeStall.set(false)
 	for {
 		select {
 		case <-ticker.C:
 			s.checkDrive()
+			s.writeStall.set(s.database.Metrics().Levels[0].Sublevels >= maxLevel0SublevelCount)
 		case <-ctx.Done():
 			return
 		}

@@ -5,11 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +31,7 @@ const (
 	writeSynced
 	writeLargeBatch // Bypasses the memtable.
 	ingestDirectly
-	ingestOverMemTable // Pebble logs it in a WAL of its own.
+	ingestOverMemTable // Its span has unflushed rows.
 	writeMethodCount
 )
 
@@ -73,28 +75,47 @@ type crashedDisk struct {
 	durableRowCount int
 }
 
-// crashRecorder copies a disk before random operations, as a power loss or a killed process would leave it.
+// An ioFault selects the operations that return EIO once a disk has failed. With nil, it never fails.
+type ioFault func(errorfs.Op) bool
+
+var ioFaults = map[string]ioFault{
+	"none":  nil,
+	"syncs": func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileSyncData },
+	"reads": func(operation errorfs.Op) bool { return operation.Kind.ReadOrWrite() == errorfs.OpIsRead },
+	"all":   func(errorfs.Op) bool { return true },
+}
+
+// crashRecorder copies a disk before random operations, as a power loss or a killed process would leave
+// it. The disk fails after remainingWriteCount write operations other than removals.
 type crashRecorder struct {
 	vfs.FS
-	t            *testing.T
-	mutex        sync.Mutex
-	random       *rand.Rand
-	current      crashedDisk
-	removedPaths []string
-	crashes      []crashedDisk
+	fault               ioFault
+	remainingWriteCount int
+	t                   *testing.T
+	mutex               sync.Mutex
+	random              *rand.Rand
+	current             crashedDisk
+	removedPaths        []string
+	crashes             []crashedDisk
 }
 
 func (r *crashRecorder) recordOperation(operation errorfs.Op) error {
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpLock {
-		return nil
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch r.random.IntN(24) {
-	case 0, 1:
-		r.crashes = append(r.crashes, crashedDisk{r.copyAfterPowerLoss(), r.current.durableRowCount})
-	case 2:
-		r.crashes = append(r.crashes, crashedDisk{r.copyAfterKill(), r.current.durableRowCount})
+	isWrite := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpLock
+	if isWrite {
+		switch r.random.IntN(24) {
+		case 0, 1, 2:
+			r.crashes = append(r.crashes, crashedDisk{r.copyAfterPowerLoss(), r.current.durableRowCount})
+		case 3:
+			r.crashes = append(r.crashes, crashedDisk{r.copyAfterKill(), r.current.durableRowCount})
+		}
+		if operation.Kind != errorfs.OpRemove {
+			r.remainingWriteCount--
+		}
+	}
+	if r.fault != nil && r.remainingWriteCount <= 0 && r.fault(operation) {
+		return syscall.EIO
 	}
 	if operation.Kind == errorfs.OpRemove {
 		r.removedPaths = append(r.removedPaths, operation.Path)
@@ -156,56 +177,70 @@ func (r *crashRecorder) ReuseForWrite(oldName, newName string, category vfs.Disk
 	return r.FS.ReuseForWrite(oldName, newName, category)
 }
 
-// runStore opens the store, writes newRowCount rows and closes it.
-func (r *crashRecorder) runStore(image *storeImage, random *rand.Rand, newRowCount int) {
-	opened, err := image.open(errorfs.Wrap(r, errorfs.InjectorFunc(r.recordOperation)))
-	image.requireNoError(err)
+// runStore opens the store, writes rows until it has added newRowCount or has failed, and closes it.
+func (r *crashRecorder) runStore(image *storeImage, random *rand.Rand, newRowCount int) error {
+	opened, err := image.open(injectErrors(r, r.recordOperation))
+	if err != nil {
+		return err
+	}
 	rowCount, err := countRows(opened)
-	image.requireNoError(err)
-	for index := rowCount; index < rowCount+newRowCount; index++ {
+	for index := rowCount; err == nil && index-rowCount < newRowCount; index++ {
 		method := writeMethod(random.IntN(int(writeMethodCount)))
 		if random.IntN(3) > 0 {
 			method = []writeMethod{writeUnsynced, writeSynced}[random.IntN(2)]
 		}
-		image.requireNoError(writeRow(opened, index, method))
-		if method != writeUnsynced {
+		if err = writeRow(opened, index, method); err == nil && method != writeUnsynced {
 			r.mutex.Lock()
 			r.current.durableRowCount = index + 1
 			r.mutex.Unlock()
 		}
 	}
-	image.requireNoError(opened.close())
+	return errors.Join(err, opened.failure.get(), opened.close())
 }
 
-// Each start continues from a crash of the previous one, so crashes also interrupt recoveries. A seed
-// fixes the random choices but not the goroutine schedule.
+// A seed fixes the random choices but not the goroutine schedule.
 func TestCrashedStoreIsNeverTakenForCorrupt(t *testing.T) {
-	const startCount = 8
-	for seed := range uint64(*crashSeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			image, random := newStoreImage(t), rand.New(rand.NewPCG(seed, 0))
-			current, crashCount := crashedDisk{disk: image.disk}, 0
-			for start := range uint64(startCount) {
-				recorder := &crashRecorder{FS: current.disk, t: t, current: current, random: rand.New(rand.NewPCG(seed, start+1))}
-				recorder.runStore(image, random, random.IntN(2)*random.IntN(80))
-				for _, crash := range recorder.crashes {
-					opened, err := image.open(crash.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
-					image.requireNoError(err)
-					rowCount, err := countRows(opened)
-					if err = errors.Join(err, opened.close()); err != nil || opened.id != image.storeID || rowCount < crash.durableRowCount {
-						t.Fatalf("start %d: store %x has %d rows and error %v, expected store %x with at least %d rows",
-							start, opened.id, rowCount, err, image.storeID, crash.durableRowCount)
-					}
-				}
-				crashCount += len(recorder.crashes)
-				if current = recorder.current; len(recorder.crashes) > 0 {
-					current = recorder.crashes[random.IntN(len(recorder.crashes))]
-				}
-			}
-			t.Logf("opened %d crashed disks", crashCount)
-		})
+	for faultName, fault := range ioFaults {
+		for seed := range uint64(*crashSeedCount) {
+			t.Run(fmt.Sprintf("EIO=%s/seed=%d", faultName, seed), func(t *testing.T) {
+				t.Parallel()
+				runCrashSequence(t, fault, seed)
+			})
+		}
 	}
+}
+
+// runCrashSequence continues each start from a crash or the failure of the previous one, so crashes
+// and I/O errors also interrupt recoveries.
+func runCrashSequence(t *testing.T, fault ioFault, seed uint64) {
+	const startCount = 8
+	image, random := newStoreImage(t), rand.New(rand.NewPCG(seed, 0))
+	current, crashCount := crashedDisk{disk: image.disk}, 0
+	for start := range uint64(startCount) {
+		recorder := &crashRecorder{FS: current.disk, fault: fault, t: t, current: current, random: rand.New(rand.NewPCG(seed, start+1))}
+		if fault == nil {
+			image.requireNoError(recorder.runStore(image, random, random.IntN(2)*random.IntN(80)))
+		} else {
+			recorder.remainingWriteCount = random.IntN([]int{40, 1000}[random.IntN(2)])
+			if err := recorder.runStore(image, random, math.MaxInt); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("start %d: error %v, expected EIO", start, err)
+			}
+		}
+		for _, crash := range append(recorder.crashes, recorder.current) {
+			opened, err := image.open(crash.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
+			image.requireNoError(err)
+			rowCount, err := countRows(opened)
+			if err = errors.Join(err, opened.close()); err != nil || opened.id != image.storeID || rowCount < crash.durableRowCount {
+				t.Fatalf("start %d: store %x has %d rows and error %v, expected store %x with at least %d rows",
+					start, opened.id, rowCount, err, image.storeID, crash.durableRowCount)
+			}
+		}
+		crashCount += len(recorder.crashes)
+		if current = recorder.current; len(recorder.crashes) > 0 && (fault == nil || random.IntN(2) == 0) {
+			current = recorder.crashes[random.IntN(len(recorder.crashes))]
+		}
+	}
+	t.Logf("opened %d crashed disks", crashCount)
 }
 
 // recordHistory writes rows in every way, and ends with two closed WALs whose flush has not begun. If
@@ -287,6 +322,15 @@ func TestStoreThatLostSyncedDataHasNoMissingRow(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLossOfNewestWALLeavesNoMissingRowBeforeIngestion(t *testing.T) {
+	image := newStoreImage(t)
+	opened, err := image.open(image.disk)
+	image.requireNoError(err)
+	image.requireNoError(writeRow(opened, 0, writeSynced), writeRow(opened, 1, ingestDirectly), opened.close())
+	newestWAL, _ := image.readFile(".log")
+	image.requireNoMissingRow("emptied", image.cloneWithFile(newestWAL, nil))
 }
 
 // A release without sync markers ignores them, and can leave those of files that it has deleted.

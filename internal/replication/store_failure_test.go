@@ -1,0 +1,189 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// injectingFS also injects errors into recycled WALs, whose files errorfs does not wrap.
+type injectingFS struct {
+	vfs.FS
+	inject func(errorfs.Op) error
+}
+
+func injectErrors(disk vfs.FS, inject func(errorfs.Op) error) vfs.FS {
+	return injectingFS{errorfs.Wrap(disk, errorfs.InjectorFunc(inject)), inject}
+}
+
+func (fs injectingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(file, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		operation.Path = newName
+		return fs.inject(operation)
+	})), nil
+}
+
+// requireReturn runs call, and ends the test if it hangs.
+func requireReturn(t *testing.T, description string, call func() error) error {
+	t.Helper()
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(time.Minute):
+		t.Fatalf("%s has not returned", description)
+		return nil
+	}
+}
+
+// The flush stands for any call that is inside Pebble when the store fails, such as a stalled commit.
+func TestStoreThatFailsDuringIngestionClosesAndReopens(t *testing.T) {
+	for operationCount, hasFailed := int64(0), true; hasFailed; operationCount++ {
+		image := newStoreImage(t)
+		var isArmed atomic.Bool
+		var operationIndex atomic.Int64
+		opened, err := image.open(injectErrors(image.disk, func(errorfs.Op) error {
+			if isArmed.Load() && operationIndex.Add(1) > operationCount {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		image.requireNoError(err)
+		// With these keys around the ingested span, Pebble must read their table to choose a level.
+		image.requireNoError(opened.database.Set([]byte("x"), nil, nil), writeRow(opened, 0, writeSynced))
+		isArmed.Store(true)
+		image.requireNoError(requireReturn(t, fmt.Sprintf("a store that failed after %d operations", operationCount), func() error {
+			hasFailed = writeRow(opened, 1, ingestOverMemTable) != nil
+			err := opened.database.Flush()
+			if closeErr := opened.close(); !errors.Is(closeErr, syscall.EIO) {
+				return errors.Join(err, closeErr)
+			}
+			return err
+		}))
+		opened, err = image.open(image.disk)
+		image.requireNoError(err)
+		rowCount, err := countRows(opened)
+		image.requireNoError(err, opened.close())
+		if opened.id != image.storeID || rowCount == 0 || !hasFailed && rowCount != 2 {
+			t.Fatalf("EIO after %d operations: store %x has %d rows, expected store %x with its acknowledged rows",
+				operationCount, opened.id, rowCount, image.storeID)
+		}
+	}
+}
+
+func TestIOErrorDuringOpenNeverMovesStoreAside(t *testing.T) {
+	image := newStoreImage(t)
+	image.recordHistory(true)
+	readRows := func(disk vfs.FS) (storeID uint64, rowCount int) {
+		opened, err := image.open(disk)
+		image.requireNoError(err)
+		rowCount, err = countRows(opened)
+		image.requireNoError(err, opened.close())
+		return opened.id, rowCount
+	}
+	_, expectedRowCount := readRows(image.disk.CrashClone(vfs.CrashCloneCfg{}))
+	for _, errorCount := range []int64{1, math.MaxInt32} {
+		for operationCount, wasInjected := int64(0), true; wasInjected; operationCount++ {
+			disk := image.disk.CrashClone(vfs.CrashCloneCfg{})
+			var operationIndex atomic.Int64
+			description := fmt.Sprintf("a start with %d errors after %d operations", errorCount, operationCount)
+			_ = requireReturn(t, description, func() error { // Pebble tolerates some errors.
+				opened, err := image.open(injectErrors(disk, func(errorfs.Op) error {
+					if index := operationIndex.Add(1) - operationCount; index > 0 && index <= errorCount {
+						return syscall.EIO
+					}
+					return nil
+				}))
+				if err != nil {
+					return err
+				}
+				return opened.close()
+			})
+			wasInjected = operationIndex.Load() > operationCount
+			if storeID, rowCount := readRows(disk); storeID != image.storeID || rowCount != expectedRowCount {
+				t.Fatalf("%s left store %x with %d rows, expected store %x with %d", description, storeID, rowCount, image.storeID, expectedRowCount)
+			}
+		}
+	}
+}
+
+func TestWritesStallUntilCompactionsCatchUpOrFail(t *testing.T) {
+	for _, readError := range []error{nil, syscall.EIO} {
+		t.Run(fmt.Sprint("read error=", readError), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				image := newStoreImage(t)
+				var isArmed atomic.Bool
+				readsResumed := make(chan struct{})
+				opened, err := image.open(injectErrors(image.disk, func(operation errorfs.Op) error {
+					if isArmed.Load() && operation.Kind == errorfs.OpOpen && path.Ext(operation.Path) == ".sst" {
+						<-readsResumed
+						return readError
+					}
+					return nil
+				}))
+				image.requireNoError(err)
+				isArmed.Store(true)
+				ctx, cancel := context.WithCancel(t.Context())
+				var monitor sync.WaitGroup
+				monitor.Go(func() { opened.monitorDrive(ctx) })
+				const rowCount = 2 * maxLevel0SublevelCount
+				result := make(chan error, 1)
+				go func() {
+					var err error
+					for index := 0; index < rowCount && err == nil; index++ {
+						time.Sleep(driveCheckInterval / 10)
+						err = writeRow(opened, index, writeLargeBatch) // Each one is flushed to a sublevel.
+					}
+					result <- err
+				}()
+				time.Sleep(rowCount * driveCheckInterval)
+				if len(result) > 0 {
+					t.Errorf("wrote %d rows without a compaction, expected a stall", rowCount)
+				}
+				close(readsResumed)
+				if err := <-result; !errors.Is(err, readError) {
+					t.Errorf("write error %v, expected %v", err, readError)
+				}
+				cancel()
+				monitor.Wait()
+				image.requireNoError(opened.close())
+			})
+		})
+	}
+}
+
+func TestStatErrorOfRecycledWALFailsStore(t *testing.T) {
+	image := newStoreImage(t)
+	var isArmed atomic.Bool
+	opened, err := image.open(injectErrors(image.disk, func(operation errorfs.Op) error {
+		if isArmed.Load() && operation.Kind == errorfs.OpFileStat && path.Ext(operation.Path) == ".log" {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	image.requireNoError(err)
+	isArmed.Store(true)
+	for index := 0; index < 100 && err == nil; index++ {
+		err = errors.Join(writeRow(opened, index, writeSynced), opened.database.Flush())
+	}
+	image.requireNoError(opened.close())
+	if !errors.Is(err, syscall.EIO) {
+		t.Errorf("write error %v, expected EIO", err)
+	}
+}
