@@ -125,6 +125,10 @@ The crash test injects `EIO` again, beside the kills, and now also into reads. T
 With 300 seeds for each of four kinds of disk, all 439,840 copies opened with their identity and acknowledged rows. So did a store
 after one error, or lasting errors, at each operation of its start.
 
+Without the fix, 5 of 200 seeds with failing syncs hang. With the marker written before the sync, or with the markers of flushed WALs
+checked, the first three seeds fail on every kind of disk. Without the sync of the MANIFEST at the start, 100 seeds pass on a healthy disk and
+with failing syncs, so the crash test does not show that this sync is needed.
+
 ## Control replicas
 
 The index's schedule of consistency checks moved into the replication package, and the control leader runs it too. A stray row in
