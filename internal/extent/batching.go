@@ -53,11 +53,14 @@ type batchingPolicy struct {
 	baseLatency, averageLatency time.Duration
 }
 
-func (p *batchingPolicy) isWindowFull() bool {
-	if p.isBulk {
-		return p.inFlightBytes >= bulkWindowBytes
+func (p *batchingPolicy) isWindowFull(isOverloaded bool) bool {
+	switch {
+	case !p.isBulk:
+		return p.inFlightBytes >= smallWindowBytes
+	case isOverloaded:
+		return p.inFlightBytes >= overloadedBulkWindowBytes
 	}
-	return p.inFlightBytes >= smallWindowBytes
+	return p.inFlightBytes >= bulkWindowBytes
 }
 
 // computeDelay returns how much longer the queued records wait for others.

@@ -29,6 +29,8 @@ var (
 	// ErrUnavailable reports that the durability rule cannot be met, or that too few drives answer a
 	// read. The request may be retried later: it maps to SlowDown.
 	ErrUnavailable = errors.New("too few drives are available")
+	// ErrOverloaded means that the Writer refuses new uploads until its backlog is shorter.
+	ErrOverloaded = errors.New("writer is overloaded")
 	// ErrNoSpace reports that the drives are full. It maps to SlowDown.
 	ErrNoSpace = errors.New("drives are full")
 	// ErrExtentDeleted reports that the extent was deleted. The caller resolves the key again.

@@ -18,6 +18,13 @@ const (
 	// therefore limited to one in readsPerWastedHedge reads, after a burst of maxWastedHedges.
 	readsPerWastedHedge = 50
 	maxWastedHedges     = 16
+	// While a site's drives take overloadedReadLatency on average, no drive is the exception that a hedge
+	// avoids. Hedges would still win about half of their races, and multiply the load by k.
+	overloadedReadLatency = 150 * time.Millisecond
+	// A read hedges whatever the load after outlierLatencyFactor times the average latency, which few reads
+	// reach, or after maxOutlierDelay, because it would soon time out.
+	outlierLatencyFactor = 8
+	maxOutlierDelay      = 3 * time.Second
 	// A hedge asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
 	// the slowest of k drives, which is rarely faster than the late one.
 	sourcesPerSpareSource = 5
@@ -44,17 +51,27 @@ func (p *hedgingPolicy) computeDelay(slots erasure.SlotSet, blockCount uint32, i
 	if p.usedTokens.Load() > 0 {
 		p.usedTokens.Add(-1)
 	}
-	var latency time.Duration
+	return min(minHedgeDelay+hedgeLatencyFactor*p.estimateLatency(slots)+time.Duration(blockCount)*hedgeDelayPerBlock, maxHedgeDelay)
+}
+
+// estimateLatency returns the highest average latency of the sites of slots.
+func (p *hedgingPolicy) estimateLatency(slots erasure.SlotSet) (latency time.Duration) {
 	for site := range erasure.SiteCount {
 		if slots.InSite(site) != 0 {
 			latency = max(latency, time.Duration(p.siteLatencies[site].Load()))
 		}
 	}
-	return min(minHedgeDelay+hedgeLatencyFactor*latency+time.Duration(blockCount)*hedgeDelayPerBlock, maxHedgeDelay)
+	return latency
 }
 
-func (p *hedgingPolicy) takeToken() bool {
-	if p.usedTokens.Load() >= maxWastedHedges*readsPerWastedHedge {
+// isOutlier reports whether a read that has awaited slots for elapsed hedges without a token.
+func (p *hedgingPolicy) isOutlier(slots erasure.SlotSet, elapsed time.Duration) bool {
+	return elapsed >= min(max(outlierLatencyFactor*p.estimateLatency(slots), maxHedgeDelay), maxOutlierDelay)
+}
+
+// takeToken reports whether a read that awaits slots may hedge.
+func (p *hedgingPolicy) takeToken(slots erasure.SlotSet) bool {
+	if p.usedTokens.Load() >= maxWastedHedges*readsPerWastedHedge || p.estimateLatency(slots) >= overloadedReadLatency {
 		return false
 	}
 	p.usedTokens.Add(readsPerWastedHedge)

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -226,6 +229,32 @@ func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	})
 }
 
+// countingCounter makes the increments of a metric readable.
+type countingCounter struct {
+	prometheus.Counter
+	count atomic.Int32
+}
+
+func (c *countingCounter) Inc() { c.count.Add(1) }
+
+func TestReadsAreNotHedgedWhileAllDrivesAreSlow(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		records := f.writeSealedRecords(slices.Repeat([]int{30_000}, 400)...)
+		reader := f.startReader(ReaderConfig{})
+		f.setDriveSpeed(drivefs.Speed{SeekTime: 200 * time.Millisecond})
+		f.requireReadable(reader, records[:100]...)
+		hedges := &countingCounter{Counter: reader.metrics.hedgedReads}
+		reader.metrics.hedgedReads = hedges
+		var reads sync.WaitGroup
+		for _, record := range records[380:] { // They queue on one drive, for up to 2 s.
+			reads.Go(func() { f.requireReadable(reader, record) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		reads.Wait()
+		requireEqual(t, "hedge count", hedges.count.Load(), 0)
+	})
+}
+
 func TestFastestRemoteReadShowsTheDistanceBetweenSites(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record, reader := f.writeSealedRecords(300_000)[0], f.startReader(ReaderConfig{})
@@ -244,7 +273,7 @@ func TestHedgesThatLoseAreLimited(t *testing.T) {
 	hedgeCount := 0
 	for range 10_000 {
 		policy.computeDelay(erasure.SlotSetOf(0), 1, false)
-		if policy.takeToken() {
+		if policy.takeToken(erasure.SlotSetOf(0)) {
 			hedgeCount++
 		}
 	}

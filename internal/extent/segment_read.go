@@ -100,7 +100,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	delay := r.hedging.computeDelay(slots, blockCount, r.config.Background)
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
-	hasHedgeToken := false
+	startTime, hasHedgeToken := time.Now(), false
 	for {
 		s.receiveAnswers()
 		if err := s.resolveSegments(); err != nil {
@@ -120,20 +120,38 @@ func (s *segmentRead) run(ctx context.Context) error {
 		select {
 		case <-s.answers.waitFor(awaitedCount):
 		case <-timer.C:
-			if hasHedgeToken = hasHedgeToken || r.hedging.takeToken(); hasHedgeToken || delay >= maxHedgeDelay {
-				r.metrics.hedgedReads.Inc()
-				s.spareSourceCount = s.geometry.DataShards() / sourcesPerSpareSource
-				for _, outstanding := range s.fetches {
-					outstanding.isLate = true
-				}
-				delay = min(2*delay, maxHedgeDelay)
-			} else {
-				delay = maxHedgeDelay
+			outstanding := s.findOutstandingSlots()
+			hasHedgeToken = hasHedgeToken || r.hedging.takeToken(outstanding)
+			if !hasHedgeToken && !r.config.Background && !r.hedging.isOutlier(outstanding, time.Since(startTime)) {
+				outstanding, _ = r.health.assessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
+			s.hedgeSlots(outstanding)
+			delay = min(2*delay, maxHedgeDelay)
 			timer.Reset(delay)
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
 		}
+	}
+}
+
+func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
+	for _, candidate := range s.fetches {
+		if !candidate.isFinished {
+			slots = slots.With(candidate.slot)
+		}
+	}
+	return slots
+}
+
+// hedgeSlots stops relying on the outstanding fetches of slots.
+func (s *segmentRead) hedgeSlots(slots erasure.SlotSet) {
+	if slots == 0 {
+		return
+	}
+	s.reader.metrics.hedgedReads.Inc()
+	s.spareSourceCount = s.geometry.DataShards() / sourcesPerSpareSource
+	for _, candidate := range s.fetches {
+		candidate.isLate = candidate.isLate || slots.Contains(candidate.slot)
 	}
 }
 
@@ -203,7 +221,7 @@ func (s *segmentRead) resolveSegments() error {
 			s.startFetch(segment{slot, columns})
 		}
 	}
-	if !slices.ContainsFunc(s.fetches, func(candidate *fetch) bool { return !candidate.isFinished }) {
+	if s.findOutstandingSlots() == 0 {
 		return fmt.Errorf("%w: blocks %d to %d of extent %#x failed in slots %v: %w", ErrUnavailable, columns.start, columns.end, s.extentID, s.failed, s.joinErrors())
 	}
 	return nil

@@ -22,6 +22,8 @@ type stream struct {
 
 func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.policy.inFlightCount == 0 }
 
+func (s *stream) countBacklogBytes() int { return s.queuedBytes + s.policy.inFlightBytes }
+
 func (s *stream) enqueueLocked(pending *PendingRecord) {
 	s.queue = append(s.queue, pending)
 	s.queuedBytes += pending.payloadShare
@@ -45,7 +47,7 @@ func (s *stream) failReleasedLocked() {
 
 // dispatchLocked closes and sends as many stripes as the batching policy and the drives allow.
 func (s *stream) dispatchLocked() {
-	for len(s.queue) > 0 && !s.policy.isWindowFull() && !s.writer.isClosed {
+	for len(s.queue) > 0 && !s.policy.isWindowFull(s.writer.overload.isOverloaded()) && !s.writer.isClosed {
 		now := time.Now()
 		delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount())
 		if s.policy.isBulk {

@@ -162,6 +162,10 @@ func (s *stripe) acknowledgeLocked() {
 	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
 	e.stream.progressTime = now
 	e.stream.policy.recordAcknowledgment(now.Sub(s.closeTime))
+	if !e.stream.policy.isBulk && !e.writer.config.Background {
+		delay := now.Sub(s.records[len(s.records)-1].appendTime)
+		e.writer.overload.recordAcknowledgment(now, s.payloadBytes, delay, e.stream.policy.baseLatency)
+	}
 	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
 	s.finishLocked(stripeAcknowledged)
 }

@@ -56,6 +56,7 @@ type Writer struct {
 	small, bulk stream
 	concurrency concurrencyTracker
 	pacer       bulkPacer
+	overload    overloadDetector
 	extents     map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseCounts map[uint64]int           // Uploads by minimum epoch.
 	encoders    map[erasure.Geometry]*erasure.Encoder
@@ -169,6 +170,7 @@ func (w *Writer) maintain(clusterMap *cluster.Map) time.Duration {
 	for extent := range w.extents {
 		delay = min(delay, extent.maintainLocked(clusterMap))
 	}
+	w.shedBacklogLocked()
 	for _, stream := range w.listStreams() {
 		stream.dispatchLocked()
 		stream.expireQueuedLocked()

@@ -137,6 +137,7 @@ var errorTranslations = []struct{ cause, result error }{
 	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
 	{index.ErrUnavailable, ErrSlowDown},
 	{index.ErrOverloaded, ErrSlowDown},
+	{extent.ErrOverloaded, ErrSlowDown},
 	{index.ErrBelowEpochFloor, ErrSlowDown},
 	{extent.ErrUnavailable, ErrSlowDown},
 	{extent.ErrNoSpace, ErrSlowDown},

@@ -1,0 +1,100 @@
+package extent
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive/drivefs"
+)
+
+const photoSize = 200_000
+
+func (f *fixture) setDriveSpeed(speed drivefs.Speed) {
+	for _, node := range f.Nodes {
+		node.Throttled.SetSpeed(speed)
+	}
+}
+
+// offerUploads offers uploadsPerSecond photos for duration, and waits for the admitted ones. It returns
+// the number refused, and the longest latency of any.
+func (f *fixture) offerUploads(t *testing.T, writer *Writer, uploadsPerSecond int, duration time.Duration) (refusedCount int, maxLatency time.Duration) {
+	var mutex sync.Mutex
+	var uploads sync.WaitGroup
+	recordOutcome := func(err error, latency time.Duration) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		maxLatency = max(maxLatency, latency)
+		if errors.Is(err, ErrOverloaded) {
+			refusedCount++
+		} else if err != nil {
+			t.Error(err)
+		}
+	}
+	record := f.makeRecord(photoSize)
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(uploadsPerSecond)) {
+		if err := writer.CheckAdmission(photoSize); err != nil {
+			recordOutcome(err, 0)
+			continue
+		}
+		upload, startTime := writer.NewUpload(), time.Now()
+		pending := upload.Append(record)
+		uploads.Go(func() {
+			defer upload.Release()
+			_, err := pending.Wait(t.Context())
+			recordOutcome(err, time.Since(startTime))
+		})
+	}
+	uploads.Wait()
+	return refusedCount, maxLatency
+}
+
+func TestOverloadIsRefusedWithBoundedLatencyAndEndsWithTheLoad(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		const capacityPerSecond, secondCount = 30, 20 // Six data slots at 1 MB/s.
+		writer := f.startWriter(WriterConfig{})
+		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
+		refusedCount, maxLatency := f.offerUploads(t, writer, 2*capacityPerSecond, secondCount*time.Second)
+		if admittedCount := 2*capacityPerSecond*secondCount - refusedCount; admittedCount < capacityPerSecond*secondCount*9/10 || maxLatency > 4*time.Second {
+			t.Fatalf("%d uploads admitted with a latency of up to %v, expected 90%% of %d and at most 4s", admittedCount, maxLatency, capacityPerSecond*secondCount)
+		}
+		refusedCount, _ = f.offerUploads(t, writer, capacityPerSecond/2, 5*time.Second)
+		requireEqual(t, "refusals after the overload", refusedCount, 0)
+	})
+}
+
+func TestUploadsOutlastAStallOfAllDrives(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		time.AfterFunc(time.Second, func() { f.setDriveSpeed(drivefs.Speed{SeekTime: time.Minute}) })
+		time.AfterFunc(4*time.Second, func() { f.setDriveSpeed(drivefs.Speed{}) })
+		refusedCount, maxLatency := f.offerUploads(t, writer, 50, 6*time.Second)
+		if refusedCount != 0 || maxLatency < 2*time.Second {
+			t.Fatalf("%d uploads refused and a latency of up to %v, expected none and over 2s", refusedCount, maxLatency)
+		}
+	})
+}
+
+func TestBacklogOfAStallIsRefusedIfTheDrivesCannotCatchUp(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		time.AfterFunc(time.Second, func() { f.setDriveSpeed(drivefs.Speed{SeekTime: time.Minute}) })
+		time.AfterFunc(3*time.Second, func() { f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 4e6}) })
+		if _, maxLatency := f.offerUploads(t, writer, 360, 6*time.Second); maxLatency > 4*time.Second {
+			t.Fatalf("latency of up to %v, expected at most 4s", maxLatency)
+		}
+	})
+}
+
+func TestLargeUploadsAloneAreNotRefused(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(WriterConfig{})
+		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
+		for range 12 {
+			requireNoError(t, writer.CheckAdmission(MaxRecordSize))
+			f.startWrite(writer.NewUpload(), MaxRecordSize)
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
