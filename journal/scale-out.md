@@ -53,7 +53,7 @@ later one 98.8% over 60 s. One slow answer now delays a gateway's next batch to 
 The runs differ in length and were not alternated, so this is a suspicion.
 [index-congestion.md](index-congestion.md) examines it in a model.
 
-## Why 80,000 full-size PUT/s is missed
+## Why 432 combined machines missed 80,000 full-size PUT/s
 
 The same cluster met the objective at 80,000 PUT/s with a tenth of the bytes, so the index, control and the
 per-request costs are not the limit. A data machine's tunnel thread was 58% busy at 40,000 PUT/s (one machine
@@ -73,7 +73,57 @@ equivalent to the target of 80,000 healthy.
 The 36-machine run also showed a second stall when a paused index machine resumed: the balancer returned
 ranges to it before it had caught up. The large run, with that fixed, has no second stall.
 
+## Separate gateways
+
+I planned 1,000 two-core machines with the gateway and storage roles, and tried 36 of them first. They missed the objective at 55 PUT/s each.
+A machine was 117% busy at that rate and 133% at 83 PUT/s, so most of the cost did not depend on the rate. A gateway closes about 16 stripes per second
+however few photos they hold, and each is 36 messages, 36 answers, and 36 syncs of four disk requests each. The cost follows the number of gateways.
+
+The roles were already separable, so this needed no code. Few large gateways fill the stripes. Small machines suit storage, because a stripe
+may skip slow drives, while a request cannot skip its gateway.
+
+| Layout, each with nine index machines | Cores without the index | Clients | Result |
+| --- | --- | --- | --- |
+| 36 x 2 cores, both roles | 72 | local | 2,000 PUT/s: 97.5% within 250 ms; 3,000: 88 and 94.5% |
+| The same | 72 | remote | 1,500 met; 2,000: 98.6%; 3,000: 79% |
+| 15 gateways x 4, 36 storage x 1 | 96 | local | 3,400 met in six of six runs, 4,000 in three of eight; storage saturates at 5,000 |
+| 15 x 4 and 6 x 3, 36 x 1 and 36 x 2 | 186 | local | 6,000 met; 7,300: 98.7%; 8,500: 97.8% |
+| 23 x 3, 27 x 1 and 48 x 2 | 192 | local | 6,500: 98.7%; 8,000: 94.4%, p99 664 ms |
+| The same | 192 | remote | 6,500 met; 8,000: 94.4%, p99 348 ms |
+
+The late PUTs always came from a few gateways on slow hosts: at 7,300 PUT/s, two of 21 had 89% of them. Three cores were worse than four at a lower rate
+per machine, so the large cluster has 213 gateways of four. A machine's first 30 s under load are also slow; I suspect the host's page faults, and did not confirm it.
+
+On 1,000 machines this layout held the objective at 60,000 PUT/s, and reached 98.4% at 80,000. The earlier layout had 98.8% at 40,000 on about as many
+cores. The comparison favors the new one, because its clients are local; with remote clients it met the objective at 40,000, and was not tried higher.
+The code changed between them too.
+
+## Hedging with several slow drives
+
+A hedge asked exactly `k` other drives, and so waited for the slowest of 18. With one machine in ten slow, it wins 15% of the time, and with three more
+sources 85%. GET p99 on 60 machines, in three alternating runs:
+
+| PUT/s | `k` sources | `k + k/5` |
+| --- | --- | --- |
+| 3,400 | 73; 110; 116 | 69; 85; 87 |
+| 4,000 | 99; 190; 231 | 211; 108; 122 |
+
+The ranges overlap, so this is weak evidence. Hedges that win more often also turned out to feed an overload ([admission.md](admission.md)).
+
+## Unexplained
+
+The run on 1,000 machines kept only the end of each log.
+
+- One gateway answered about a quarter of its GETs with 503 for 54 s, while it read objects of other gateways. Its PUTs, and its GETs of its own
+  objects in the runs before and after, succeeded.
+- After 150 drives were deleted, one of 142 gateways acknowledged almost no PUT for 12 s, and the gateway of the first case stalled for 5 s. Their GETs were fast.
+
+Both need connections to machines that the gateway had not contacted, and the test network delays first packets at that size. That is a guess.
+
 ## Mistakes
 
 Four attempts produced nothing, or the load of one client only, because clients or servers were not ready at
 the common start time. With the collapse, they used the machine time that was meant for 1,000 machines.
+
+On 1,000 machines I made that mistake once more, and lost a quarter of the cluster's time. The remaining runs went out as one schedule, with no
+chance to look at a result and react, which is why the collapse in the outage was fixed only afterwards.
