@@ -26,9 +26,9 @@ type leader struct {
 	host     *replication.Host
 	liveness *liveness
 
-	updates      updateCache
-	updateBudget updateBudget
-	progress     progressWindow
+	updates         updateCache
+	updateAdmission updateAdmission
+	progress        progressWindow
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -112,6 +113,13 @@ func TestPausedLeaderCountsNoSilence(t *testing.T) {
 	})
 }
 
+// exhaustBudget makes budget refuse large updates for an hour.
+func exhaustBudget(budget *updateBudget) {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.windowStart, budget.spentBytes = time.Now().Add(time.Hour), largeUpdateBytesPerSecond
+}
+
 func TestWithheldUpdateIsFetchedFromAPeer(t *testing.T) {
 	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
 		bucket, err := c.nodes[11].CreateBucket(t.Context(), "photos", "root")
@@ -119,16 +127,56 @@ func TestWithheldUpdateIsFetchedFromAPeer(t *testing.T) {
 		c.check(c.nodes[11].SetBucketCORS(t.Context(), bucket.Id, make([]byte, 2*smallUpdateBytes)))
 		c.stop(12)
 		time.Sleep(3 * time.Second)
-		budget := &c.nodes[c.findLeader(c.nodes[11])].server.leader.Load().updateBudget
-		budget.mutex.Lock()
-		budget.windowStart, budget.spentBytes = time.Now().Add(time.Hour), largeUpdateBytesPerSecond
-		budget.mutex.Unlock()
+		exhaustBudget(&c.nodes[c.findLeader(c.nodes[11])].server.leader.Load().updateAdmission.shared)
 		c.start(12)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		m, err := c.nodes[12].RefreshMap(ctx)
 		if c.check(err); len(m.Buckets[bucket.Id].GetCorsXml()) != 2*smallUpdateBytes {
 			t.Errorf("the map has bucket %v", m.Buckets[bucket.Id])
+		}
+	})
+}
+
+func TestAllocationDoesNotWaitForAWithheldUpdate(t *testing.T) {
+	runCluster(t, testOptions{nodesPerSite: 4, drivesPerNode: 3, metadataNodesPerSite: 3}, func(t *testing.T, c *testCluster) {
+		writer := c.nodes[12]
+		currentLeader := c.nodes[c.findLeader(writer)].server.leader.Load()
+		bucket, err := writer.CreateBucket(t.Context(), "photos", "root")
+		c.check(err)
+		for _, node := range c.nodes {
+			getCachedMapMethod.Unregister(node.transport) // No peer supplies a withheld update.
+		}
+		admission := &currentLeader.updateAdmission
+		exhaustBudget(&admission.shared)
+		publishLargeUpdate := func(byteCount int) {
+			changed := currentLeader.getMap().Buckets[bucket.Id].CloneVT()
+			changed.CorsXml = make([]byte, byteCount)
+			if !currentLeader.commitChange(t.Context(), &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{changed}}) {
+				t.Fatalf("CORS rules of %d bytes were not committed", byteCount)
+			}
+		}
+		allocateWithinOneSecond := func(useReserve bool) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := writer.AllocateExtents(ctx, cluster.AllocationRequest{WriterID: writer.writerID, Count: 1, UseReserve: useReserve})
+			return err
+		}
+
+		publishLargeUpdate(2 * smallUpdateBytes)
+		if err := allocateWithinOneSecond(true); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a background allocation returned %v, expected a timeout", err)
+		}
+		c.check(allocateWithinOneSecond(false))
+
+		publishLargeUpdate(3 * smallUpdateBytes)
+		time.Sleep(3 * time.Second)
+		if byteCount := len(writer.Map().Buckets[bucket.Id].GetCorsXml()); byteCount != 2*smallUpdateBytes {
+			t.Errorf("without a further allocation, the CORS rules have %d bytes, expected %d", byteCount, 2*smallUpdateBytes)
+		}
+		exhaustBudget(&admission.allocating)
+		if err := allocateWithinOneSecond(false); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("an allocation beyond both budgets returned %v, expected a timeout", err)
 		}
 	})
 }

@@ -89,7 +89,7 @@ func (l *leader) offerUpdate(m *cluster.Map, nodeID uint32, baseVersion uint64) 
 		return &controlpb.MapResponse{}, err
 	}
 	response := &controlpb.MapResponse{Version: m.Version}
-	if l.updateBudget.admit(len(update)) {
+	if l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
 		response.MapUpdate = update
 	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion); source != nil {
 		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
@@ -126,12 +126,17 @@ func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*c
 }
 
 func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
-	if allocation := command.GetAllocate(); allocation != nil {
+	allocation := command.GetAllocate()
+	if allocation != nil {
 		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
 		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
 		allocation.GroupIds = l.chooseGroups(allocation)
 	}
-	return l.propose(ctx, command)
+	result, err := l.propose(ctx, command)
+	if err == nil && allocation != nil && !allocation.UseReserve {
+		l.updateAdmission.recordAllocation(rpc.PeerFromContext(ctx), result.MapVersion)
+	}
+	return result, err
 }
 
 func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
