@@ -118,7 +118,13 @@ The run on 1,000 machines kept only the end of each log.
   objects in the runs before and after, succeeded.
 - After 150 drives were deleted, one of 142 gateways acknowledged almost no PUT for 12 s, and the gateway of the first case stalled for 5 s. Their GETs were fast.
 
-Both need connections to machines that the gateway had not contacted, and the test network delays first packets at that size. That is a guess.
+The second has a likely cause, which `6203445` removes. An allocation returns only once the gateway has the matching map. Heartbeats had used up the leader's
+budget for large map updates, so the gateway fetched the map from peers, over new connections, and the test network delays first packets at that size. A node that has just allocated now has a budget of its own. In the
+virtual-time fixture with 1,002 nodes, 150 failed drives and 30 allocating gateways, the slowest allocation went from 2,248 to 93 ms, and from 8,987 to 93 ms if new connections take 4 s (one run each).
+A move to a group that was never contacted still stalls PUTs for the connection's delay plus up to 1.1 s.
+
+The first was not reproduced. Reads survive first contacts of 2.5 s, and fail with 503 beyond the dial limit of 3 s, but only until the connection exists.
+Tests excluded a failover livelock and a map that never refreshes. Slow reads that exhaust the download memory remain an untested explanation.
 
 ## Mistakes
 
