@@ -95,9 +95,10 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 				r.offeredCount++
 				r.lastKey = mutation.Key
 			}
-			// An ambiguous mutation borrows from the next second, so that its client gets an outcome.
-			isLimited := writeLimit > 0 && r.tokens < 1 && !mutation.Ambiguous
-			if len(admitted) >= freeQueueSlots || isLimited || (isSpaceLow && addsData(mutation.Kind)) {
+			// An ambiguous mutation borrows from the next second and from the space reserve, so that its
+			// client gets an outcome.
+			isLimited := (writeLimit > 0 && r.tokens < 1) || (isSpaceLow && addsData(mutation.Kind))
+			if len(admitted) >= freeQueueSlots || (isLimited && !mutation.Ambiguous) {
 				continue
 			}
 			r.tokens = max(-limit, r.tokens-1)

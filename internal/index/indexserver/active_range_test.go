@@ -34,6 +34,19 @@ func TestAmbiguousMutationsBorrowFromTheWriteLimit(t *testing.T) {
 	})
 }
 
+func TestLowSpaceRefusesOnlyPutsWhoseOutcomeIsKnown(t *testing.T) {
+	active := &activeRange{targetRequestRate: defaultTargetRequestRate}
+	mutations := []*indexpb.Mutation{
+		{Kind: indexpb.Mutation_PUT, Key: []byte("new")},
+		{Kind: indexpb.Mutation_PUT, Key: []byte("refused before"), Retry: true},
+		{Kind: indexpb.Mutation_PUT, Key: []byte("sent to a failed leader"), Retry: true, Ambiguous: true},
+	}
+	admitted, _ := active.admit(mutations, []int{0, 1, 2}, 0, true)
+	if expected := []int{2}; !slices.Equal(admitted, expected) {
+		t.Fatalf("admitted %v, expected %v", admitted, expected)
+	}
+}
+
 func TestErrorOfASplitThatIsNotRetriedExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, active := &Server{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}, &activeRange{}
