@@ -67,3 +67,20 @@ that was idle for 100 ms before it sends, and connects again if the socket is cl
 ## A hung drive in a shutdown
 
 A graceful shutdown waited for drive I/O in progress, without a bound. A system call cannot be canceled, and `Close` must keep waiting, because its callers open the directories again. `Shutdown` therefore returns an error 10 s after the drain, and the process exits, which is a crash like those above. `TestHungDrivesDoNotBlockShutdown` covers it.
+
+## Random schedules
+
+Seeds 1 to 20, and 101 and 102 with two index cells, pass: 507 faults in 74 minutes, 4.9 million operations of which 387,000 were checked against P4, 952,000 keys read back, and 36 million observations of a key by a LIST page. A seed fixes the faults and not the timing, so it does not replay a run exactly. The harness is sensitive: seed 13 reports violations if the index's duplicate detection or its ReadIndex is removed.
+
+Another 14 schedules, at commits `34c60c6` and `bc626e7`, had no violation: 339 faults in 47 minutes, 3.06 million operations and 602,000 keys read back. One of them did not converge because of a stale warning about a split, which `622b3b9` fixes.
+
+Those runs precede `test/apimodel` and the delimiter listings. With both, at commit `22ea941`, seed 424 passes with the 12+12 code and seed 436 with 18+18, on 4 drives per node: 49 faults and 395,000 operations. Seeds 437 and 438 pass with 18+18 at `98ad011`, with 411,000 operations.
+
+The latest schedules ran up to four at a time on 12 saturated cores. Seeds from 701 have two index cells. The eleven that pass have 270 faults, 2.37 million operations of which 181,000 were checked against P4, and 458,000 keys read back.
+
+| Commit | Seeds that pass | Seeds that fail | Cause of the failure |
+| --- | --- | --- | --- |
+| `014d5af` | 604 to 606, 701 to 703 | 601, 704 | One failed LIST each: the test's client reused a connection of a killed process. `11d0536` fixes the client. |
+| `11d0536` | 602, 603, 704, 705 | 601 | An unacknowledged stripe was logged as unrecoverable, after a seal raced with a slot replacement. The history passed. `4c4c57d` reads the replaced drives, which closes that race ([sealing.md](sealing.md)). |
+| `ba9c215` | 601 | | |
+| `54a529c` | 601, run alone | | |

@@ -110,3 +110,19 @@ of seeds 1 to 19, and one that copies a part from the even offset below fails al
 
 After the fix, seeds 70000 to 70599 pass at `54a529c`, as do 554 schedules of the variant that `sealing.md` describes. That file also traces the
 stripes that were logged as unrecoverable. The long mode now keeps the log of such a schedule.
+
+## Long runs
+
+All 10,000 schedules pass at commit `8bd661d`, in one run. The same seeds had seven failures at `34c60c6`, one of which left acknowledged objects unreadable; [last-shard.md](last-shard.md) and the sections above describe them and their fixes. That failure did not recur from its seed, so a passing run does not exclude defects of the same rarity.
+
+That run precedes `test/apimodel` and the delimiter listings. With both, all of these pass:
+
+| Commit | First seed | Schedules |
+| --- | --- | --- |
+| `f64c82c` | 40000 | 120 |
+| `e0cb4f1` | 41000 | 150 |
+| `014d5af` | 50000 | 900 |
+| `ba9c215` | 51000 | 170 |
+| `54a529c` | 70000 | 600 |
+
+In the 900, nodes logged a stripe or record as unrecoverable five times, although every key read back. In the cases that were traced, acknowledged objects were unreadable for up to 19 s, because they needed shards on drives that had been replaced while absent. `4c4c57d` reads those drives ([sealing.md](sealing.md#former-drives)), and none of the 600 logged such a report.
