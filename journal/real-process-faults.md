@@ -84,3 +84,4 @@ The latest schedules ran up to four at a time on 12 saturated cores. Seeds from 
 | `11d0536` | 602, 603, 704, 705 | 601 | An unacknowledged stripe was logged as unrecoverable, after a seal raced with a slot replacement. The history passed. `4c4c57d` reads the replaced drives, which closes that race ([sealing.md](sealing.md)). |
 | `ba9c215` | 601 | | |
 | `54a529c` | 601, run alone | | |
+| `7d3e60e`, `0120cbf` | 901, 902 | 903 | 24 shard files remained after everything was deleted. In five of six repeats, a clock 10 minutes ahead had stamped abandoned uploads, which therefore outlived the test. Their age now counts from when the collector first sees them. Aborting them at once was rejected: a collector whose own clock is behind would end live uploads. |

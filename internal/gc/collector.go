@@ -83,12 +83,15 @@ type Collector struct {
 	metrics metrics
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// futureUploads holds, by bucket and upload ID, the monotonic time at which runAudits first saw an
+	// upload that was initiated in the future.
+	futureUploads map[uint64]map[string]time.Time
 }
 
 // Start starts a Collector.
 func Start(config Config) *Collector {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Collector{config: config, metrics: newMetrics(config.Registerer), cancel: cancel}
+	c := &Collector{config: config, metrics: newMetrics(config.Registerer), cancel: cancel, futureUploads: map[uint64]map[string]time.Time{}}
 	c.workers.Go(func() { c.runCollection(ctx) })
 	c.workers.Go(func() { c.runAudits(ctx) })
 	c.workers.Go(func() { c.runSearches(ctx) })

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,10 +101,11 @@ func (c *Collector) auditRange(ctx context.Context, route *indexpb.Route) error 
 func (c *Collector) expireDueUploads(ctx context.Context, turn auditTurn) error {
 	clusterMap := c.config.Source.Map()
 	maxAgeMs := clusterMap.Settings().AbandonedUploadAgeMs
+	maps.DeleteFunc(c.futureUploads, func(bucketID uint64, _ map[string]time.Time) bool { return clusterMap.Buckets[bucketID] == nil })
 	var failures []error
 	for _, bucket := range clusterMap.Buckets {
 		if bucket.State != clusterpb.Bucket_DELETED && turn.isDue(bucket.Id, maxAgeMs/expiriesPerUploadAge) {
-			if err := c.expireUploads(ctx, bucket.Id, turn.to.UnixMilli()-maxAgeMs); !errors.Is(err, index.ErrBucketDeleted) {
+			if err := c.expireUploads(ctx, bucket.Id, turn.to, cluster.Duration(maxAgeMs)); !errors.Is(err, index.ErrBucketDeleted) {
 				failures = append(failures, err)
 			}
 		}
@@ -111,12 +113,14 @@ func (c *Collector) expireDueUploads(ctx context.Context, turn auditTurn) error 
 	return errors.Join(failures...)
 }
 
-// expireUploads aborts the bucket's uploads that were initiated before cutoffMs.
-func (c *Collector) expireUploads(ctx context.Context, bucketID uint64, cutoffMs int64) error {
+// expireUploads aborts the bucket's uploads that are older than maxAge. The age of an upload that was
+// initiated after now counts from when this node first saw it: either clock may be the wrong one.
+func (c *Collector) expireUploads(ctx context.Context, bucketID uint64, now time.Time, maxAge time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, extentTimeout)
 	defer cancel()
 	query := index.ListQuery{BucketID: bucketID, Limit: auditPageSize}
 	var afterUploadID []byte
+	firstSeenTimes := map[string]time.Time{}
 	for {
 		uploads, isTruncated, err := c.config.Index.ListUploads(ctx, query, afterUploadID)
 		if err != nil {
@@ -124,7 +128,12 @@ func (c *Collector) expireUploads(ctx context.Context, bucketID uint64, cutoffMs
 		}
 		for _, listed := range uploads {
 			query.After, afterUploadID = listed.Key, listed.Upload.UploadId
-			if listed.Upload.InitiatedMs >= cutoffMs {
+			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
+			if uploadID := string(listed.Upload.UploadId); age < 0 {
+				firstSeenTimes[uploadID] = cmp.Or(c.futureUploads[bucketID][uploadID], time.Now())
+				age = time.Since(firstSeenTimes[uploadID])
+			}
+			if age <= maxAge {
 				continue
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}
@@ -136,6 +145,7 @@ func (c *Collector) expireUploads(ctx context.Context, bucketID uint64, cutoffMs
 			c.metrics.abandonedUploads.Inc()
 		}
 		if !isTruncated {
+			c.futureUploads[bucketID] = firstSeenTimes
 			return nil
 		}
 	}

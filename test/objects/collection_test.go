@@ -346,6 +346,21 @@ func TestQuarantineStampedByClockInTheFutureEnds(t *testing.T) {
 	})
 }
 
+func TestUploadInitiatedInTheFutureIsAbortedAfterItsMaximumAge(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		node, address := f.Node(0), f.toAddress("video")
+		row := &indexpb.Upload{UploadId: bytes.Repeat([]byte{1}, 20), InitiatedMs: time.Now().AddDate(1, 0, 0).UnixMilli()}
+		key := index.Key{BucketID: address.BucketID, Name: address.Key}
+		requireError(t, node.Index.CreateUpload(t.Context(), key, node.Control.Map().Header.Epoch, row), nil)
+		time.Sleep(25 * time.Second)
+		_, _, err := node.Index.GetUpload(t.Context(), key, row.UploadId, 0, 1)
+		requireError(t, err, nil)
+		time.Sleep(25 * time.Second)
+		_, _, err = node.Index.GetUpload(t.Context(), key, row.UploadId, 0, 1)
+		requireError(t, err, index.ErrNoSuchUpload)
+	}, "abandoned_upload_age=30s")
+}
+
 func TestDeletedBucketsLeaveTheMapOfEveryNode(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const laggingNode, deletionCount = 11, 200
