@@ -85,3 +85,4 @@ The latest schedules ran up to four at a time on 12 saturated cores. Seeds from 
 | `ba9c215` | 601 | | |
 | `54a529c` | 601, run alone | | |
 | `7d3e60e`, `0120cbf` | 901, 902 | 903 | 24 shard files remained after everything was deleted. In five of six repeats, a clock 10 minutes ahead had stamped abandoned uploads, which therefore outlived the test. Their age now counts from when the collector first sees them. Aborting them at once was rejected: a collector whose own clock is behind would end live uploads. |
+| `4bf93fb` | 903, in three of three runs | | |
