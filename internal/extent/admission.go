@@ -76,7 +76,6 @@ func (w *Writer) shedBacklogLocked() {
 	if !w.overload.isOverloaded() {
 		return
 	}
-	isExpired := func(pending *PendingRecord) bool { return time.Since(pending.appendTime) > maxOverloadedQueueDelay }
-	failedCount := w.small.failQueuedLocked(isExpired, fmt.Errorf("%w: the record waited %v for a stripe", ErrOverloaded, maxOverloadedQueueDelay))
+	failedCount := w.small.failOlderThanLocked(maxOverloadedQueueDelay, fmt.Errorf("%w: the record waited %v for a stripe", ErrOverloaded, maxOverloadedQueueDelay))
 	w.metrics.failedRecords.Add(float64(failedCount))
 }

@@ -11,12 +11,6 @@ import (
 
 const photoSize = 200_000
 
-func (f *fixture) setDriveSpeed(speed drivefs.Speed) {
-	for _, node := range f.Nodes {
-		node.Throttled.SetSpeed(speed)
-	}
-}
-
 // offerUploads offers uploadsPerSecond photos for duration, and waits for the admitted ones. It returns
 // the number refused, and the longest latency of any.
 func (f *fixture) offerUploads(t *testing.T, writer *Writer, uploadsPerSecond int, duration time.Duration) (refusedCount int, maxLatency time.Duration) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/extenttest"
@@ -92,6 +93,12 @@ func (f *fixture) startReader(config ReaderConfig) *Reader {
 	reader := NewReader(config)
 	f.t.Cleanup(reader.Close)
 	return reader
+}
+
+func (f *fixture) setDriveSpeed(speed drivefs.Speed) {
+	for _, node := range f.Nodes {
+		node.Throttled.SetSpeed(speed)
+	}
 }
 
 func (f *fixture) makeRecord(size int) Record {

@@ -10,9 +10,7 @@ import (
 func TestLargeUploadDoesNotDelaySmallRecordsOnSharedDrives(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(WriterConfig{})
-		for _, node := range f.Nodes {
-			node.Throttled.SetSpeed(drivefs.Speed{BytesPerSecond: 10e6})
-		}
+		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 10e6})
 		f.writeRecords(writer, 100)
 		upload := writer.NewUpload()
 		defer upload.Release()

@@ -43,8 +43,6 @@ type segmentRead struct {
 	failed     erasure.SlotSet
 	decoded    []*buffer.Buffer
 	isDegraded bool // A segment was requested from other slots than its own.
-	// spareSourceCount is the number of slots beyond k from which a decoding requests its blocks.
-	spareSourceCount int
 }
 
 // readSegments calls consume with windows that contain segments, which are in distinct slots. The
@@ -149,10 +147,17 @@ func (s *segmentRead) hedgeSlots(slots erasure.SlotSet) {
 		return
 	}
 	s.reader.metrics.hedgedReads.Inc()
-	s.spareSourceCount = s.geometry.DataShards() / sourcesPerSpareSource
 	for _, candidate := range s.fetches {
 		candidate.isLate = candidate.isLate || slots.Contains(candidate.slot)
 	}
+}
+
+// countSpareSources returns the number of slots beyond k from which a decoding requests its blocks.
+func (s *segmentRead) countSpareSources() int {
+	if slices.ContainsFunc(s.fetches, func(candidate *fetch) bool { return candidate.isLate }) {
+		return s.geometry.DataShards() / sourcesPerSpareSource
+	}
+	return 0
 }
 
 func (s *segmentRead) receiveAnswers() {
@@ -216,7 +221,7 @@ func (s *segmentRead) resolveSegments() error {
 		s.reader.metrics.degradedReads.Inc()
 		return s.decodeSegments(toDecode, sources, succeeded)
 	}
-	if shortage := s.spareSourceCount - s.geometry.Margin(succeeded|timely); shortage > 0 {
+	if shortage := s.countSpareSources() - s.geometry.Margin(succeeded|timely); shortage > 0 {
 		for _, slot := range s.chooseSources(s.geometry.Slots()&^(succeeded|timely|late|s.failed), shortage) {
 			s.startFetch(segment{slot, columns})
 		}

@@ -111,10 +111,13 @@ func (s *stream) expireQueuedLocked() {
 	if s.writer.pool.isOutOfSpace() && s.policy.inFlightCount == 0 && s.timerExpiry.IsZero() {
 		failedCount = s.failQueuedLocked(func(*PendingRecord) bool { return true }, fmt.Errorf("%w: every writable placement group has a full drive", ErrNoSpace))
 	} else if time.Since(s.progressTime) > queueTimeout {
-		isExpired := func(pending *PendingRecord) bool { return time.Since(pending.appendTime) > queueTimeout }
-		failedCount = s.failQueuedLocked(isExpired, fmt.Errorf("%w: no stripe satisfied the durability rule for %v", ErrUnavailable, queueTimeout))
+		failedCount = s.failOlderThanLocked(queueTimeout, fmt.Errorf("%w: no stripe satisfied the durability rule for %v", ErrUnavailable, queueTimeout))
 	}
 	s.writer.metrics.failedRecords.Add(float64(failedCount))
+}
+
+func (s *stream) failOlderThanLocked(maxAge time.Duration, err error) (failedCount int) {
+	return s.failQueuedLocked(func(pending *PendingRecord) bool { return time.Since(pending.appendTime) > maxAge }, err)
 }
 
 func (s *stream) failQueuedLocked(matches func(*PendingRecord) bool, err error) (failedCount int) {

@@ -126,9 +126,7 @@ func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 func TestSmallRecordDoesNotWaitBehindLargeOnes(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(WriterConfig{})
-		for _, node := range f.Nodes {
-			node.Throttled.SetSpeed(drivefs.Speed{BytesPerSecond: 10e6})
-		}
+		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 10e6})
 		for range 3 {
 			f.startWrite(writer.NewUpload(), MaxRecordSize)
 		}
