@@ -27,7 +27,7 @@ type ClientConfig struct {
 	Node *clusterpb.Node
 	// Seeds are the nodes of the configuration file. Those with the control role are asked for the leader.
 	Seeds []*clusterpb.Node
-	// FS and Directory locate the file that records the cluster's incarnation. Directory is the parent
+	// FS and Directory locate the file that records the cluster's ID. Directory is the parent
 	// of the node's index and control stores. It is empty on a node that has neither.
 	FS        vfs.FS
 	Directory string
@@ -62,7 +62,7 @@ type Client struct {
 	goroutines sync.WaitGroup
 
 	currentMap   atomic.Pointer[cluster.Map]
-	incarnation  atomic.Uint64
+	clusterID    atomic.Uint64
 	report       atomic.Pointer[func() Report]
 	isRepairIdle atomic.Bool
 	updates      updateCache
@@ -77,8 +77,8 @@ type Client struct {
 	discoveryToken chan struct{}
 	// leaderlessSince is the start of the first of the consecutive failed searches. discoveryToken guards it.
 	leaderlessSince time.Time
-	// incarnationToken is held while the incarnation is compared and recorded.
-	incarnationToken chan struct{}
+	// clusterIDToken is held while the cluster ID is compared and recorded.
+	clusterIDToken chan struct{}
 
 	mutex          sync.Mutex
 	mapChanged     chan struct{}
@@ -99,31 +99,31 @@ var (
 // NewClient returns a client with an empty map. Pass ResolveAddress to the transport, then call Start.
 func NewClient(config ClientConfig) (*Client, error) {
 	client := &Client{
-		config:           config,
-		logger:           cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		seeds:            make(map[uint32]*clusterpb.Node, len(config.Seeds)),
-		requestOrigin:    rand.Uint64(),
-		heartbeatWake:    make(chan struct{}, 1),
-		refreshWake:      make(chan struct{}, 1),
-		mapSources:       make(chan uint32, 1),
-		discoveryToken:   make(chan struct{}, 1),
-		incarnationToken: make(chan struct{}, 1),
-		mapChanged:       make(chan struct{}),
-		hintAddresses:    map[uint32]string{},
-		heartbeatError:   errNoHeartbeat,
-		garbageBytes:     map[uint64]uint64{},
-		damagedSlots:     map[uint64]uint64{},
+		config:         config,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		seeds:          make(map[uint32]*clusterpb.Node, len(config.Seeds)),
+		requestOrigin:  rand.Uint64(),
+		heartbeatWake:  make(chan struct{}, 1),
+		refreshWake:    make(chan struct{}, 1),
+		mapSources:     make(chan uint32, 1),
+		discoveryToken: make(chan struct{}, 1),
+		clusterIDToken: make(chan struct{}, 1),
+		mapChanged:     make(chan struct{}),
+		hintAddresses:  map[uint32]string{},
+		heartbeatError: errNoHeartbeat,
+		garbageBytes:   map[uint64]uint64{},
+		damagedSlots:   map[uint64]uint64{},
 	}
 	for _, seed := range config.Seeds {
 		client.seeds[seed.Id] = seed
 	}
 	client.currentMap.Store(cluster.NewEmptyMap())
 	if config.Directory != "" {
-		incarnation, err := readIncarnation(config.FS, config.Directory)
+		clusterID, err := readClusterID(config.FS, config.Directory)
 		if err != nil {
-			return nil, fmt.Errorf("read the cluster incarnation: %w", err)
+			return nil, fmt.Errorf("read the cluster ID: %w", err)
 		}
-		client.incarnation.Store(incarnation)
+		client.clusterID.Store(clusterID)
 	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
@@ -187,7 +187,7 @@ func (c *Client) rememberAddress(node *controlpb.NodeAddress) {
 
 // GetStatus returns what the leader knows beyond the map. Map is then at least as new as the status.
 func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
-	status, err := callLeader(ctx, c, getStatusMethod, &controlpb.StatusRequest{Incarnation: c.incarnation.Load()})
+	status, err := callLeader(ctx, c, getStatusMethod, &controlpb.StatusRequest{ClusterId: c.clusterID.Load()})
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (c *Client) recordHeartbeatResult(err error) {
 func (c *Client) sendHeartbeat() error {
 	m := c.Map()
 	request := &controlpb.HeartbeatRequest{
-		Incarnation: c.incarnation.Load(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
+		ClusterId: c.clusterID.Load(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
 	}
 	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node

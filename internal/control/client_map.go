@@ -117,7 +117,7 @@ func (c *Client) requireMapVersion(ctx context.Context, version uint64) error {
 }
 
 func (c *Client) buildMapRequest() *controlpb.MapRequest {
-	return &controlpb.MapRequest{Incarnation: c.incarnation.Load(), BaseVersion: c.Map().Version}
+	return &controlpb.MapRequest{ClusterId: c.clusterID.Load(), BaseVersion: c.Map().Version}
 }
 
 func (c *Client) runMapRefreshes() {
@@ -195,7 +195,7 @@ func (c *Client) runPeerMapFetches() {
 
 func (c *Client) serveCachedMap(_ context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
 	m := c.Map()
-	if err := checkIncarnation(m, request.Incarnation); err != nil {
+	if err := checkClusterID(m, request.ClusterId); err != nil {
 		return nil, err
 	}
 	encoded, err := c.updates.encodeUpdate(m, request.BaseVersion)
@@ -212,7 +212,7 @@ func (c *Client) applyUpdate(encoded []byte) error {
 		return fmt.Errorf("decode a map update of %d bytes: %w", len(encoded), err)
 	}
 	if update.Header != nil {
-		if err := c.adoptIncarnation(update.Header.Incarnation); err != nil {
+		if err := c.adoptClusterID(update.Header.ClusterId); err != nil {
 			return err
 		}
 	}
@@ -229,21 +229,21 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	return nil
 }
 
-// adoptIncarnation records the first incarnation that the node sees, and refuses every other.
-func (c *Client) adoptIncarnation(incarnation uint64) error {
-	c.incarnationToken <- struct{}{}
-	defer func() { <-c.incarnationToken }()
-	switch known := c.incarnation.Load(); {
-	case known == incarnation:
+// adoptClusterID records the first cluster ID that the node sees, and refuses every other.
+func (c *Client) adoptClusterID(clusterID uint64) error {
+	c.clusterIDToken <- struct{}{}
+	defer func() { <-c.clusterIDToken }()
+	switch known := c.clusterID.Load(); {
+	case known == clusterID:
 		return nil
 	case known != 0:
-		return fmt.Errorf("received a map of incarnation %016x, expected %016x: %w", incarnation, known, ErrForeignCluster)
+		return fmt.Errorf("received a map of cluster %016x, expected %016x: %w", clusterID, known, ErrForeignCluster)
 	}
 	if c.config.Directory != "" {
-		if err := writeIncarnation(c.config.FS, c.config.Directory, incarnation); err != nil {
-			return fmt.Errorf("record the cluster incarnation: %w", err)
+		if err := writeClusterID(c.config.FS, c.config.Directory, clusterID); err != nil {
+			return fmt.Errorf("record the cluster ID: %w", err)
 		}
 	}
-	c.incarnation.Store(incarnation)
+	c.clusterID.Store(clusterID)
 	return nil
 }

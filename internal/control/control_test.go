@@ -21,7 +21,7 @@ import (
 func TestNewClusterFormsAndServesBuckets(t *testing.T) {
 	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
 		m := c.nodes[12].Map()
-		if len(m.Drives) != 36 || len(m.Groups) != 24 || len(m.Cells) != 1 || m.AccessKeys["root"] == nil || m.Header.Incarnation == 0 {
+		if len(m.Drives) != 36 || len(m.Groups) != 24 || len(m.Cells) != 1 || m.AccessKeys["root"] == nil || m.Header.ClusterId == 0 {
 			t.Fatalf("the map has %d drives, %d groups, %d cells and header %v", len(m.Drives), len(m.Groups), len(m.Cells), m.Header)
 		}
 		errs := make([]error, len(c.nodes))
@@ -243,7 +243,7 @@ func TestStateSurvivesPowerLossOfAllNodes(t *testing.T) {
 		c.stop(nodeIDs...)
 		c.start(nodeIDs...)
 		m, err := c.nodes[12].RefreshMap(t.Context())
-		if c.check(err); m.Header.Incarnation != before.Header.Incarnation || len(m.BuildUpdate(before.Version).Groups) > 0 {
+		if c.check(err); m.Header.ClusterId != before.Header.ClusterId || len(m.BuildUpdate(before.Version).Groups) > 0 {
 			t.Fatalf("the map changed by %v", m.BuildUpdate(before.Version))
 		}
 		if all, degraded := c.listExtents(c.nodes[12], cluster.AllExtents), c.listExtents(c.nodes[12], cluster.DegradedExtents); len(all) != len(rows) || len(degraded) != 1 {
@@ -276,11 +276,11 @@ func TestRecreatedControlGroupAdoptsNoEarlierNode(t *testing.T) {
 			return errors.Is(c.nodes[11].HeartbeatError(), ErrForeignCluster) && errors.Is(c.nodes[12].HeartbeatError(), ErrForeignCluster)
 		})
 		m, err := c.nodes[1].RefreshMap(t.Context())
-		if c.check(err); m.Header.Incarnation == before.Header.Incarnation || m.Drives[c.nodes[12].report.Drives[0].Id] != nil {
-			t.Errorf("the new cluster has incarnation %x and drives %v", m.Header.Incarnation, m.Drives)
+		if c.check(err); m.Header.ClusterId == before.Header.ClusterId || m.Drives[c.nodes[12].report.Drives[0].Id] != nil {
+			t.Errorf("the new cluster has ID %x and drives %v", m.Header.ClusterId, m.Drives)
 		}
-		if c.nodes[11].Map().Version != 0 || c.nodes[12].Map().Header.Incarnation != before.Header.Incarnation {
-			t.Error("a node of the earlier incarnation accepted the new map")
+		if c.nodes[11].Map().Version != 0 || c.nodes[12].Map().Header.ClusterId != before.Header.ClusterId {
+			t.Error("a node of the earlier cluster accepted the new map")
 		}
 	})
 }

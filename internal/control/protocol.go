@@ -2,7 +2,7 @@
 // provides the client through which every node uses it.
 //
 // Invariants:
-//  1. A node belongs to one incarnation of the cluster. It records the incarnation before it
+//  1. A node belongs to one cluster. It records the cluster ID before it
 //     publishes its first map, never accepts a map of another one, and never again helps to create
 //     a control group. A control group that was created anew therefore adopts no drive and no index.
 //  2. A client's map only advances, and is at least as new as every row that a call has returned.
@@ -40,8 +40,8 @@ var (
 )
 
 var (
-	// ErrForeignCluster reports that a node and the control group belong to different incarnations.
-	ErrForeignCluster = rpc.NewError(501, "node belongs to another cluster incarnation")
+	// ErrForeignCluster reports that a node and the control group belong to different clusters.
+	ErrForeignCluster = rpc.NewError(501, "node belongs to another cluster")
 	// ErrInvalidRequest reports a request that control rejects whenever it is sent.
 	ErrInvalidRequest = rpc.NewError(502, "invalid control request")
 	// ErrClosed reports a call on a closed Client.
@@ -75,10 +75,10 @@ func convertResult(result *controlpb.Result) error {
 	return fmt.Errorf("%w: %s", cause, result.Detail)
 }
 
-// checkIncarnation accepts the cluster's incarnation, and zero from a node that has none yet.
-func checkIncarnation(m *cluster.Map, incarnation uint64) error {
-	if incarnation != 0 && incarnation != m.Header.Incarnation {
-		return fmt.Errorf("the caller has incarnation %016x, expected %016x: %w", incarnation, m.Header.Incarnation, ErrForeignCluster)
+// checkClusterID accepts the cluster's ID, and zero from a node that has none yet.
+func checkClusterID(m *cluster.Map, clusterID uint64) error {
+	if clusterID != 0 && clusterID != m.Header.ClusterId {
+		return fmt.Errorf("the caller has cluster ID %016x, expected %016x: %w", clusterID, m.Header.ClusterId, ErrForeignCluster)
 	}
 	return nil
 }

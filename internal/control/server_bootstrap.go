@@ -47,7 +47,7 @@ func (s *Server) bootstrapGroup(ctx context.Context, host *replication.Host) {
 	}
 }
 
-// findExistingCluster asks the control nodes for their incarnation until one has any or all voters
+// findExistingCluster asks the control nodes for their cluster ID until one has any or all voters
 // have answered. It also returns true if ctx ends. Without it, an edit of the configuration file
 // that selects nine new nodes as voters would create a second cluster.
 func (s *Server) findExistingCluster(ctx context.Context, controlNodes, voters []placement.Node) bool {
@@ -59,7 +59,7 @@ func (s *Server) findExistingCluster(ctx context.Context, controlNodes, voters [
 				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 				defer cancel()
 				response, err := findLeaderMethod.Call(ctx, s.transport, node.ID, rpc.LaneMetadata, &rpc.Empty{})
-				if response.GetIncarnation() != 0 {
+				if response.GetClusterId() != 0 {
 					exists.Store(true)
 				} else if err != nil && slices.Contains(voters, node) {
 					isVoterMissing.Store(true)
@@ -79,7 +79,7 @@ func (s *Server) findExistingCluster(ctx context.Context, controlNodes, voters [
 func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.Node) *clusterpb.MapUpdate {
 	initial := &clusterpb.MapUpdate{
 		Header: &clusterpb.Header{
-			Incarnation:  max(1, rand.Uint64()),
+			ClusterId:    max(1, rand.Uint64()),
 			ControlNodes: placement.CollectIDs(voters),
 			Epoch:        1,
 			Settings:     cmp.Or(s.config.Settings, cluster.DefaultSettings()),

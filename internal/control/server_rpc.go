@@ -11,10 +11,10 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-// leaderRequest is a request that only the leader of the sender's incarnation may serve.
+// leaderRequest is a request that only the leader of the sender's cluster may serve.
 type leaderRequest interface {
 	rpc.Message
-	GetIncarnation() uint64
+	GetClusterId() uint64
 }
 
 func handleOnLeader[Request leaderRequest, Response rpc.Message](
@@ -25,7 +25,7 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 		if leader == nil {
 			return response, errNotLeader
 		}
-		if err := checkIncarnation(leader.getMap(), request.GetIncarnation()); err != nil {
+		if err := checkClusterID(leader.getMap(), request.GetClusterId()); err != nil {
 			return response, err
 		}
 		return handler(leader, ctx, request)
@@ -52,7 +52,7 @@ func (s *Server) unregisterHandlers() {
 
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
 	client := s.config.Client
-	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, Incarnation: client.incarnation.Load()}
+	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.clusterID.Load()}
 	status, _ := s.host.Load().Status(controlGroupID)
 	leaderID := status.LeaderNodeID
 	if trusted := client.getTrustedLeader(); leaderID == 0 && trusted != nil {

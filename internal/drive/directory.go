@@ -120,7 +120,7 @@ func (c *directory) open(previous *drive) (*drive, error) {
 			c.isSettled = true
 			return nil, fmt.Errorf("directory %s is empty, and becomes a new drive within %v", c.filesystem.Path(), CheckInterval)
 		}
-		if err := formatDrive(c.filesystem, nodeID, clusterMap.Header.Incarnation); err != nil {
+		if err := formatDrive(c.filesystem, nodeID, clusterMap.Header.ClusterId); err != nil {
 			return nil, fmt.Errorf("format drive: %w", err)
 		}
 		loaded, staleCopy, err = loadSuperblock(c.filesystem)
@@ -128,8 +128,8 @@ func (c *directory) open(previous *drive) (*drive, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case loaded.incarnation != clusterMap.Header.Incarnation:
-		return nil, fmt.Errorf("directory %s holds a drive of cluster %016x, and this is cluster %016x", c.filesystem.Path(), loaded.incarnation, clusterMap.Header.Incarnation)
+	case loaded.clusterID != clusterMap.Header.ClusterId:
+		return nil, fmt.Errorf("directory %s holds a drive of cluster %016x, and this is cluster %016x", c.filesystem.Path(), loaded.clusterID, clusterMap.Header.ClusterId)
 	case loaded.nodeID != nodeID:
 		return nil, fmt.Errorf("directory %s holds a drive of node %q (ID %d)", c.filesystem.Path(), clusterMap.Nodes[loaded.nodeID].GetName(), loaded.nodeID)
 	case previous != nil && previous.driveID == loaded.driveID && !errors.Is(previous.getFailure(), errDirectoryChanged):

@@ -31,16 +31,16 @@ const (
 var errNoSuperblock = errors.New("no valid superblock")
 
 type identity struct {
-	nodeID      uint32
-	driveID     uint64
-	incarnation uint64
+	nodeID    uint32
+	driveID   uint64
+	clusterID uint64
 }
 
 func (i identity) encode() []byte {
 	encoded := binary.LittleEndian.AppendUint32([]byte(superblockMagic), formatVersion)
 	encoded = binary.LittleEndian.AppendUint32(encoded, i.nodeID)
 	encoded = binary.LittleEndian.AppendUint64(encoded, i.driveID)
-	return binary.LittleEndian.AppendUint64(encoded, i.incarnation)
+	return binary.LittleEndian.AppendUint64(encoded, i.clusterID)
 }
 
 type superblock struct {
@@ -79,9 +79,9 @@ func decodeSuperblock(encoded []byte) (superblock, error) {
 		return superblock{}, fmt.Errorf("drive has format version %d, and this release reads version %d", version, formatVersion)
 	}
 	decoded := superblock{fences: &drivepb.Fences{}, identity: identity{
-		nodeID:      binary.LittleEndian.Uint32(encoded[12:]),
-		driveID:     binary.LittleEndian.Uint64(encoded[16:]),
-		incarnation: binary.LittleEndian.Uint64(encoded[24:]),
+		nodeID:    binary.LittleEndian.Uint32(encoded[12:]),
+		driveID:   binary.LittleEndian.Uint64(encoded[16:]),
+		clusterID: binary.LittleEndian.Uint64(encoded[24:]),
 	}}
 	return decoded, decoded.fences.UnmarshalVT(fences)
 }
@@ -184,9 +184,9 @@ func checkEmpty(filesystem drivefs.FS) error {
 }
 
 // formatDrive gives an empty directory a new identity. It writes one superblock copy; openDrive adds the other.
-func formatDrive(filesystem drivefs.FS, nodeID uint32, incarnation uint64) error {
+func formatDrive(filesystem drivefs.FS, nodeID uint32, clusterID uint64) error {
 	encoded, err := superblock{
-		identity: identity{nodeID: nodeID, driveID: max(rand.Uint64(), 1), incarnation: incarnation},
+		identity: identity{nodeID: nodeID, driveID: max(rand.Uint64(), 1), clusterID: clusterID},
 		fences:   &drivepb.Fences{Sequence: 1},
 	}.encode()
 	if err != nil {

@@ -87,7 +87,7 @@ func (m *Header) CloneVT() *Header {
 	}
 	r := new(Header)
 	r.ModifiedVersion = m.ModifiedVersion
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	r.Epoch = m.Epoch
 	r.CollectableEpoch = m.CollectableEpoch
 	r.IndexBootstrapped = m.IndexBootstrapped
@@ -233,6 +233,7 @@ func (m *Drive) CloneVT() *Drive {
 	r.State = m.State
 	r.Full = m.Full
 	r.MountPoint = m.MountPoint
+	r.DeviceId = m.DeviceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -258,6 +259,7 @@ func (m *DriveReport) CloneVT() *DriveReport {
 	r.Full = m.Full
 	r.Slow = m.Slow
 	r.MountPoint = m.MountPoint
+	r.DeviceId = m.DeviceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -704,7 +706,7 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.ModifiedVersion != that.ModifiedVersion {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	if len(this.Sites) != len(that.Sites) {
@@ -972,6 +974,9 @@ func (this *Drive) EqualVT(that *Drive) bool {
 	if this.MountPoint != that.MountPoint {
 		return false
 	}
+	if this.DeviceId != that.DeviceId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1013,6 +1018,9 @@ func (this *DriveReport) EqualVT(that *DriveReport) bool {
 		return false
 	}
 	if this.MountPoint != that.MountPoint {
+		return false
+	}
+	if this.DeviceId != that.DeviceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1729,9 +1737,9 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -2159,6 +2167,11 @@ func (m *Drive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeviceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceId))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.MountPoint {
 		i--
 		if m.MountPoint {
@@ -2244,6 +2257,11 @@ func (m *DriveReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeviceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MountPoint {
 		i--
@@ -3268,7 +3286,7 @@ func (m *Header) SizeVT() (n int) {
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	if len(m.Sites) > 0 {
@@ -3503,6 +3521,9 @@ func (m *Drive) SizeVT() (n int) {
 	if m.MountPoint {
 		n += 2
 	}
+	if m.DeviceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3541,6 +3562,9 @@ func (m *DriveReport) SizeVT() (n int) {
 	}
 	if m.MountPoint {
 		n += 2
+	}
+	if m.DeviceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4298,13 +4322,13 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -5816,6 +5840,25 @@ func (m *Drive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MountPoint = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceId", wireType)
+			}
+			m.DeviceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeviceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6058,6 +6101,25 @@ func (m *DriveReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MountPoint = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceId", wireType)
+			}
+			m.DeviceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeviceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

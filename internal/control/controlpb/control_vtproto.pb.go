@@ -29,7 +29,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.FormatVersion = m.FormatVersion
 	r.NowMs = m.NowMs
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -284,7 +284,7 @@ func (m *FindLeaderResponse) CloneVT() *FindLeaderResponse {
 	r := new(FindLeaderResponse)
 	r.IsLeader = m.IsLeader
 	r.PresumedLeader = m.PresumedLeader.CloneVT()
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,7 +301,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		return (*HeartbeatRequest)(nil)
 	}
 	r := new(HeartbeatRequest)
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	r.MapVersion = m.MapVersion
 	r.WriterId = m.WriterId
 	r.MinimumEpoch = m.MinimumEpoch
@@ -341,7 +341,7 @@ func (m *MapRequest) CloneVT() *MapRequest {
 		return (*MapRequest)(nil)
 	}
 	r := new(MapRequest)
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	r.BaseVersion = m.BaseVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -383,7 +383,7 @@ func (m *ExtentsRequest) CloneVT() *ExtentsRequest {
 		return (*ExtentsRequest)(nil)
 	}
 	r := new(ExtentsRequest)
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	r.Filter = m.Filter
 	r.AfterId = m.AfterId
 	r.Limit = m.Limit
@@ -441,7 +441,7 @@ func (m *StatusRequest) CloneVT() *StatusRequest {
 		return (*StatusRequest)(nil)
 	}
 	r := new(StatusRequest)
-	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -547,7 +547,7 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.NowMs != that.NowMs {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -960,7 +960,7 @@ func (this *FindLeaderResponse) EqualVT(that *FindLeaderResponse) bool {
 	if !this.PresumedLeader.EqualVT(that.PresumedLeader) {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -979,7 +979,7 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
@@ -1043,7 +1043,7 @@ func (this *MapRequest) EqualVT(that *MapRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	if this.BaseVersion != that.BaseVersion {
@@ -1093,7 +1093,7 @@ func (this *ExtentsRequest) EqualVT(that *ExtentsRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	if len(this.ExtentIds) != len(that.ExtentIds) {
@@ -1179,7 +1179,7 @@ func (this *StatusRequest) EqualVT(that *StatusRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1342,9 +1342,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1951,9 +1951,9 @@ func (m *FindLeaderResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -2086,9 +2086,9 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2130,9 +2130,9 @@ func (m *MapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2279,9 +2279,9 @@ func (m *ExtentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2380,9 +2380,9 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -2585,7 +2585,7 @@ func (m *Command) SizeVT() (n int) {
 	if m.NowMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NowMs))
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
@@ -2856,7 +2856,7 @@ func (m *FindLeaderResponse) SizeVT() (n int) {
 		l = m.PresumedLeader.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2869,7 +2869,7 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	if m.MapVersion != 0 {
@@ -2921,7 +2921,7 @@ func (m *MapRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	if m.BaseVersion != 0 {
@@ -2961,7 +2961,7 @@ func (m *ExtentsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	if len(m.ExtentIds) > 0 {
@@ -3018,7 +3018,7 @@ func (m *StatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Incarnation != 0 {
+	if m.ClusterId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3204,13 +3204,13 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 2 {
@@ -4550,13 +4550,13 @@ func (m *FindLeaderResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4611,13 +4611,13 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4870,13 +4870,13 @@ func (m *MapRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -5110,13 +5110,13 @@ func (m *ExtentsRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType == 1 {
@@ -5459,13 +5459,13 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
 			}
-			m.Incarnation = 0
+			m.ClusterId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -5,7 +5,7 @@
 //  1. The rows depend only on the sequence of commands. A rejected command changes no map entity
 //     and no extent.
 //  2. A request takes effect at most once while its result is among the last resultRetention.
-//  3. Extent IDs and bucket IDs are never reused, and the incarnation never changes.
+//  3. Extent IDs and bucket IDs are never reused, and the cluster ID never changes.
 //  4. A group's generation rises exactly when it enters state FENCING, and its drives change only in
 //     that state. The same command marks the slot missing in every extent that was not copied to the new drive.
 //  5. An extent's state only advances, and its length and geometry are recorded once.

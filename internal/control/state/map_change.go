@@ -74,9 +74,9 @@ func checkHeader(current, next *clusterpb.Header, mapVersion uint64) *controlpb.
 		return nil
 	case next.ModifiedVersion != current.ModifiedVersion:
 		return reject(controlpb.Result_MAP_CONFLICT, "the header has version %d, expected %d", current.ModifiedVersion, next.ModifiedVersion)
-	case next.Incarnation != current.Incarnation || next.Settings == nil || next.Epoch < current.Epoch ||
+	case next.ClusterId != current.ClusterId || next.Settings == nil || next.Epoch < current.Epoch ||
 		next.CollectableEpoch >= next.Epoch || current.IndexBootstrapped && !next.IndexBootstrapped:
-		return reject(controlpb.Result_INVALID, "the header changes the incarnation, lacks settings, or reverts the epoch or the index bootstrap")
+		return reject(controlpb.Result_INVALID, "the header changes the cluster ID, lacks settings, or reverts the epoch or the index bootstrap")
 	case next.TombstoneFloor < current.TombstoneFloor || next.TombstoneFloor > mapVersion:
 		return reject(controlpb.Result_INVALID, "the tombstone floor is %d, expected %d to %d", next.TombstoneFloor, current.TombstoneFloor, mapVersion)
 	}

@@ -41,7 +41,7 @@ func newTestStore(t testing.TB, fileSystem vfs.FS, directory string, groupCount,
 	s := &testStore{t: t, db: db, nowMs: 1e12}
 	s.check(err)
 	t.Cleanup(func() { s.check(errors.Join(s.batch.Close(), db.Close())) })
-	initial := &clusterpb.MapUpdate{Header: &clusterpb.Header{Incarnation: 1, Epoch: 5, CollectableEpoch: 2, Settings: cluster.DefaultSettings()}}
+	initial := &clusterpb.MapUpdate{Header: &clusterpb.Header{ClusterId: 1, Epoch: 5, CollectableEpoch: 2, Settings: cluster.DefaultSettings()}}
 	var driveIDs []uint64
 	for id := uint32(3); id < uint32(width+6); id++ {
 		initial.Nodes = append(initial.Nodes, &clusterpb.Node{Id: id, Site: id % 3})

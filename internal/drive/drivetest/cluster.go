@@ -44,7 +44,7 @@ type Node struct {
 func NewCluster(t testing.TB, seed uint64, width, groupCount int) *Cluster {
 	c := &Cluster{Network: simnet.New(seed), Source: NewSource()}
 	c.Source.Update(&clusterpb.MapUpdate{
-		Header: &clusterpb.Header{Incarnation: seed + 1, Epoch: 1, Settings: cluster.DefaultSettings(), Sites: []*clusterpb.Site{{}, {}, {}}},
+		Header: &clusterpb.Header{ClusterId: seed + 1, Epoch: 1, Settings: cluster.DefaultSettings(), Sites: []*clusterpb.Site{{}, {}, {}}},
 		Nodes:  []*clusterpb.Node{{Id: ClientNodeID, Name: "client"}},
 	})
 	c.Transport = c.Network.NewTransport(t, ClientNodeID)
@@ -64,7 +64,7 @@ func (c *Cluster) AddNode(t testing.TB) *Node {
 	node := &Node{ID: uint32(len(c.Nodes) + 1), t: t, cluster: c}
 	c.Nodes = append(c.Nodes, node)
 	name := fmt.Sprint("node", node.ID)
-	node.Start(drivefs.NewMemory(name, c.Source.Map().Header.Incarnation<<16+uint64(node.ID)))
+	node.Start(drivefs.NewMemory(name, c.Source.Map().Header.ClusterId<<16+uint64(node.ID)))
 	t.Cleanup(node.Stop)
 	c.Source.Update(&clusterpb.MapUpdate{
 		Nodes:  []*clusterpb.Node{{Id: node.ID, Name: name, Site: (node.ID - 1) % cluster.SiteCount}},

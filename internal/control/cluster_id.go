@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	incarnationFileName = "incarnation"
-	incarnationFormat   = "tristore incarnation v1 %016x %08x\n"
+	clusterIDFileName = "incarnation"
+	clusterIDFormat   = "tristore incarnation v1 %016x %08x\n"
 )
 
-func computeIncarnationChecksum(incarnation uint64) uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%016x", incarnation))
+func computeClusterIDChecksum(clusterID uint64) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%016x", clusterID))
 }
 
-// readIncarnation returns the incarnation recorded in directory, or zero if there is none.
-func readIncarnation(fileSystem vfs.FS, directory string) (uint64, error) {
-	path := fileSystem.PathJoin(directory, incarnationFileName)
+// readClusterID returns the cluster ID recorded in directory, or zero if there is none.
+func readClusterID(fileSystem vfs.FS, directory string) (uint64, error) {
+	path := fileSystem.PathJoin(directory, clusterIDFileName)
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
@@ -29,20 +29,20 @@ func readIncarnation(fileSystem vfs.FS, directory string) (uint64, error) {
 		return 0, fmt.Errorf("open %s: %w", path, err)
 	}
 	defer file.Close()
-	var incarnation uint64
+	var clusterID uint64
 	var checksum uint32
-	if _, err := fmt.Fscanf(io.LimitReader(file, 1024), incarnationFormat, &incarnation, &checksum); err != nil {
+	if _, err := fmt.Fscanf(io.LimitReader(file, 1024), clusterIDFormat, &clusterID, &checksum); err != nil {
 		return 0, fmt.Errorf("parse %s (delete it to rejoin the running cluster): %w", path, err)
 	}
-	if expected := computeIncarnationChecksum(incarnation); checksum != expected {
+	if expected := computeClusterIDChecksum(clusterID); checksum != expected {
 		return 0, fmt.Errorf("parse %s (delete it to rejoin the running cluster): checksum %08x, expected %08x", path, checksum, expected)
 	}
-	return incarnation, nil
+	return clusterID, nil
 }
 
-// writeIncarnation records incarnation in directory, atomically and durably.
-func writeIncarnation(fileSystem vfs.FS, directory string, incarnation uint64) error {
-	path := fileSystem.PathJoin(directory, incarnationFileName)
+// writeClusterID records clusterID in directory, atomically and durably.
+func writeClusterID(fileSystem vfs.FS, directory string, clusterID uint64) error {
+	path := fileSystem.PathJoin(directory, clusterIDFileName)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create %s: %w", directory, err)
 	}
@@ -50,7 +50,7 @@ func writeIncarnation(fileSystem vfs.FS, directory string, incarnation uint64) e
 	if err != nil {
 		return fmt.Errorf("create %s.tmp: %w", path, err)
 	}
-	_, err = fmt.Fprintf(file, incarnationFormat, incarnation, computeIncarnationChecksum(incarnation))
+	_, err = fmt.Fprintf(file, clusterIDFormat, clusterID, computeClusterIDChecksum(clusterID))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s.tmp: %w", path, err)
 	}
