@@ -67,7 +67,7 @@ func (h *Host) runApplyTask(task *applyTask) {
 	results, err := h.applyEntries(h.ctx, task)
 	if err != nil {
 		if h.ctx.Err() == nil {
-			h.store.failure.set(fmt.Errorf("apply commands of group %d: %w", task.descriptor.GroupId, err))
+			h.store.Fail(fmt.Errorf("apply commands of group %d: %w", task.descriptor.GroupId, err))
 		}
 		for _, p := range task.proposals {
 			p.fail(ErrOutcomeUnknown)

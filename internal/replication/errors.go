@@ -3,6 +3,8 @@ package replication
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tristore/tristore/internal/pebblestore"
 )
 
 // ErrOutcomeUnknown is the only error of a proposal that may have been, or may still be, applied.
@@ -18,7 +20,7 @@ var (
 	ErrDescriptorChanged = errors.New("descriptor changed")
 	// ErrCorrupt reports that the store holds damaged data. The next Open moves it aside and
 	// starts empty, with a new identity.
-	ErrCorrupt = errors.New("store is corrupt")
+	ErrCorrupt = pebblestore.ErrCorrupt
 	// ErrClosed reports that the host was closed or that its store has failed.
 	ErrClosed = errors.New("replication host is closed")
 )

@@ -81,8 +81,8 @@ func Open(config Config) (*Host, error) {
 	}
 	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID()}
 	if err := h.loadReplicas(); err != nil {
-		h.store.failure.set(err)
-		return nil, errors.Join(fmt.Errorf("load replicas of store %s: %w", config.Directory, err), h.store.close())
+		h.store.Fail(err)
+		return nil, errors.Join(fmt.Errorf("load replicas of store %s: %w", config.Directory, err), h.store.Close())
 	}
 	h.metrics = newMetrics(&h.config)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -92,7 +92,7 @@ func Open(config Config) (*Host, error) {
 		h.goroutines.Go(func() { h.runApplyWorker(queue) })
 	}
 	h.goroutines.Go(h.runLogWriter)
-	h.goroutines.Go(func() { h.store.monitorDrive(h.ctx) })
+	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.registerHandlers()
 	go func() {
 		h.runEventLoop()
@@ -134,7 +134,7 @@ func (h *Host) shutDown() {
 	}
 	h.goroutines.Wait()
 	h.databaseUsers.drain()
-	h.closeError = h.store.close()
+	h.closeError = h.store.Close()
 	h.metrics.unregister()
 	close(h.stopped)
 }
@@ -148,17 +148,17 @@ func (h *Host) Close() error {
 }
 
 // Failed is closed when the store fails. The host then serves nothing; Close it and Open it again.
-func (h *Host) Failed() <-chan struct{} { return h.store.failure.failed }
+func (h *Host) Failed() <-chan struct{} { return h.store.Failed() }
 
 // Err returns the cause of the store's failure, or nil.
-func (h *Host) Err() error { return h.store.failure.get() }
+func (h *Host) Err() error { return h.store.Err() }
 
 // StoreID returns the random identity that the store received when it was created.
 func (h *Host) StoreID() uint64 { return h.store.id }
 
 // IsSpaceLow reports that only the reserve of the store's drive is free. The application must then
 // refuse writes that add data, and continue to accept deletes and fences.
-func (h *Host) IsSpaceLow() bool { return h.store.isSpaceLow.Load() }
+func (h *Host) IsSpaceLow() bool { return h.store.IsSpaceLow() }
 
 // EstimateDiskUsage returns the approximate size of the flushed rows of descriptor.
 func (h *Host) EstimateDiskUsage(descriptor *Descriptor) (uint64, error) {

@@ -64,7 +64,7 @@ func (h *Host) runEventLoop() {
 		switch value := recover().(type) {
 		case nil:
 		case storeFailure:
-			h.store.failure.set(value.error)
+			h.store.Fail(value.error)
 		default:
 			panic(value)
 		}

@@ -218,7 +218,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	if err != nil {
 		// It is unknown whether the frozen replica's state is still in the store.
 		if h.ctx.Err() == nil {
-			h.store.failure.set(fmt.Errorf("install snapshot of group %d: %w", descriptor.GroupId, err))
+			h.store.Fail(fmt.Errorf("install snapshot of group %d: %w", descriptor.GroupId, err))
 		}
 		return err
 	}

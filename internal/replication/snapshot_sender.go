@@ -28,7 +28,7 @@ type snapshotJob struct {
 }
 
 func computeChunkChecksum(payload []byte) uint32 {
-	return crc32.Checksum(payload, castagnoliTable)
+	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
 }
 
 // handleSnapshotRequest serves a replica that does not exist yet or has diverged. A snapshot holds

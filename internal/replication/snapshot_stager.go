@@ -6,10 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/pebblestore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -40,7 +38,7 @@ func (h *Host) newSnapshotStager(offer *pb.SnapshotOffer, isSingleChunk bool) *s
 	if isSingleChunk {
 		stager.spanReplacer = batchReplacer{newBatch(h.store.database, nil), h.store}
 	} else {
-		stager.spanReplacer = &tableReplacer{store: h.store, sessionID: offer.SessionId}
+		stager.spanReplacer = &tableReplacer{Ingestion: h.store.NewIngestion(offer.SessionId)}
 	}
 	return stager
 }
@@ -91,70 +89,25 @@ func (b batchReplacer) beginSpan(span Span)      { b.clearSpan(span) }
 func (b batchReplacer) commitReplacement() error { return b.store.commit(b.Batch, pebble.Sync) }
 func (b batchReplacer) discard()                 {}
 
-// tableReplacer writes table files, each with a range tombstone for the old rows of its keys. A table
-// is about as large as a memtable, because a lookup loads its whole filter, and a compaction rewrites all of it.
+// tableReplacer writes table files.
 type tableReplacer struct {
-	store     *store
-	sessionID uint64
-	paths     []string
-	writer    *sstable.Writer
-	span      Span   // From the start of the writer's table to the end of the current span.
-	rowBytes  uint64 // In the writer's table.
-	err       error
+	*pebblestore.Ingestion
+	encodingError error
 }
 
-func (t *tableReplacer) beginSpan(span Span) {
-	if t.closeWriter(); t.err != nil || bytes.Compare(span.Start, span.End) >= 0 {
-		return
-	}
-	path := t.store.joinPath(snapshotDirectory, fmt.Sprintf("%016x-%d.sst", t.sessionID, len(t.paths)))
-	var file vfs.File
-	if file, t.err = t.store.fs.Create(path, vfs.WriteCategoryUnspecified); t.err != nil {
-		return
-	}
-	t.paths, t.span = append(t.paths, path), span
-	// Periodic syncs keep one large sync from stalling the log.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: t.store.options.BytesPerSync})
-	t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.store.options.MakeWriterOptions(0, t.store.database.TableFormat()))
-	t.rowBytes = 0
-}
-
-func (t *tableReplacer) Set(key, value []byte) {
-	if t.err == nil && t.rowBytes >= t.store.config.MemTableBytes {
-		remainder := Span{Start: bytes.Clone(key), End: t.span.End}
-		t.span.End = remainder.Start
-		t.beginSpan(remainder)
-	}
-	if t.err == nil {
-		t.rowBytes += uint64(len(key) + len(value))
-		t.err = t.writer.Set(key, value)
-	}
-}
+func (t *tableReplacer) beginSpan(span Span) { t.BeginSpan(span.Start, span.End) }
+func (t *tableReplacer) discard()            { t.Discard() }
 
 func (t *tableReplacer) setMessage(key []byte, message sizedMessage) {
 	value := make([]byte, message.SizeVT())
 	_, err := message.MarshalToSizedBufferVT(value)
-	t.err = errors.Join(t.err, err)
+	t.encodingError = errors.Join(t.encodingError, err)
 	t.Set(key, value)
 }
 
-func (t *tableReplacer) closeWriter() {
-	if t.writer != nil {
-		t.err = errors.Join(t.err, t.writer.DeleteRange(t.span.Start, t.span.End), t.writer.Close())
-		t.writer = nil
-	}
-}
-
 func (t *tableReplacer) commitReplacement() error {
-	if t.closeWriter(); t.err != nil {
-		return t.err
+	if t.encodingError != nil {
+		return t.encodingError
 	}
-	return t.store.ingest(t.paths)
-}
-
-func (t *tableReplacer) discard() {
-	t.closeWriter()
-	for _, path := range t.paths {
-		_ = t.store.fs.Remove(path) // an ingestion has removed it; Open removes any other leftover
-	}
+	return t.Commit()
 }

@@ -96,7 +96,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 	r.commitHostCommand(entry, batch)
 	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
 		// The batch holds this replica's vote for itself, which must be durable before it leads.
-		failStoreOnError(h.store.sync())
+		failStoreOnError(h.store.Sync())
 	}
 	h.config.FaultHook.Reach(PointSplitAfterApply)
 

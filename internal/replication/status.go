@@ -18,6 +18,9 @@ type ReplicaStatus struct {
 	AppliedIndex uint64
 	// IsConfirmed is false until the replica has proved that it missed nothing while it was down.
 	IsConfirmed bool
+	// IsVerified reports that the replica's rows were shown to match those of other replicas since its store
+	// was opened, and have not diverged since. Only such a replica returns results and sends snapshots.
+	IsVerified bool
 }
 
 // Status returns the state of the local replica of groupID. A replica is not found while it is
@@ -76,6 +79,7 @@ func (r *replica) storeStatus() {
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil,
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.isConfirmed,
+		IsVerified: r.isConfirmed && !r.isDiverged,
 	})
 }
 

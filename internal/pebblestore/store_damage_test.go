@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"bytes"
@@ -12,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // storeImage is a closed store with a table for each of its keys but the last, which is in the WAL.
@@ -27,14 +25,12 @@ type storeImage struct {
 
 func newStoreImage(t *testing.T) *storeImage {
 	image := &storeImage{t: t, disk: vfs.NewCrashableMem(), keys: []string{"first", "second", "third"}}
-	image.config = Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: "/store", CacheBytes: 1 << 20, MemTableBytes: 256 << 10}
-	t.Cleanup(image.config.Transport.Close)
-	image.config.applyDefaults()
+	image.config = Config{Directory: "/store", CacheBytes: 1 << 20, MemTableBytes: 256 << 10}
 	for _, key := range image.keys {
 		opened, err := image.open(image.disk) // Flushes and deletes the previous WAL.
 		image.requireNoError(err)
 		image.storeID = opened.id
-		image.requireNoError(opened.database.Set([]byte(key), nil, pebble.Sync), opened.close())
+		image.requireNoError(opened.database.Set([]byte(key), nil, pebble.Sync), opened.Close())
 	}
 	return image
 }
@@ -46,10 +42,10 @@ func (i *storeImage) requireNoError(errs ...error) {
 	}
 }
 
-func (i *storeImage) open(disk vfs.FS) (*store, error) {
+func (i *storeImage) open(disk vfs.FS) (*testStore, error) {
 	config := i.config
 	config.FS = disk
-	return openStore(&config)
+	return openTestStore(config)
 }
 
 // readFile returns the last file of the database whose name contains part.
@@ -85,11 +81,11 @@ func (i *storeImage) readKeys(disk vfs.FS) (storeID uint64, keys []string, err e
 	for opened.failure.get() == nil && !opened.database.Metrics().Table.InitialStatsCollectionComplete {
 		runtime.Gosched()
 	}
-	err = scanSpan(opened.newIterator, Span{Start: []byte("a")}, func(key, _ []byte) error {
+	err = scanKeys(opened.Store, []byte("a"), func(key []byte) error {
 		keys = append(keys, string(key))
 		return nil
 	})
-	return opened.id, keys, errors.Join(err, opened.failure.get(), opened.close())
+	return opened.id, keys, errors.Join(err, opened.failure.get(), opened.Close())
 }
 
 func TestStoreWithInvertedBitIsCompleteOrReplaced(t *testing.T) {

@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import "sync/atomic"
 

@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"context"
@@ -71,7 +71,7 @@ func TestStoreThatFailsDuringIngestionClosesAndReopens(t *testing.T) {
 		image.requireNoError(requireReturn(t, fmt.Sprintf("a store that failed after %d operations", operationCount), func() error {
 			hasFailed = writeRow(opened, 1, ingestOverMemTable) != nil
 			err := opened.database.Flush()
-			if closeErr := opened.close(); !errors.Is(closeErr, syscall.EIO) {
+			if closeErr := opened.Close(); !errors.Is(closeErr, syscall.EIO) {
 				return errors.Join(err, closeErr)
 			}
 			return err
@@ -79,7 +79,7 @@ func TestStoreThatFailsDuringIngestionClosesAndReopens(t *testing.T) {
 		opened, err = image.open(image.disk)
 		image.requireNoError(err)
 		rowCount, err := countRows(opened)
-		image.requireNoError(err, opened.close())
+		image.requireNoError(err, opened.Close())
 		if opened.id != image.storeID || rowCount == 0 || !hasFailed && rowCount != 2 {
 			t.Fatalf("EIO after %d operations: store %x has %d rows, expected store %x with its acknowledged rows",
 				operationCount, opened.id, rowCount, image.storeID)
@@ -94,7 +94,7 @@ func TestIOErrorDuringOpenNeverMovesStoreAside(t *testing.T) {
 		opened, err := image.open(disk)
 		image.requireNoError(err)
 		rowCount, err = countRows(opened)
-		image.requireNoError(err, opened.close())
+		image.requireNoError(err, opened.Close())
 		return opened.id, rowCount
 	}
 	_, expectedRowCount := readRows(image.disk.CrashClone(vfs.CrashCloneCfg{}))
@@ -113,7 +113,7 @@ func TestIOErrorDuringOpenNeverMovesStoreAside(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				return opened.close()
+				return opened.Close()
 			})
 			wasInjected = operationIndex.Load() > operationCount
 			if storeID, rowCount := readRows(disk); storeID != image.storeID || rowCount != expectedRowCount {
@@ -141,7 +141,7 @@ func TestWritesStallUntilCompactionsCatchUpOrFail(t *testing.T) {
 				isArmed.Store(true)
 				ctx, cancel := context.WithCancel(t.Context())
 				var monitor sync.WaitGroup
-				monitor.Go(func() { opened.monitorDrive(ctx) })
+				monitor.Go(func() { opened.MonitorDrive(ctx) })
 				const rowCount = 2 * maxLevel0SublevelCount
 				result := make(chan error, 1)
 				go func() {
@@ -162,7 +162,7 @@ func TestWritesStallUntilCompactionsCatchUpOrFail(t *testing.T) {
 				}
 				cancel()
 				monitor.Wait()
-				image.requireNoError(opened.close())
+				image.requireNoError(opened.Close())
 			})
 		})
 	}
@@ -182,7 +182,7 @@ func TestStatErrorOfRecycledWALFailsStore(t *testing.T) {
 	for index := 0; index < 100 && err == nil; index++ {
 		err = errors.Join(writeRow(opened, index, writeSynced), opened.database.Flush())
 	}
-	image.requireNoError(opened.close())
+	image.requireNoError(opened.Close())
 	if !errors.Is(err, syscall.EIO) {
 		t.Errorf("write error %v, expected EIO", err)
 	}

@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"errors"
@@ -13,21 +13,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 func TestEmptyStoreOccupiesLittleDiskSpace(t *testing.T) {
 	const maxAllocatedBytes = 1 << 20
-	config := Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: t.TempDir()}
-	defer config.Transport.Close()
-	config.applyDefaults()
-	opened, err := openStore(&config)
+	config := Config{FS: vfs.Default, Directory: t.TempDir(), MemTableBytes: 32 << 20}
+	opened, err := openTestStore(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var allocatedBytes int64
-	err = errors.Join(opened.close(), filepath.Walk(config.Directory, func(_ string, info fs.FileInfo, err error) error {
+	err = errors.Join(opened.Close(), filepath.Walk(config.Directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			allocatedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}
@@ -44,16 +40,14 @@ func TestStoreOpensAfterPowerLossAtEveryDirectorySync(t *testing.T) {
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
 	var mutex sync.Mutex
 	var crashedDisks []*vfs.MemFS
-	config := Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: "/store", MemTableBytes: 256 << 10}
-	defer config.Transport.Close()
-	config.applyDefaults()
+	config := Config{Directory: "/store", MemTableBytes: 256 << 10}
 	openAndClose := func(filesystem vfs.FS) error {
 		config.FS = filesystem
-		opened, err := openDatabase(&config)
+		opened, err := openDatabase(&config, new(testStore).loadIdentity)
 		if err != nil {
 			return err
 		}
-		return opened.close()
+		return opened.Close()
 	}
 	recorder := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync && filepath.Base(operation.Path) == databaseDirectory {
@@ -78,9 +72,7 @@ func TestStoreOpensAfterPowerLossAtEveryDirectorySync(t *testing.T) {
 func TestBackgroundErrorOfPebbleFailsStore(t *testing.T) {
 	disk := vfs.NewMem()
 	var isFailing atomic.Bool
-	config := Config{Transport: rpc.New(rpc.Config{NodeID: 1}), Directory: "/store", MemTableBytes: 256 << 10}
-	defer config.Transport.Close()
-	config.applyDefaults()
+	config := Config{Directory: "/store", MemTableBytes: 256 << 10}
 	// Pebble reads the size of a table when it opens it for a compaction.
 	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFailing.Load() && operation.Kind == errorfs.OpFileStat && filepath.Ext(operation.Path) == ".sst" {
@@ -88,11 +80,11 @@ func TestBackgroundErrorOfPebbleFailsStore(t *testing.T) {
 		}
 		return nil
 	}))
-	opened, err := openStore(&config)
+	opened, err := openTestStore(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer opened.close()
+	defer opened.Close()
 	isFailing.Store(true)
 	for range opened.options.L0CompactionThreshold {
 		if err := errors.Join(opened.database.Set([]byte("key"), nil, nil), opened.database.Flush()); err != nil {

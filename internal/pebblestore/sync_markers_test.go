@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"errors"
@@ -38,28 +38,30 @@ const (
 func makeRowKey(index int) []byte { return fmt.Appendf(nil, "z%06d", index) }
 
 // writeRow writes the row with index, and overwrites a shared row so that compactions have work.
-func writeRow(opened *store, index int, method writeMethod) error {
+func writeRow(opened *testStore, index int, method writeMethod) error {
 	sharedKey, key := []byte("y"), makeRowKey(index)
 	if method == ingestDirectly || method == ingestOverMemTable {
-		tables := &tableReplacer{store: opened, sessionID: uint64(index)}
-		defer tables.discard()
+		tables := opened.NewIngestion(uint64(index))
+		defer tables.Discard()
 		if method == ingestOverMemTable {
-			tables.beginSpan(makePrefixSpan(sharedKey))
+			tables.BeginSpan(sharedKey, []byte("z"))
 		}
-		tables.beginSpan(makePrefixSpan(key))
+		tables.BeginSpan(key, makeRowKey(index+1))
 		tables.Set(key, nil)
-		return tables.commitReplacement()
+		return tables.Commit()
 	}
 	valueSize := map[writeMethod]int{writeUnsynced: 10_000, writeSynced: 500, writeLargeBatch: 150_000}[method]
-	batch := newBatch(opened.database, nil)
-	batch.Set(key, nil)
-	batch.Set(sharedKey, slices.Repeat([]byte{1}, valueSize))
-	return opened.commit(batch, &pebble.WriteOptions{Sync: method != writeUnsynced})
+	batch := opened.database.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(batch.Set(key, nil, nil), batch.Set(sharedKey, slices.Repeat([]byte{1}, valueSize), nil)); err != nil {
+		return err
+	}
+	return opened.Commit(batch.Commit, &pebble.WriteOptions{Sync: method != writeUnsynced})
 }
 
 // countRows fails if a row is missing before the last one.
-func countRows(opened *store) (rowCount int, err error) {
-	err = scanSpan(opened.newIterator, Span{Start: makeRowKey(0)}, func(key, _ []byte) error {
+func countRows(opened *testStore) (rowCount int, err error) {
+	err = scanKeys(opened.Store, makeRowKey(0), func(key []byte) error {
 		if expected := makeRowKey(rowCount); !slices.Equal(key, expected) {
 			return fmt.Errorf("found row %s, expected %s", key, expected)
 		}
@@ -195,7 +197,7 @@ func (r *crashRecorder) runStore(image *storeImage, random *rand.Rand, newRowCou
 			r.mutex.Unlock()
 		}
 	}
-	return errors.Join(err, opened.failure.get(), opened.close())
+	return errors.Join(err, opened.failure.get(), opened.Close())
 }
 
 // A seed fixes the random choices but not the goroutine schedule.
@@ -230,7 +232,7 @@ func runCrashSequence(t *testing.T, fault ioFault, seed uint64) {
 			opened, err := image.open(crash.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}))
 			image.requireNoError(err)
 			rowCount, err := countRows(opened)
-			if err = errors.Join(err, opened.close()); err != nil || opened.id != image.storeID || rowCount < crash.durableRowCount {
+			if err = errors.Join(err, opened.Close()); err != nil || opened.id != image.storeID || rowCount < crash.durableRowCount {
 				t.Fatalf("start %d: store %x has %d rows and error %v, expected store %x with at least %d rows",
 					start, opened.id, rowCount, err, image.storeID, crash.durableRowCount)
 			}
@@ -276,7 +278,7 @@ func (i *storeImage) recordHistory(needsRecycling bool) {
 	writeRows(writeSynced)
 	i.disk = i.disk.CrashClone(vfs.CrashCloneCfg{})
 	flushMutex.Unlock()
-	i.requireNoError(opened.close())
+	i.requireNoError(opened.Close())
 }
 
 func (i *storeImage) listFiles(pattern string) []string {
@@ -292,7 +294,7 @@ func (i *storeImage) requireNoMissingRow(description string, disk vfs.FS) {
 	if _, err := countRows(opened); err != nil {
 		i.t.Errorf("%s: %v", description, err)
 	}
-	i.requireNoError(opened.close())
+	i.requireNoError(opened.Close())
 }
 
 func TestStoreThatLostSyncedDataHasNoMissingRow(t *testing.T) {
@@ -328,7 +330,7 @@ func TestLossOfNewestWALLeavesNoMissingRowBeforeIngestion(t *testing.T) {
 	image := newStoreImage(t)
 	opened, err := image.open(image.disk)
 	image.requireNoError(err)
-	image.requireNoError(writeRow(opened, 0, writeSynced), writeRow(opened, 1, ingestDirectly), opened.close())
+	image.requireNoError(writeRow(opened, 0, writeSynced), writeRow(opened, 1, ingestDirectly), opened.Close())
 	newestWAL, _ := image.readFile(".log")
 	image.requireNoMissingRow("emptied", image.cloneWithFile(newestWAL, nil))
 }
@@ -345,7 +347,7 @@ func TestStoreIgnoresAndRemovesMarkersOfObsoleteFiles(t *testing.T) {
 	for index := range 100 {
 		image.requireNoError(writeRow(opened, index, writeSynced), opened.database.Flush())
 	}
-	image.requireNoError(opened.close())
+	image.requireNoError(opened.Close())
 	markers := image.listFiles(syncMarkerPrefix + "*")
 	hasStaleMarker := slices.ContainsFunc(markers, func(name string) bool { return strings.HasSuffix(name, fmt.Sprint(".", 1<<20)) })
 	if opened.id != image.storeID || hasStaleMarker || len(markers) > len(image.listFiles("*.log"))+len(image.listFiles("MANIFEST-*")) {

@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"bytes"
@@ -75,7 +75,9 @@ func findMinUnflushedWAL(manifest []byte) (number wal.NumWAL) {
 			return number
 		}
 		if fields, found := bytes.CutPrefix(edit, []byte{tagComparer}); found {
-			_, edit, _ = cutField(fields) // Pebble rejects a malformed edit.
+			nameLength, prefixLength := binary.Uvarint(fields)
+			fields = fields[max(prefixLength, 0):] // Pebble rejects a malformed edit.
+			edit = fields[min(nameLength, uint64(len(fields))):]
 		}
 		if fields, found := bytes.CutPrefix(edit, []byte{tagMinUnflushedWAL}); found {
 			value, _ := binary.Uvarint(fields)

@@ -1,4 +1,4 @@
-package replication
+package pebblestore
 
 import (
 	"syscall"
@@ -7,10 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// MakeDatabaseOptions returns the format and the tuning of the Pebble database of a store. A program
+// MakeOptions returns the format and the tuning of the Pebble database of a store. A program
 // that builds a store offline needs them too.
-func MakeDatabaseOptions(config Config) *pebble.Options {
-	config.applyDefaults()
+func MakeOptions(config Config) *pebble.Options {
 	options := &pebble.Options{
 		FS: config.FS,
 		// Older formats cannot tell a damaged WAL from a torn one, and drop synced writes silently.

@@ -1,47 +1,6 @@
 package replication
 
-import (
-	"fmt"
-	"log/slog"
-	"sync/atomic"
-)
-
-// failureLatch holds the first failure of a store.
-type failureLatch struct {
-	cause  atomic.Pointer[error]
-	failed chan struct{}
-}
-
-func newFailureLatch() *failureLatch { return &failureLatch{failed: make(chan struct{})} }
-
-func (l *failureLatch) set(cause error) {
-	if l.cause.CompareAndSwap(nil, &cause) {
-		close(l.failed)
-	}
-}
-
-func (l *failureLatch) get() error {
-	if cause := l.cause.Load(); cause != nil {
-		return *cause
-	}
-	return nil
-}
-
-// pebbleLogger turns Pebble's fatal errors into a store failure.
-type pebbleLogger struct {
-	logger  *slog.Logger
-	failure *failureLatch
-}
-
-func (l pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Warn("Pebble error", "error", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.failure.set(fmt.Errorf("fatal Pebble error: %s", fmt.Sprintf(format, arguments...)))
-}
+import "fmt"
 
 // raftLogger turns Raft's failed assertions into a store failure, and discards everything else:
 // the host logs the events that matter with their group.
