@@ -33,6 +33,8 @@ type ClientConfig struct {
 	Directory string
 	// WriterID identifies this process as the writer of extents.
 	WriterID uint64
+	// WallClock is the local wall clock, one input of the cluster time. The default is time.Now.
+	WallClock func() time.Time
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -55,6 +57,7 @@ type Client struct {
 	config    ClientConfig
 	logger    *slog.Logger
 	transport *rpc.Transport
+	clock     *clock
 	seeds     map[uint32]*clusterpb.Node
 
 	lifetime   context.Context
@@ -98,7 +101,11 @@ var (
 
 // NewClient returns a client with an empty map. Pass ResolveAddress to the transport, then call Start.
 func NewClient(config ClientConfig) (*Client, error) {
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	client := &Client{
+		clock:          newClock(config.WallClock),
 		config:         config,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		seeds:          make(map[uint32]*clusterpb.Node, len(config.Seeds)),
@@ -133,6 +140,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		}
 		return 1
 	})
+	client.registerTimeMetrics()
 	client.lifetime, client.stop = context.WithCancel(context.Background())
 	return client, nil
 }

@@ -16,7 +16,7 @@ const (
 	heartbeatsPerTimeout = 5
 	maxHeartbeatInterval = time.Second
 	heartbeatTimeout     = 1500 * time.Millisecond
-	// startupIntervalPerNode sets the heartbeat interval of a cluster that has no groups yet.
+	// startupIntervalPerNode sets the heartbeat interval of a cluster that has no groups or no time yet.
 	startupIntervalPerNode = 4 * time.Millisecond
 )
 
@@ -53,7 +53,7 @@ func (c *Client) runHeartbeats() {
 func (c *Client) computeHeartbeatInterval() time.Duration {
 	m := c.Map()
 	interval := min(maxHeartbeatInterval, cluster.Duration(m.Settings().NodeDownTimeoutMs)/heartbeatsPerTimeout)
-	if len(m.Groups) == 0 || !m.Header.IndexBootstrapped && m.Header.Epoch == 1 {
+	if !c.IsTimeKnown() || len(m.Groups) == 0 || !m.Header.IndexBootstrapped && m.Header.Epoch == 1 {
 		return min(interval, time.Duration(max(len(c.seeds), 10))*startupIntervalPerNode)
 	}
 	return interval
@@ -91,10 +91,18 @@ func (c *Client) sendHeartbeat() error {
 			request.MinimumEpoch = min(request.MinimumEpoch, report.MinimumEpoch)
 		}
 	}
+	// The search for a leader precedes the reading of the clocks, which it would make stale.
+	if _, err := c.getLeader(c.lifetime); err != nil {
+		return err
+	}
+	sentAt := time.Now()
+	request.WallTimeNs = c.clock.readWallClock().UnixNano()
+	request.ClusterTimeNs = c.clock.readNs()
 	response, err := attemptCall(c.lifetime, c, heartbeatMethod, request, heartbeatTimeout)
 	if err != nil {
 		return err
 	}
+	c.acceptTime(response.ClusterTimeNs, sentAt)
 	c.isRepairIdle.Store(response.RepairIdle)
 	return c.acceptResponse(response)
 }

@@ -23,8 +23,9 @@ const allocatorLifetime = time.Second
 // leader holds everything that exists for one term of leadership.
 type leader struct {
 	*Server
-	host     *replication.Host
-	liveness *liveness
+	host       *replication.Host
+	liveness   *liveness
+	timeSource *timeSource
 
 	updates         updateCache
 	updateAdmission updateAdmission
@@ -45,7 +46,7 @@ type leader struct {
 // startLeader runs a leader until the returned function is called.
 func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop func()) {
 	l := &leader{
-		Server: s, host: host,
+		Server: s, host: host, timeSource: newTimeSource(s.config.Client.clock),
 		membershipWake: make(chan struct{}, 1), placementWake: make(chan struct{}, 1), growthWake: make(chan struct{}, 1),
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -81,7 +82,7 @@ func (l *leader) getMap() *cluster.Map { return l.machine.Load().Map() }
 func (l *leader) runConsistencyChecks(ctx context.Context) {
 	l.host.RunConsistencyChecks(ctx, replication.ConsistencySchedule{
 		GetPeriod: func() time.Duration { return cluster.Duration(l.getMap().Settings().AuditPeriodMs) },
-		Now:       l.config.Now,
+		Now:       l.timeSource.now,
 	})
 }
 
@@ -107,13 +108,13 @@ func (l *leader) readExtents(ctx context.Context, read func(state.Lister) error)
 	m := l.getMap()
 	lease := cluster.Duration(m.Settings().WriterLeaseMs)
 	return read(state.Lister{
-		Reader: view, Map: m, NowMs: l.config.Now().UnixMilli(),
+		Reader: view, Map: m, NowMs: l.timeSource.now().UnixMilli(),
 		IsWriterDead: func(writerID uint64) bool { return l.liveness.isWriterDead(writerID, lease) },
 	})
 }
 
 func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
-	command.FormatVersion, command.NowMs = state.FormatVersion, l.config.Now().UnixMilli()
+	command.FormatVersion, command.NowMs = state.FormatVersion, l.timeSource.now().UnixMilli()
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode a control command: %w", err)
@@ -148,7 +149,7 @@ func (l *leader) commitChange(ctx context.Context, change *clusterpb.MapUpdate) 
 func (l *leader) observe() *schedule.Observation {
 	m, summaries := l.machine.Load().Snapshot()
 	observation := l.liveness.observe(m)
-	observation.Summaries, observation.NowMs = summaries, l.config.Now().UnixMilli()
+	observation.Summaries, observation.NowMs = summaries, l.timeSource.now().UnixMilli()
 	return observation
 }
 

@@ -21,6 +21,7 @@ const (
 func (l *leader) runMembership(ctx context.Context) {
 	epochStart := time.Now()
 	for timing.Sleep(ctx, minimumMembershipInterval) {
+		l.timeSource.updateTime(l.getMap())
 		observation := l.observe()
 		current := observation.Map.Header
 		header := current.CloneVT()

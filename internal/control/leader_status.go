@@ -64,7 +64,7 @@ func (w *progressWindow) computeRates() (repair, copy, scrub float64) {
 }
 
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*controlpb.Status, error) {
-	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID()}
+	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID(), ClusterTimeMs: time.Duration(l.timeSource.readNs()).Milliseconds()}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
 		if status.OldestScrubMs, err = lister.FindOldestScrub(); err != nil {
 			return err
@@ -79,7 +79,10 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	status.Groups = slices.Collect(maps.Values(observation.Summaries))
 	status.RepairRate, status.CopyRate, status.ScrubRate = l.progress.computeRates()
 	for nodeID, node := range observation.Nodes {
-		status.Nodes = append(status.Nodes, &controlpb.NodeStatus{Id: nodeID, SilenceMs: node.Silence.Milliseconds(), LastHeartbeat: node.Heartbeat})
+		status.Nodes = append(status.Nodes, &controlpb.NodeStatus{
+			Id: nodeID, SilenceMs: node.Silence.Milliseconds(), LastHeartbeat: node.Heartbeat,
+			ClockOffsetMs: l.timeSource.computeOffset(nodeID).Milliseconds(),
+		})
 	}
 	if replica, found := l.host.Status(controlGroupID); found {
 		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()

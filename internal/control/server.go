@@ -59,8 +59,6 @@ type ServerConfig struct {
 	// write of an earlier generation can still be acknowledged.
 	FenceGroup func(ctx context.Context, group *clusterpb.Group) error
 
-	// Now is the wall clock; the default is time.Now.
-	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	FaultHook  fault.Hook
@@ -86,9 +84,6 @@ type Server struct {
 
 // OpenServer opens the control store, creates the control group if the cluster is new, and serves.
 func OpenServer(config ServerConfig) (*Server, error) {
-	if config.Now == nil {
-		config.Now = time.Now
-	}
 	server := &Server{
 		config:        config,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

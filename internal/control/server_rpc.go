@@ -69,6 +69,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if err := checkRegistration(m, nodeID, request); err != nil {
 		return nil, err
 	}
+	l.timeSource.recordHeartbeat(m, nodeID, request)
 	if l.liveness.recordHeartbeat(nodeID, request) {
 		// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
 		l.host.ExcuseSlowness()
@@ -77,6 +78,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 		timing.Notify(l.membershipWake)
 	}
 	response, err := l.offerUpdate(m, nodeID, request.MapVersion)
+	response.ClusterTimeNs = l.timeSource.readNs()
 	busyMaintainers := l.busyMaintainers.Load()
 	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]
 	return response, err
@@ -126,6 +128,11 @@ func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*c
 }
 
 func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	if command.GetUpdate() != nil { // It can start a quarantine.
+		if _, err := l.timeSource.waitForTime(ctx); err != nil {
+			return nil, err
+		}
+	}
 	allocation := command.GetAllocate()
 	if allocation != nil {
 		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
@@ -143,6 +150,11 @@ func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequ
 	filter := cluster.ExtentFilter(request.Filter)
 	if filter > cluster.UnrecoverableExtents || request.Limit > maxExtentsPerPage || len(request.ExtentIds) > maxExtentsPerPage {
 		return nil, fmt.Errorf("list extents with filter %d, limit %d and %d IDs: %w", filter, request.Limit, len(request.ExtentIds), ErrInvalidRequest)
+	}
+	if filter == cluster.CollectableExtents { // It selects the expired quarantines.
+		if _, err := l.timeSource.waitForTime(ctx); err != nil {
+			return nil, err
+		}
 	}
 	response := &controlpb.ExtentsResponse{}
 	err := l.readExtents(ctx, func(lister state.Lister) (err error) {

@@ -38,7 +38,7 @@ func (n *Node) startAdmin() {
 	n.adminService = admin.NewService(admin.Config{
 		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
 		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
-		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.environment.Now, Logger: n.logger,
+		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
 	})
 }
 

@@ -129,7 +129,7 @@ func (n *Node) startClients() (err error) {
 	}
 	n.Control, err = control.NewClient(control.ClientConfig{
 		Node: n.mapNode, Seeds: seeds, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory,
-		WriterID: n.writerID, Logger: n.logger, Registerer: n.registry,
+		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -205,6 +205,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("the node is shutting down")
 	case clusterMap.Version == 0:
 		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
+	case !n.Control.IsTimeKnown():
+		return errors.New("the node has not received the cluster time yet")
 	case !clusterMap.Header.IndexBootstrapped:
 		return errors.New("the index has not been created yet")
 	case len(clusterMap.Groups) == 0:

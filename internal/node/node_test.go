@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -71,8 +72,12 @@ func TestAdminListenerGuardsProfilesAndFaults(t *testing.T) {
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"drives": {"/absent": {}}}`, 400, `no drive "/absent"`},
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"clock_offset_ms": 3600000}`, 200, ""},
 		)
-		if response := c.NewS3Client(0).Head("key"); response.Status != http.StatusForbidden {
-			t.Errorf("HEAD through a gateway whose clock is an hour ahead: %+v, expected status 403", response)
+		if response := c.NewS3Client(0).Head("key"); response.Status != http.StatusNotFound {
+			t.Errorf("HEAD through a gateway whose clock is an hour ahead: %+v, expected status 404", response)
+		}
+		_, metrics := sendAdminRequest(t, c, anonymous, "GET", node.MetricsPath, "")
+		if !regexp.MustCompile(`tristore_clock_offset_seconds (3599|3600)\b`).MatchString(metrics) {
+			t.Error("the metrics do not report a clock offset of 3600 s")
 		}
 
 		c.Shutdown(0)

@@ -55,7 +55,7 @@ func (n *Node) startControl() error {
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
-			Now:        n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 		if err != nil {
 			return openStore[*control.Server]{}, err
@@ -79,7 +79,7 @@ func (n *Node) startIndex() {
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory),
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
-			Now:           n.environment.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 		if err != nil {
 			return openStore[*indexserver.Server]{}, err
@@ -104,12 +104,12 @@ func (n *Node) startStorage() {
 	writer := n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
 	collector := gc.Start(gc.Config{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Drives: n.Drives, Reader: reader, Writer: writer,
-		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
+		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	})
 	n.addCloser(collector.Close)
 	scrubber := scrub.Start(scrub.Config{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Drives: n.Drives, Reader: reader,
-		Now: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
@@ -128,12 +128,12 @@ func (n *Node) startGateway() error {
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
 		Writer:      n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(extent.ReaderConfig{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
-		BufferBytes: n.divideMemory(objectBufferDivisor), Now: n.environment.Now, Hook: n.environment.Hook,
+		BufferBytes: n.divideMemory(objectBufferDivisor), Now: n.Control.Now, Hook: n.environment.Hook,
 	})
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		MaxConnections: int(n.cluster.S3.MaxConnections),
-		Now:            n.environment.Now, Logger: n.logger, Registerer: n.registry,
+		Now:            n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {
 		options.Domains = []string{n.cluster.S3.Domain}

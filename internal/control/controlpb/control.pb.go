@@ -732,6 +732,8 @@ type HeartbeatRequest struct {
 	Drives         []*clusterpb.DriveReport `protobuf:"bytes,6,rep,name=drives,proto3" json:"drives,omitempty"`
 	IndexFailure   string                   `protobuf:"bytes,7,opt,name=index_failure,json=indexFailure,proto3" json:"index_failure,omitempty"` // Empty for a working or absent store.
 	ControlFailure string                   `protobuf:"bytes,8,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
+	WallTimeNs     int64                    `protobuf:"fixed64,9,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`           // The sender's wall clock.
+	ClusterTimeNs  int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -822,6 +824,20 @@ func (x *HeartbeatRequest) GetControlFailure() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetWallTimeNs() int64 {
+	if x != nil {
+		return x.WallTimeNs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetClusterTimeNs() int64 {
+	if x != nil {
+		return x.ClusterTimeNs
+	}
+	return 0
+}
+
 type MapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -881,7 +897,8 @@ type MapResponse struct {
 	MapUpdate []byte                 `protobuf:"bytes,2,opt,name=map_update,json=mapUpdate,proto3" json:"map_update,omitempty"` // An encoded cluster.MapUpdate. The leader withholds a large one when it is busy.
 	MapSource *NodeAddress           `protobuf:"bytes,3,opt,name=map_source,json=mapSource,proto3" json:"map_source,omitempty"` // A node with a newer map, named in place of a withheld update.
 	// In the answer to a heartbeat: no group that the node maintains had a degraded or abandoned extent.
-	RepairIdle    bool `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	RepairIdle    bool  `protobuf:"varint,4,opt,name=repair_idle,json=repairIdle,proto3" json:"repair_idle,omitempty"`
+	ClusterTimeNs int64 `protobuf:"fixed64,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // In the answer to a heartbeat; zero if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +959,13 @@ func (x *MapResponse) GetRepairIdle() bool {
 		return x.RepairIdle
 	}
 	return false
+}
+
+func (x *MapResponse) GetClusterTimeNs() int64 {
+	if x != nil {
+		return x.ClusterTimeNs
+	}
+	return 0
 }
 
 type ExtentsRequest struct {
@@ -1138,6 +1162,7 @@ type Status struct {
 	ScrubRate            float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
 	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
 	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
+	ClusterTimeMs        int64   `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"` // Zero if unknown.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1242,11 +1267,19 @@ func (x *Status) GetAbandonedExtentCount() uint32 {
 	return 0
 }
 
+func (x *Status) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	SilenceMs     int64                  `protobuf:"varint,2,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	LastHeartbeat *HeartbeatRequest      `protobuf:"bytes,3,opt,name=last_heartbeat,json=lastHeartbeat,proto3" json:"last_heartbeat,omitempty"` // Absent if this leader has received none.
+	LastHeartbeat *HeartbeatRequest      `protobuf:"bytes,3,opt,name=last_heartbeat,json=lastHeartbeat,proto3" json:"last_heartbeat,omitempty"`    // Absent if this leader has received none.
+	ClockOffsetMs int64                  `protobuf:"varint,4,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"` // The node's wall clock minus the cluster time.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1333,13 @@ func (x *NodeStatus) GetLastHeartbeat() *HeartbeatRequest {
 		return x.LastHeartbeat
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
 }
 
 var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
@@ -1368,7 +1408,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xc5\x02\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x8f\x03\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1379,12 +1419,16 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rminimum_epoch\x18\x05 \x01(\x04R\fminimumEpoch\x125\n" +
 	"\x06drives\x18\x06 \x03(\v2\x1d.tristore.cluster.DriveReportR\x06drives\x12#\n" +
 	"\rindex_failure\x18\a \x01(\tR\findexFailure\x12'\n" +
-	"\x0fcontrol_failure\x18\b \x01(\tR\x0econtrolFailure\"N\n" +
+	"\x0fcontrol_failure\x18\b \x01(\tR\x0econtrolFailure\x12 \n" +
+	"\fwall_time_ns\x18\t \x01(\x10R\n" +
+	"wallTimeNs\x12&\n" +
+	"\x0fcluster_time_ns\x18\n" +
+	" \x01(\x10R\rclusterTimeNs\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xa5\x01\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\xcd\x01\n" +
 	"\vMapResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1392,7 +1436,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
 	"\vrepair_idle\x18\x04 \x01(\bR\n" +
-	"repairIdle\"\xb4\x01\n" +
+	"repairIdle\x12&\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\"\xb4\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1408,7 +1453,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x9c\x03\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xc4\x03\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -1423,13 +1468,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"scrub_rate\x18\b \x01(\x01R\tscrubRate\x12&\n" +
 	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\x124\n" +
 	"\x16abandoned_extent_count\x18\n" +
-	" \x01(\rR\x14abandonedExtentCount\"\x86\x01\n" +
+	" \x01(\rR\x14abandonedExtentCount\x12&\n" +
+	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\"\xae\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\x03R\tsilenceMs\x12I\n" +
-	"\x0elast_heartbeat\x18\x03 \x01(\v2\".tristore.control.HeartbeatRequestR\rlastHeartbeatB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
+	"\x0elast_heartbeat\x18\x03 \x01(\v2\".tristore.control.HeartbeatRequestR\rlastHeartbeat\x12&\n" +
+	"\x0fclock_offset_ms\x18\x04 \x01(\x03R\rclockOffsetMsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (
 	file_internal_control_controlpb_control_proto_rawDescOnce sync.Once

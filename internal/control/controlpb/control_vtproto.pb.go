@@ -307,6 +307,8 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MinimumEpoch = m.MinimumEpoch
 	r.IndexFailure = m.IndexFailure
 	r.ControlFailure = m.ControlFailure
+	r.WallTimeNs = m.WallTimeNs
+	r.ClusterTimeNs = m.ClusterTimeNs
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -362,6 +364,7 @@ func (m *MapResponse) CloneVT() *MapResponse {
 	r.Version = m.Version
 	r.MapSource = m.MapSource.CloneVT()
 	r.RepairIdle = m.RepairIdle
+	r.ClusterTimeNs = m.ClusterTimeNs
 	if rhs := m.MapUpdate; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -465,6 +468,7 @@ func (m *Status) CloneVT() *Status {
 	r.ScrubRate = m.ScrubRate
 	r.OldestScrubMs = m.OldestScrubMs
 	r.AbandonedExtentCount = m.AbandonedExtentCount
+	r.ClusterTimeMs = m.ClusterTimeMs
 	if rhs := m.VoterNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -509,6 +513,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Id = m.Id
 	r.SilenceMs = m.SilenceMs
 	r.LastHeartbeat = m.LastHeartbeat.CloneVT()
+	r.ClockOffsetMs = m.ClockOffsetMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1027,6 +1032,12 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.ControlFailure != that.ControlFailure {
 		return false
 	}
+	if this.WallTimeNs != that.WallTimeNs {
+		return false
+	}
+	if this.ClusterTimeNs != that.ClusterTimeNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1075,6 +1086,9 @@ func (this *MapResponse) EqualVT(that *MapResponse) bool {
 		return false
 	}
 	if this.RepairIdle != that.RepairIdle {
+		return false
+	}
+	if this.ClusterTimeNs != that.ClusterTimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1268,6 +1282,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.AbandonedExtentCount != that.AbandonedExtentCount {
 		return false
 	}
+	if this.ClusterTimeMs != that.ClusterTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1291,6 +1308,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.LastHeartbeat.EqualVT(that.LastHeartbeat) {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2010,6 +2030,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterTimeNs))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.WallTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTimeNs))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.ControlFailure) > 0 {
 		i -= len(m.ControlFailure)
 		copy(dAtA[i:], m.ControlFailure)
@@ -2168,6 +2200,12 @@ func (m *MapResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterTimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterTimeNs))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.RepairIdle {
 		i--
@@ -2419,6 +2457,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.AbandonedExtentCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedExtentCount))
 		i--
@@ -2545,6 +2588,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOffsetMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LastHeartbeat != nil {
 		size, err := m.LastHeartbeat.MarshalToSizedBufferVT(dAtA[:i])
@@ -2911,6 +2959,12 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WallTimeNs != 0 {
+		n += 9
+	}
+	if m.ClusterTimeNs != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2950,6 +3004,9 @@ func (m *MapResponse) SizeVT() (n int) {
 	}
 	if m.RepairIdle {
 		n += 2
+	}
+	if m.ClusterTimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3077,6 +3134,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.AbandonedExtentCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedExtentCount))
 	}
+	if m.ClusterTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3096,6 +3156,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.LastHeartbeat != nil {
 		l = m.LastHeartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockOffsetMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4817,6 +4880,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ControlFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeNs", wireType)
+			}
+			m.WallTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WallTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeNs", wireType)
+			}
+			m.ClusterTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5057,6 +5140,16 @@ func (m *MapResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepairIdle = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeNs", wireType)
+			}
+			m.ClusterTimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5779,6 +5872,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
+			}
+			m.ClusterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5904,6 +6016,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			m.ClockOffsetMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockOffsetMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
