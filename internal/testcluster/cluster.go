@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
@@ -52,6 +54,8 @@ type Options struct {
 	Settings map[string]string
 	// MaxLogBytes is that of replication.Config. A small value makes lagging replicas need snapshots.
 	MaxLogBytes int
+	// MemTableBytes is 256 KiB by default. A smaller value gives more WALs and tables.
+	MemTableBytes uint64
 	// RootKey is random by default.
 	RootKey config.RootKey
 	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
@@ -226,6 +230,18 @@ func (c *Cluster) NewS3Client(gatewayIndexes ...int) *s3client.Client {
 	return client
 }
 
+// NewAdminClient returns a client of the admin API that tries the given nodes in order.
+func (c *Cluster) NewAdminClient(indexes ...int) *adminapi.Client {
+	client := &adminapi.Client{
+		HTTP:      &http.Client{Transport: &http.Transport{DialContext: c.Dial, DisableKeepAlives: true}},
+		AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey,
+	}
+	for _, index := range indexes {
+		client.URLs = append(client.URLs, "http://"+c.Config.Nodes[index].AdminAddress)
+	}
+	return client
+}
+
 func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *atomic.Pointer[errorfs.InjectorFunc]) node.Environment {
 	member, disks := &c.Config.Nodes[index], c.Disks(index)
 	indexFS := errorfs.Wrap(disks.Index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -240,7 +256,7 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
 		RootKey: c.RootKey, IndexFS: indexFS, Now: time.Now,
-		MemTableBytes: memTableBytes, MaxLogBytes: c.options.MaxLogBytes,
+		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
 		Logger: c.logger.With("at", member.Name),
 	}
 	for _, drive := range disks.Drives {

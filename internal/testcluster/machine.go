@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,25 +106,33 @@ func (c *Cluster) InjectIndexErrors(index int, inject errorfs.InjectorFunc) {
 // same node must not overlap.
 func (c *Cluster) Start(indexes ...int) {
 	for _, index := range indexes {
-		if c.Node(index) != nil {
-			continue
+		if err := c.TryStart(index); err != nil {
+			c.t.Fatal(err)
 		}
-		c.waitUntilStopped(index)
-		member := &c.Config.Nodes[index]
-		c.Network.ResetConnections(member.ID())
-		c.Network.Resume(member.ID())
-		ctx, cancel := context.WithCancel(context.Background())
-		indexErrors := new(atomic.Pointer[errorfs.InjectorFunc])
-		started, err := node.Start(c.Config, member, c.buildEnvironment(ctx, index, indexErrors))
-		if err != nil {
-			cancel()
-			c.t.Fatalf("start node %s: %v", member.Name, err)
-		}
-		c.mutex.Lock()
-		m := c.machines[index]
-		m.running, m.cancelHooks, m.indexErrors = started, cancel, indexErrors
-		c.mutex.Unlock()
 	}
+}
+
+// TryStart is Start for one node that may refuse to start.
+func (c *Cluster) TryStart(index int) error {
+	if c.Node(index) != nil {
+		return nil
+	}
+	c.waitUntilStopped(index)
+	member := &c.Config.Nodes[index]
+	c.Network.ResetConnections(member.ID())
+	c.Network.Resume(member.ID())
+	ctx, cancel := context.WithCancel(context.Background())
+	indexErrors := new(atomic.Pointer[errorfs.InjectorFunc])
+	started, err := node.Start(c.Config, member, c.buildEnvironment(ctx, index, indexErrors))
+	if err != nil {
+		cancel()
+		return fmt.Errorf("start node %s: %w", member.Name, err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m := c.machines[index]
+	m.running, m.cancelHooks, m.indexErrors = started, cancel, indexErrors
+	return nil
 }
 
 // Crash cuts the power of those nodes that run: a random part of their unsynced writes is lost, and
