@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -60,7 +61,7 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	}
 	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
 	for _, digest := range digests {
-		if hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
+		if election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
 			return r.repairMinority(descriptor, digests, digest, index), nil
 		}
 	}
@@ -84,7 +85,7 @@ func (r *replica) collectChecksums(
 		select {
 		case result := <-results:
 			digests[result.replicaID], index = result.digest, result.index
-			if graceEnd == nil && hasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] != "" }) {
+			if graceEnd == nil && election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] != "" }) {
 				graceEnd = time.After(max(time.Since(startTime), minChecksumGrace))
 			}
 		case <-retryTicker.C:

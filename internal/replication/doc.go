@@ -15,7 +15,7 @@
 //  3. Nothing is acknowledged before it is synced, and nothing at all after a failed write.
 //  4. A replica that may have lost state, because it was loaded from disk, created from a snapshot
 //     or split from such a replica, takes no part in Raft until it has polled its peers' terms, and
-//     is unconfirmed until it applies an entry proposed later. See recovery.go and election.go.
+//     is unconfirmed until it applies an entry proposed later. See package election.
 //  5. Voters change only by same-site swaps in joint consensus, after the learners have caught up.
 //  6. A replica is deleted only on the evidence of a committed descriptor that has removed it.
 package replication

@@ -2,11 +2,11 @@ package replication
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -16,12 +16,14 @@ func (r *replica) tickFollower() bool {
 		if r.suspicionTicks == 0 {
 			return false
 		}
-		if r.suspicionTicks--; r.suspicionTicks == 0 {
+		r.suspicionTicks--
+		if r.suspicionTicks == 0 {
 			r.forgetLeader()
 		}
 		return true
 	}
-	if r.campaignTicks--; r.campaignTicks <= 0 {
+	r.campaignTicks--
+	if r.campaignTicks <= 0 {
 		r.campaign()
 	}
 	return true
@@ -61,7 +63,7 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 		if member.ReplicaId == r.id {
 			break
 		}
-		if isIncomingVoter(member) && r.host.isMemberLive(member) && !r.host.isPeerSilent(member.NodeId) && !r.host.peers[member.NodeId].declinesLeadership {
+		if election.IsIncomingVoter(member) && r.host.isMemberLive(member) && !r.host.isPeerSilent(member.NodeId) && !r.host.peers[member.NodeId].declinesLeadership {
 			delayTicks += campaignStaggerTicks
 		}
 	}
@@ -83,7 +85,7 @@ func (r *replica) campaign() {
 		r.drainReady()
 	}
 	r.postponeCampaign()
-	if !hasQuorum(r.descriptor, r.host.isMemberLive) {
+	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
 		r.campaignTicks += requestTimeoutTicks // handlePeerReturn shortens it
 	}
 }
@@ -91,9 +93,9 @@ func (r *replica) campaign() {
 // probeMembers asks whichever member leads to announce itself.
 func (r *replica) probeMembers() { r.broadcast(pb.MessageKind_KIND_PROBE) }
 
-// announceResignation reaches the followers that the next leader cannot: they would trust this
+// broadcastStepDown reaches the followers that the next leader cannot: they would trust this
 // replica for as long as its store is live, and never learn that the group has removed them.
-func (r *replica) announceResignation() { r.broadcast(pb.MessageKind_KIND_RESIGNATION) }
+func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_RESIGNATION) }
 
 // prepareForVoteRequest decides, before Raft sees a vote request, whether to abandon the leader.
 func (r *replica) prepareForVoteRequest(request *pb.Message) {
@@ -125,79 +127,40 @@ func (r *replica) prepareForVoteRequest(request *pb.Message) {
 	}
 }
 
-// candidacy withholds granted votes from Raft until they are safe to count although one voter may
-// have been rolled back. That is the case with
-//   - one vote more than a majority, or
-//   - a majority of voters that, when asked again after all of them had voted, are confirmed and
-//     still hold their vote.
-//
-// The second round is necessary: a voter can grant its vote while confirmed, lose it in a rollback,
-// poll only peers that have not seen the term yet, and help the old leader to commit. A voter that
-// restarts after the second round finds the term in its poll. See journal/restart-protocol.md.
-type candidacy struct {
-	grantedIDs []uint64
-	checkNonce uint64
-	checkedIDs []uint64
+func (r *replica) getVote() election.Vote {
+	return election.Vote{Term: r.hardState.term, CandidateID: r.hardState.vote}
 }
 
+// recordVote passes a rejection to Raft, and a granted vote to the election machine.
 func (r *replica) recordVote(response *raftpb.Message) {
-	c := r.candidacy
-	switch {
-	case response.GetReject():
+	if response.GetReject() {
 		r.step(response)
 		r.drainReady()
 		return
-	case c == nil || response.GetTerm() != r.hardState.term || slices.Contains(c.grantedIDs, response.GetFrom()):
-		return
 	}
-	c.grantedIDs = append(c.grantedIDs, response.GetFrom())
-	c.checkNonce, c.checkedIDs = newRandomID(), nil
-	if r.isConfirmed && slices.Contains(c.grantedIDs, r.id) {
-		c.checkedIDs = append(c.checkedIDs, r.id)
-	}
-	if !r.releaseVotesIfSafe() && hasQuorum(r.descriptor, matchReplicaIDs(c.grantedIDs)) {
-		for _, voterID := range c.grantedIDs {
-			r.send(voterID, &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_REQUEST, Term: r.hardState.term, Nonce: c.checkNonce})
-		}
-	}
+	r.applyTally(r.election.RecordVote(response.GetFrom(), response.GetTerm(), newRandomID(), r.descriptor))
 }
 
 func (r *replica) handleVoteCheckRequest(request *pb.Message) {
-	if r.isConfirmed && r.hardState.term == request.Term && r.hardState.vote == request.FromReplicaId {
-		r.send(request.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Term: request.Term, Nonce: request.Nonce})
+	if response := r.election.HandleVoteCheckRequest(request, r.getVote()); response != nil {
+		r.send(request.FromReplicaId, response)
 	}
 }
 
 func (r *replica) handleVoteCheckResponse(response *pb.Message) {
-	if c := r.candidacy; c != nil && response.Nonce == c.checkNonce {
-		c.checkedIDs = append(c.checkedIDs, response.FromReplicaId)
-		r.releaseVotesIfSafe()
-	}
+	r.applyTally(r.election.HandleVoteCheckResponse(response, r.descriptor))
 }
 
-func (r *replica) releaseVotesIfSafe() bool {
-	c := r.candidacy
-	// A leader whose own vote is not durable could be elected again in the same term after a crash.
-	isSafe := slices.Contains(c.grantedIDs, r.id) && holdsInBothHalves(func(voters voterSet) bool {
-		grantedCount, voterCount := voters.count(r.descriptor, matchReplicaIDs(c.grantedIDs))
-		checkedCount, _ := voters.count(r.descriptor, matchReplicaIDs(c.checkedIDs))
-		majority := computeMajority(voterCount)
-		return grantedCount >= min(majority+1, voterCount) || checkedCount >= majority
-	})
-	if isSafe {
-		r.grantVotes(c.grantedIDs)
+func (r *replica) applyTally(tally election.Tally) {
+	switch {
+	case tally.IsElected:
+		for _, voterID := range tally.VoterIDs {
+			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.term)})
+		}
+		r.drainReady()
+	case tally.CheckRequest != nil:
+		for _, voterID := range tally.VoterIDs {
+			r.send(voterID, tally.CheckRequest.CloneVT())
+		}
 	}
-	return isSafe
-}
-
-// grantVotes tells Raft that voterIDs have voted for this replica in its current term.
-func (r *replica) grantVotes(voterIDs []uint64) {
-	for _, voterID := range voterIDs {
-		r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.term)})
-	}
-	r.drainReady()
-}
-
-func matchReplicaIDs(replicaIDs []uint64) func(*pb.Replica) bool {
-	return func(member *pb.Replica) bool { return slices.Contains(replicaIDs, member.ReplicaId) }
 }

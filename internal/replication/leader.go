@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -53,7 +54,7 @@ func (l *leaderState) getFollower(replicaID uint64) *followerState {
 // tickLeader reports whether the leader must stay awake. It becomes quiescent once every live
 // follower has the whole log and knows that it is committed.
 func (r *replica) tickLeader() bool {
-	if !hasQuorum(r.descriptor, r.host.isMemberLive) {
+	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
 		r.stepDown()
 		return true
 	}
@@ -166,7 +167,7 @@ func (r *replica) stepDown() {
 
 // canLead reports whether member, another replica, is fit to become the leader.
 func (r *replica) canLead(member *pb.Replica) bool {
-	return member.ReplicaId != r.id && isIncomingVoter(member) && r.host.isMemberLive(member) &&
+	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.isMemberLive(member) &&
 		!r.host.peers[member.NodeId].declinesLeadership && !r.leader.getFollower(member.ReplicaId).isRegressed
 }
 

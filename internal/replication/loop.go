@@ -127,7 +127,7 @@ func (h *Host) processReplicas() {
 	for i := 0; i < len(h.dirtyReplicas); i++ {
 		r := h.dirtyReplicas[i]
 		r.isDirty = false
-		r.process()
+		r.processInput()
 	}
 	clear(h.dirtyReplicas)
 	h.dirtyReplicas = h.dirtyReplicas[:0]
@@ -185,7 +185,7 @@ func (h *Host) sweepReplicas() {
 		} else if r.leaderID == 0 {
 			leaderlessCount++
 		}
-		if !r.isConfirmed {
+		if !r.election.IsConfirmed() {
 			unconfirmedCount++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -41,7 +42,7 @@ func (r *replica) reconcileMembership() {
 	case !isJoint(r.descriptor):
 		next = planReconfiguration(r.descriptor, r.findDesiredVoters(), r.host.findLiveStoreID,
 			func(learner *pb.Replica) bool { return l.getFollower(learner.ReplicaId).isCaughtUp })
-	case isIncomingVoter(r.descriptor.FindReplica(r.id)):
+	case election.IsIncomingVoter(r.descriptor.FindReplica(r.id)):
 		next = planJointExit(r.descriptor)
 	default:
 		r.wake()

@@ -85,13 +85,15 @@ func (r *replica) step(message *raftpb.Message) {
 func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	hadLeader, wasLeader := r.leaderID != 0, r.leader != nil
 	r.role, r.leaderID, r.leaderNodeID = role, leaderID, r.findNodeID(leaderID)
-	r.leader, r.candidacy, r.suspicionTicks = nil, nil, 0
+	r.leader = nil
+	r.suspicionTicks = 0
+	r.election.EndCandidacy()
 	switch {
 	case role == raft.StateLeader:
 		r.leader = newLeaderState()
 		r.host.metrics.leaderships.Inc()
 	case role == raft.StateCandidate:
-		r.candidacy = &candidacy{}
+		r.election.StartCandidacy(r.hardState.term)
 		r.postponeCampaign()
 	case leaderID == 0 && hadLeader:
 		r.postponeCampaign()
@@ -100,7 +102,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 	}
 	if wasLeader {
-		r.announceResignation()
+		r.broadcastStepDown()
 		r.failReads(r.makeNotLeaderError())
 	}
 	r.wake()

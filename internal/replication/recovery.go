@@ -2,86 +2,53 @@ package replication
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// noCandidateID is recorded as the vote of a term in which the replica must not vote.
-const noCandidateID = math.MaxUint32
-
-// recovery is the first phase of the restart protocol. A replica cannot know whether its disk was
-// rolled back, so it may have voted in, or followed a leader of, a term that it has forgotten.
-// It ignores Raft until it has the terms of enough other voters to intersect every majority that it
-// was part of (five, of nine), adopts the highest and casts no vote in it. A deposed leader can then
-// get no acknowledgment from it.
-//
-// In the second phase it runs normally but is unconfirmed, because its log may lack entries that it
-// acknowledged; see candidacy. Applying an entry that was proposed after the restart confirms it.
-type recovery struct {
-	// descriptor is the newest one reported by any peer, because the replica's own may be old too.
-	descriptor   *Descriptor
-	responderIDs []uint64
-	highestTerm  uint64
-}
-
-func newRecovery(descriptor *Descriptor) *recovery { return &recovery{descriptor: descriptor} }
-
+// pollTerms asks every member that has not responded yet for its term. See package election.
 func (r *replica) pollTerms() {
-	for _, member := range r.recovery.descriptor.Replicas {
+	for _, member := range r.election.PolledMembers() {
 		r.host.subscribeToPeer(member.NodeId)
 		r.rememberNode(member.ReplicaId, member.NodeId)
 		r.pollMember(member)
 	}
-	r.finishRecoveryIfSafe()
+	r.finishPollIfSafe()
 }
 
 func (r *replica) pollMember(member *pb.Replica) {
-	if r.host.isMemberLive(member) && !slices.Contains(r.recovery.responderIDs, member.ReplicaId) {
-		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_TERM_REQUEST, Nonce: r.nonce, Index: r.recovery.descriptor.Generation})
+	if request := r.election.MakeTermRequest(member.ReplicaId); request != nil && r.host.isMemberLive(member) {
+		r.send(member.ReplicaId, request)
 	}
 }
 
-// handleTermRequest answers even while recovering, so that a group can restart everywhere at once.
 func (r *replica) handleTermRequest(request *pb.Message) {
-	response := &pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Nonce: request.Nonce, Term: r.hardState.term}
-	if r.descriptor.Generation > request.Index {
-		response.GroupDescriptor = r.descriptor
-	}
-	r.send(request.FromReplicaId, response)
-	if member := r.descriptor.FindReplica(request.FromReplicaId); member != nil && r.recovery != nil {
+	r.send(request.FromReplicaId, r.election.HandleTermRequest(request, r.getVote(), r.descriptor))
+	if member := r.descriptor.FindReplica(request.FromReplicaId); member != nil {
 		r.pollMember(member)
 	}
 }
 
 func (r *replica) handleTermResponse(response *pb.Message) {
-	if r.recovery == nil || response.Nonce != r.nonce {
-		return
+	isCurrent := r.election.HandleTermResponse(response)
+	if isCurrent {
+		r.learnDescriptor(response.GroupDescriptor)
+		r.finishPollIfSafe()
 	}
-	if !slices.Contains(r.recovery.responderIDs, response.FromReplicaId) {
-		r.recovery.responderIDs = append(r.recovery.responderIDs, response.FromReplicaId)
-	}
-	r.recovery.highestTerm = max(r.recovery.highestTerm, response.Term)
-	r.learnDescriptor(response.GroupDescriptor)
-	r.finishRecoveryIfSafe()
 }
 
-func (r *replica) finishRecoveryIfSafe() {
-	if r.recovery == nil || r.isFrozen {
+func (r *replica) finishPollIfSafe() {
+	if r.isFrozen {
 		return
 	}
-	descriptor := r.recovery.descriptor
-	isSafe := holdsInBothHalves(func(voters voterSet) bool {
-		responderCount, voterCount := voters.count(descriptor, matchReplicaIDs(r.recovery.responderIDs))
-		otherCount, _ := voters.count(descriptor, func(member *pb.Replica) bool { return member.ReplicaId != r.id })
-		return responderCount >= min(voterCount-computeMajority(voterCount)+1, otherCount)
-	})
-	if !isSafe {
+	vote, isFinished := r.election.FinishPoll(r.getVote())
+	if !isFinished {
 		return
 	}
-	if r.recovery.highestTerm > r.hardState.term || r.hardState.vote == 0 {
-		r.hardState.term, r.hardState.vote = max(r.hardState.term, r.recovery.highestTerm), noCandidateID
+	if vote != r.getVote() {
+		r.hardState.term = vote.Term
+		r.hardState.vote = vote.CandidateID
 		r.submitWrite(logWrite{hardState: r.hardState})
 	}
 	r.startNode()
@@ -90,9 +57,9 @@ func (r *replica) finishRecoveryIfSafe() {
 
 func (r *replica) requestConfirmation() {
 	if r.leader != nil {
-		r.handleConfirmationRequest(r.id, r.nonce)
+		r.handleConfirmationRequest(r.id, r.election.Nonce())
 	} else {
-		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_CONFIRMATION_REQUEST, Nonce: r.nonce})
+		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_CONFIRMATION_REQUEST, Nonce: r.election.Nonce()})
 	}
 }
 
@@ -113,8 +80,8 @@ func (r *replica) proposeConfirmation() {
 }
 
 func (r *replica) applyConfirmation(confirmation *pb.Confirmation) {
-	if !r.isConfirmed && slices.Contains(confirmation.Nonces, r.nonce) {
-		r.isConfirmed = true
+	isNewlyConfirmed := r.election.ApplyConfirmation(confirmation)
+	if isNewlyConfirmed {
 		r.storeStatus()
 	}
 }
@@ -160,12 +127,13 @@ func (r *replica) handleRegressedLog(message *pb.Message) {
 func (h *Host) AttestStore() (int, error) {
 	return callOnLoop(h, func() (attestedCount int, err error) {
 		for _, r := range h.directory.ordered {
-			if r.isConfirmed || r.isFrozen {
+			if r.election.IsConfirmed() || r.isFrozen {
 				continue
 			}
 			attestedCount++
-			r.isConfirmed = true
-			if r.recovery != nil {
+			wasPolling := r.election.IsPolling()
+			r.election.Confirm()
+			if wasPolling {
 				r.startNode()
 				r.probeMembers()
 			}

@@ -3,6 +3,7 @@ package replication
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -23,16 +24,16 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	case descriptor.GetGeneration() <= r.descriptor.Generation || r.isFrozen:
 	case descriptor.HasRemoved(r.id):
 		r.destroy(descriptor)
-	case r.recovery != nil:
-		if descriptor.Generation > r.recovery.descriptor.Generation {
-			r.recovery.descriptor = descriptor
+	case r.election.IsPolling():
+		isNewest := r.election.LearnDescriptor(descriptor)
+		if isNewest {
 			r.pollTerms()
 		}
 	case r.leader == nil && (r.leaderID == 0 || descriptor.HasRemoved(r.leaderID)):
 		// The outgoing voters may have deleted themselves before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
 		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
-			r.stepLocalHeartbeat(noCandidateID, position.index)
+			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
 		}
 		if r.leaderID != 0 {
 			r.forgetLeader()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -42,7 +43,7 @@ type replica struct {
 	applied      logPosition
 
 	node     *raft.RawNode
-	recovery *recovery
+	election *election.Machine
 	isFrozen bool
 	// onIdle runs once a frozen replica has no write or apply task in progress.
 	onIdle func()
@@ -54,7 +55,6 @@ type replica struct {
 	// successorNodeID is the target of this replica's last leadership transfer.
 	successorNodeID uint32
 	leader          *leaderState
-	candidacy       *candidacy
 	// unknownSenders holds the nodes of senders that are newer than the descriptor, by replica ID.
 	unknownSenders map[uint64]uint32
 
@@ -65,9 +65,6 @@ type replica struct {
 	// nextRetryTick is when to repeat a term, confirmation or snapshot request.
 	nextRetryTick uint64
 
-	isConfirmed bool
-	// nonce distinguishes this run of the replica from all earlier ones.
-	nonce      uint64
 	isDiverged bool
 
 	requestState
@@ -94,7 +91,7 @@ func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied logPo
 			return &replica{
 				host: h, groupID: descriptor.GroupId, id: member.ReplicaId, startKey: descriptor.StartKey,
 				descriptor: descriptor, log: log, hardState: state, applied: applied,
-				recovery: newRecovery(descriptor), nonce: newRandomID(),
+				election: election.NewMachine(member.ReplicaId, newRandomID(), descriptor),
 			}, nil
 		}
 	}
@@ -128,7 +125,8 @@ func (r *replica) startNode() {
 		MaxCommittedSizePerReady:  maxApplyBatchBytes,
 	})
 	failStoreOnError(err)
-	r.node, r.recovery, r.nextRetryTick = node, nil, 0
+	r.node = node
+	r.nextRetryTick = 0
 	r.scheduleFirstCampaign(retryTicks)
 	r.markDirty()
 }
@@ -137,10 +135,13 @@ func (r *replica) startNode() {
 func (r *replica) freeze(onIdle func()) {
 	r.published.Store(nil)
 	if r.leader != nil {
-		r.announceResignation()
+		r.broadcastStepDown()
 	}
 	r.isFrozen, r.onIdle = true, onIdle
-	r.node, r.leader, r.candidacy, r.committedEntries = nil, nil, nil, nil
+	r.node = nil
+	r.leader = nil
+	r.committedEntries = nil
+	r.election.EndCandidacy()
 	r.abandonRequests(r.makeNotLeaderError())
 	r.role, r.leaderID, r.leaderNodeID, r.suspicionTicks = raft.StateFollower, 0, 0, 0
 	r.markDirty()
@@ -148,7 +149,7 @@ func (r *replica) freeze(onIdle func()) {
 
 func (r *replica) unfreeze() {
 	r.isFrozen = false
-	if r.recovery == nil {
+	if !r.election.IsPolling() {
 		r.startNode()
 		r.probeMembers()
 	} else {
@@ -173,8 +174,8 @@ func (r *replica) wake() {
 	}
 }
 
-// process does all the work that the replica's recent input has made possible.
-func (r *replica) process() {
+// processInput does all the work that the replica's recent input has made possible.
+func (r *replica) processInput() {
 	r.drainReady()
 	r.dispatchRequests()
 	r.drainReady()
@@ -194,14 +195,14 @@ func (r *replica) tick() bool {
 	switch {
 	case r.isFrozen:
 		return false
-	case r.recovery != nil:
+	case r.election.IsPolling():
 		if r.isRetryDue() {
 			r.pollTerms()
 		}
 		return true
 	}
 	r.expireRequests()
-	needsRepair := !r.isConfirmed || r.isDiverged
+	needsRepair := !r.election.IsConfirmed() || r.isDiverged
 	if needsRepair && r.leaderID != 0 && r.isRetryDue() {
 		r.requestRepair()
 	}
@@ -225,7 +226,7 @@ func (r *replica) isRetryDue() bool {
 
 // requestRepair asks the leader for what an unconfirmed or diverged replica needs.
 func (r *replica) requestRepair() {
-	if !r.isConfirmed {
+	if !r.election.IsConfirmed() {
 		r.requestConfirmation()
 	}
 	if r.isDiverged && r.leader == nil {
@@ -253,7 +254,7 @@ func (r *replica) handlePeerReturn(nodeID uint32) {
 	for _, member := range r.descriptor.Replicas {
 		switch {
 		case member.NodeId != nodeID || r.isFrozen:
-		case r.recovery != nil:
+		case r.election.IsPolling():
 			r.pollMember(member)
 		case r.leader != nil:
 			r.resynchronizeFollower(member.ReplicaId)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -231,9 +232,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		} else if applied.index > r.log.truncated.index {
 			r.log.truncate(applied.index)
 		}
-		if r.recovery != nil && descriptor.Generation > r.recovery.descriptor.Generation {
-			r.recovery.descriptor = descriptor
-		}
+		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()
 		r.unfreeze()
@@ -267,7 +266,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey, keepsLogSuffix: r.log.contains(applied)}
 		plan.hardState.commit = max(plan.hardState.commit, applied.index)
 		if plan.hardState.term < applied.term {
-			plan.hardState.term, plan.hardState.vote = applied.term, noCandidateID
+			plan.hardState.term, plan.hardState.vote = applied.term, election.NoCandidateID
 		}
 		plans <- plan
 	})

@@ -105,7 +105,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 	failStoreOnError(r.loadStateMachine())
 	for i, child := range slices.Backward(children) {
 		// If the parent is unconfirmed, an earlier run may have applied this split, and used the child.
-		child.startNewGroup(split.Children[i].LeaderReplicaId, r.isConfirmed)
+		child.startNewGroup(split.Children[i].LeaderReplicaId, r.election.IsConfirmed())
 	}
 	r.publishStatus()
 	h.deliverEarlyMessages()
@@ -125,7 +125,9 @@ func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint
 // at once: the votes of the first term are part of the initial state, so no election is needed.
 func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 	failStoreOnError(r.loadStateMachine())
-	r.isConfirmed = isFirstRun
+	if isFirstRun {
+		r.election.Confirm()
+	}
 	r.storeStatus()
 	r.host.directory.add(r)
 	r.subscribeToMembers()

@@ -78,8 +78,8 @@ func (r *replica) storeStatus() {
 	}
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil,
-		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.isConfirmed,
-		IsVerified: r.isConfirmed && !r.isDiverged,
+		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
+		IsVerified: r.election.IsConfirmed() && !r.isDiverged,
 	})
 }
 
