@@ -396,8 +396,11 @@ type Header struct {
 	// The map has no deleted bucket and no revoked key with a modified_version at or below this one.
 	// An update with a lower base_version therefore lists all buckets and access keys.
 	TombstoneFloor uint64 `protobuf:"varint,10,opt,name=tombstone_floor,json=tombstoneFloor,proto3" json:"tombstone_floor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While it is not empty, no extent is quarantined and no shard file is deleted: a replica holds a
+	// committed entry that its leader lacks, so the index or this map may have lost references.
+	DeletionsSuspendedReason string `protobuf:"bytes,11,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -498,6 +501,13 @@ func (x *Header) GetTombstoneFloor() uint64 {
 		return x.TombstoneFloor
 	}
 	return 0
+}
+
+func (x *Header) GetDeletionsSuspendedReason() string {
+	if x != nil {
+		return x.DeletionsSuspendedReason
+	}
+	return ""
 }
 
 type Site struct {
@@ -2263,7 +2273,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\a \x03(\v2\x16.tristore.cluster.CellR\x05cells\x122\n" +
 	"\abuckets\x18\b \x03(\v2\x18.tristore.cluster.BucketR\abuckets\x12<\n" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
-	"accessKeys\"\xa6\x03\n" +
+	"accessKeys\"\xe4\x03\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -2276,7 +2286,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\b \x01(\v2\x1a.tristore.cluster.SettingsR\bsettings\x12,\n" +
 	"\x12scrub_requested_ms\x18\t \x01(\x03R\x10scrubRequestedMs\x12'\n" +
 	"\x0ftombstone_floor\x18\n" +
-	" \x01(\x04R\x0etombstoneFloor\"\x1a\n" +
+	" \x01(\x04R\x0etombstoneFloor\x12<\n" +
+	"\x1adeletions_suspended_reason\x18\v \x01(\tR\x18deletionsSuspendedReason\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
 	"\bSettings\x12*\n" +

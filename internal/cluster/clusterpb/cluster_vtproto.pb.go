@@ -94,6 +94,7 @@ func (m *Header) CloneVT() *Header {
 	r.Settings = m.Settings.CloneVT()
 	r.ScrubRequestedMs = m.ScrubRequestedMs
 	r.TombstoneFloor = m.TombstoneFloor
+	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -751,6 +752,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.TombstoneFloor != that.TombstoneFloor {
+		return false
+	}
+	if this.DeletionsSuspendedReason != that.DeletionsSuspendedReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1664,6 +1668,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeletionsSuspendedReason) > 0 {
+		i -= len(m.DeletionsSuspendedReason)
+		copy(dAtA[i:], m.DeletionsSuspendedReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletionsSuspendedReason)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.TombstoneFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneFloor))
@@ -3321,6 +3332,10 @@ func (m *Header) SizeVT() (n int) {
 	if m.TombstoneFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneFloor))
 	}
+	l = len(m.DeletionsSuspendedReason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4572,6 +4587,38 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionsSuspendedReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletionsSuspendedReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
