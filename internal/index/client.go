@@ -139,8 +139,8 @@ func (c *Client) executeCommand(ctx context.Context, mutation *indexpb.Mutation)
 	return op.result, convertStatus(op.result.Status)
 }
 
-// mutate runs mutation under a new identity.
-func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (Released, error) {
+// commitMutation runs mutation under a new identity.
+func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	mutation.Key, mutation.Epoch, mutation.Sequence = key.encode(), epoch, c.sequences.acquire()
 	defer c.sequences.release(mutation.Sequence)
 	op := &operation{key: mutation.Key, mutation: mutation}
@@ -153,7 +153,7 @@ func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *in
 	if err == nil {
 		err = convertStatus(op.result.Status)
 		if op.result.Status != indexpb.Status_BELOW_EPOCH_FLOOR && op.result.Status != indexpb.Status_BELOW_WATERMARK {
-			return op.result.Released, err
+			return op.result, err
 		}
 	}
 	if op.isAmbiguous {

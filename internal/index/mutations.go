@@ -14,13 +14,15 @@ type Conditions struct {
 	// IfMatch fails with ErrNotFound if the key has no object, and with ErrConditionFailed if the
 	// object has another ETag.
 	IfMatch *indexpb.ETag
+	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
+	IfVersion *indexpb.ObjectVersion
 }
 
 func (c Conditions) encode() *indexpb.Arguments {
 	if c == (Conditions{}) {
 		return nil
 	}
-	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch}
+	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch, IfVersion: c.IfVersion}
 }
 
 // Released is the bytes of the locators that a mutation dropped, by extent. It is only a hint: it
@@ -31,7 +33,24 @@ type Released = []*clusterpb.ExtentBytes
 // Put replaces the object of key. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
 func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
-	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Row: indexpb.EncodeRow(object), Arguments: conditions.encode()})
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: conditions.encode()})
+}
+
+// writeObject commits a mutation whose row is object. If the range's time floor raises the
+// modification time, and the first response arrives, it updates object.ModifiedMs.
+func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (Released, error) {
+	mutation.Row = indexpb.EncodeRow(object)
+	mutation.ModifiedMs = object.ModifiedMs
+	result, err := c.commitMutation(ctx, key, epoch, mutation)
+	if raisedMs := result.GetDetails().GetModifiedMs(); raisedMs != 0 {
+		object.ModifiedMs = raisedMs
+	}
+	return result.GetReleased(), err
+}
+
+func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (Released, error) {
+	result, err := c.commitMutation(ctx, key, epoch, mutation)
+	return result.GetReleased(), err
 }
 
 // Delete removes the object of key. Without conditions, an absent object is not an error.
@@ -40,10 +59,11 @@ func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions C
 }
 
 // ReplaceMetadata replaces the object of key with object, keeping the current row's locators.
-// It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID.
-func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object) error {
-	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
-		Kind: indexpb.Mutation_REPLACE_METADATA, Row: indexpb.EncodeRow(object), Arguments: &indexpb.Arguments{VersionId: versionID},
+// It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID and conditions hold.
+func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
+	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{
+		Kind:      indexpb.Mutation_REPLACE_METADATA,
+		Arguments: &indexpb.Arguments{VersionId: versionID, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion},
 	})
 	return err
 }
@@ -76,9 +96,9 @@ func (c *Client) PutPart(ctx context.Context, key Key, epoch uint64, uploadID []
 // the range sets from the rows of parts, and removes the upload with all of its parts. It fails
 // with ErrAlreadyCompleted, ErrNoSuchUpload, ErrPartChanged or an error of conditions.
 func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (Released, error) {
-	return c.mutate(ctx, key, epoch, &indexpb.Mutation{
-		Kind: indexpb.Mutation_COMPLETE_UPLOAD, Row: indexpb.EncodeRow(object),
-		Arguments: &indexpb.Arguments{UploadId: uploadID, Parts: parts, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch},
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{
+		Kind:      indexpb.Mutation_COMPLETE_UPLOAD,
+		Arguments: &indexpb.Arguments{UploadId: uploadID, Parts: parts, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion},
 	})
 }
 

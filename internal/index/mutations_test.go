@@ -174,9 +174,9 @@ func TestCompletionAndSelfCopyKeepRelocatedLocators(t *testing.T) {
 		_, err := f.completeUpload("video", "u", 5, index.Conditions{}, 11, 12)
 		f.expectSuccess(err)
 		f.expectSuccess(relocate(11, 41))
-		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 4, makeObject(6)), index.ErrConditionFailed)
-		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("other"), epoch, 5, makeObject(6)), index.ErrNotFound)
-		f.expectSuccess(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 5, makeObject(6)))
+		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 4, makeObject(6), index.Conditions{}), index.ErrConditionFailed)
+		f.expectError(f.client.ReplaceMetadata(f.ctx, makeKey("other"), epoch, 5, makeObject(6), index.Conditions{}), index.ErrNotFound)
+		f.expectSuccess(f.client.ReplaceMetadata(f.ctx, makeKey("video"), epoch, 5, makeObject(6), index.Conditions{}))
 		f.expectVersion("video", 6)
 		f.expectReferences("video", 41, 42)
 

@@ -128,7 +128,7 @@ func (n *Node) startGateway() error {
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
 		Writer:      n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(extent.ReaderConfig{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
-		BufferBytes: n.divideMemory(objectBufferDivisor), Now: n.Control.Now, Hook: n.environment.Hook,
+		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
 	})
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,

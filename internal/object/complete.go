@@ -48,14 +48,19 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 	if err != nil {
 		return Info{}, err
 	}
-	row.ModifiedMs = s.config.Now().UnixMilli()
 	versions := make([]*indexpb.PartVersion, len(parts))
 	for i, part := range parts {
 		versions[i] = &indexpb.PartVersion{Number: part.Number, VersionId: part.VersionId}
 	}
-	return decodeInfo(row), s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+	err = s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		now, err := s.config.WaitForTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		row.ModifiedMs = now.UnixMilli()
 		return s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
 	})
+	return decodeInfo(row), err
 }
 
 // selectParts returns the stored row of each listed part. Both lists are in ascending order.

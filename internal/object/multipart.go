@@ -23,22 +23,26 @@ const (
 
 // CreateUpload starts a multipart upload and returns its ID.
 func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload) (string, error) {
-	now := s.config.Now()
 	uploadID := make([]byte, uploadIDSize)
-	binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
 	uploadID[uploadIDAlgorithmOffset] = uploadIDVersion<<uploadIDAlgorithmBits | byte(upload.Checksum.Algorithm)
 	_, _ = rand.Read(uploadID[uploadIDAlgorithmOffset+1:]) // Documented never to fail.
 	row := &indexpb.Upload{
 		UploadId:          uploadID,
-		InitiatedMs:       now.UnixMilli(),
 		ContentType:       upload.Metadata.ContentType,
 		Headers:           encodeHeaders(upload.Metadata.Headers),
 		ChecksumAlgorithm: uint32(upload.Checksum.Algorithm),
 		ChecksumType:      uint32(upload.Checksum.Type),
 	}
-	return hex.EncodeToString(uploadID), s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		now, err := s.config.WaitForTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		binary.BigEndian.PutUint64(uploadID, uint64(now.UnixNano()))
+		row.InitiatedMs = now.UnixMilli()
 		return nil, s.config.Index.CreateUpload(ctx, address.toKey(), epoch, row)
 	})
+	return hex.EncodeToString(uploadID), err
 }
 
 // GetUpload returns an upload with at most partLimit parts numbered above partsAfter, and whether more follow.
@@ -66,6 +70,10 @@ func (s *Store) PutPart(ctx context.Context, address Address, uploadID string, n
 	}
 	var row *indexpb.Part
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
+		now, err := s.config.WaitForTime(ctx)
+		if err != nil {
+			return nil, err
+		}
 		row = &indexpb.Part{
 			Number:            uint32(number),
 			VersionId:         stored.versionID,
@@ -73,7 +81,7 @@ func (s *Store) PutPart(ctx context.Context, address Address, uploadID string, n
 			Etag:              stored.md5,
 			ChecksumAlgorithm: uint32(stored.checksum.Algorithm),
 			Checksum:          stored.checksum.Digest,
-			ModifiedMs:        s.config.Now().UnixMilli(),
+			ModifiedMs:        now.UnixMilli(),
 			Locators:          stored.locators,
 		}
 		return s.config.Index.PutPart(ctx, address.toKey(), epoch, id, row)

@@ -19,6 +19,9 @@ func (c Conditions) toIndex() index.Conditions {
 	if c.IfMatch != "" {
 		conditions.IfMatch = parseETag(c.IfMatch)
 	}
+	if c.IfCurrent != nil {
+		conditions.IfVersion = c.IfCurrent.row.Version()
+	}
 	return conditions
 }
 

@@ -49,7 +49,8 @@ type Config struct {
 	Reader  *extent.Reader
 	// BufferBytes bounds the object bytes that requests hold; zero selects DefaultBufferBytes.
 	BufferBytes int64
-	Now         func() time.Time
+	// WaitForTime returns the cluster time, and blocks while that is unknown.
+	WaitForTime func(context.Context) (time.Time, error)
 	Hook        fault.Hook
 }
 

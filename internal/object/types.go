@@ -58,6 +58,8 @@ type Conditions struct {
 	IfAbsent bool
 	// IfMatch is an unquoted ETag, or "*" for any existing object. An absent object gives ErrNoSuchKey.
 	IfMatch string
+	// IfCurrent requires that no write has replaced the bytes or the metadata of this version.
+	IfCurrent *Object
 }
 
 // Body is the content of a PUT or of a part.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -13,10 +14,14 @@ import (
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
 	var row *indexpb.Object
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
+		now, err := s.config.WaitForTime(ctx)
+		if err != nil {
+			return nil, err
+		}
 		row = &indexpb.Object{
 			Size:              uint64(stored.size),
 			Etag:              stored.md5,
-			ModifiedMs:        s.config.Now().UnixMilli(),
+			ModifiedMs:        now.UnixMilli(),
 			ChecksumAlgorithm: uint32(stored.checksum.Algorithm),
 			Checksum:          stored.checksum.Digest,
 			VersionId:         stored.versionID,
@@ -32,15 +37,21 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 	return decodeInfo(row), nil
 }
 
-// ReplaceMetadata is the self-copy. It returns ErrConflict if object is no longer the current version.
-func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata) (Info, error) {
+// ReplaceMetadata is the self-copy. It returns ErrConflict if the bytes of object were
+// replaced, or if conditions, which held for object, no longer hold.
+func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (Info, error) {
 	row := object.row.CloneVT()
 	row.Locators = nil
-	row.ModifiedMs = s.config.Now().UnixMilli()
+	row.MetadataVersionId = rand.Uint64()
 	row.ContentType = metadata.ContentType
 	row.Headers = encodeHeaders(metadata.Headers)
 	err := s.mutateIndex(ctx, object.address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
-		err := s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row)
+		now, err := s.config.WaitForTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		row.ModifiedMs = now.UnixMilli()
+		err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, conditions.toIndex())
 		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
 			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
 		}

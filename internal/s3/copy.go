@@ -41,7 +41,7 @@ func (r *request) copyObject() error {
 		if conditions.evaluate(&source.Info) != http.StatusOK {
 			return errPreconditionFailed
 		}
-		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata)
+		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata, object.Conditions{})
 	default:
 		err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
 			info, err = r.storeObject(content, metadata)

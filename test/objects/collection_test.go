@@ -107,7 +107,7 @@ func TestSelfCopyOfStaleRowKeepsRewrittenLocators(t *testing.T) {
 		kept, extentID := f.writeSparseExtent()
 		stale := f.getObject("kept")
 		f.waitUntilDeleted(extentID)
-		_, err := f.store().ReplaceMetadata(t.Context(), stale, object.Metadata{ContentType: "image/heic"})
+		_, err := f.store().ReplaceMetadata(t.Context(), stale, object.Metadata{ContentType: "image/heic"}, object.Conditions{})
 		requireError(t, err, nil)
 		f.requireNoDanglingEntry()
 		f.requireContent(1, "kept", kept)

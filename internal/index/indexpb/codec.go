@@ -28,6 +28,11 @@ var (
 // HasIdentity reports whether mutations of kind k carry a sequence number and an epoch.
 func (k Mutation_Kind) HasIdentity() bool { return k < Mutation_RAISE_EPOCH_FLOOR }
 
+// Version identifies the object's bytes and metadata. Only a relocation changes a row and keeps it.
+func (o *Object) Version() *ObjectVersion {
+	return &ObjectVersion{VersionId: o.VersionId, MetadataVersionId: o.MetadataVersionId}
+}
+
 // EncodeRow returns the stored form of message.
 func EncodeRow(message rpc.Message) []byte {
 	row := make([]byte, 1+message.SizeVT())

@@ -25,6 +25,7 @@ import (
 // Machine implements replication.StateMachine for one replica.
 type Machine struct {
 	epochFloor uint64
+	timeFloor  indexpb.TimeFloor
 	markers    map[uint64]*indexpb.BucketMarker
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// Scratch space.
@@ -40,6 +41,9 @@ func Load(view *replication.View) (*Machine, error) {
 		return nil, err
 	}
 	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker)}
+	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
+		return nil, err
+	}
 	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
 		marker := new(indexpb.BucketMarker)
 		m.markers[indexkey.BucketID(rowKey[1:])] = marker
@@ -135,6 +139,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 }
 
 func (c *change) changeRows() (indexpb.Status, error) {
+	if status := c.applyTimeFloor(); status != indexpb.Status_OK {
+		return status, nil
+	}
 	switch c.mutation.Kind {
 	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE:
 		return c.putOrDeleteObject()

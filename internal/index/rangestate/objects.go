@@ -34,9 +34,11 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 }
 
 func checkConditions(arguments *indexpb.Arguments, current *indexpb.Object) indexpb.Status {
-	expected := arguments.GetIfMatch()
+	expected, version := arguments.GetIfMatch(), arguments.GetIfVersion()
 	switch {
 	case arguments.GetIfAbsent() && current != nil:
+		return indexpb.Status_CONDITION_FAILED
+	case version != nil && (current == nil || !version.EqualVT(current.Version())):
 		return indexpb.Status_CONDITION_FAILED
 	case expected == nil:
 		return indexpb.Status_OK
@@ -60,6 +62,9 @@ func (c *change) replaceMetadata() (indexpb.Status, error) {
 	}
 	if current.VersionId != c.mutation.Arguments.GetVersionId() {
 		return indexpb.Status_CONDITION_FAILED, nil
+	}
+	if status := checkConditions(c.mutation.Arguments, current); status != indexpb.Status_OK {
+		return status, nil
 	}
 	object.Locators = current.Locators
 	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))

@@ -26,6 +26,7 @@ const (
 	localEpochFloor   = 'f'
 	localSplitHistory = 'h'
 	localJournal      = 'j' // + slot
+	localTimeFloor    = 't'
 )
 
 // Inside an upload row key, a zero byte is followed by one of these. That keeps the order of
