@@ -18,6 +18,9 @@ type ReplicaStatus struct {
 	AppliedIndex uint64
 	// IsConfirmed is false until the replica has proved that it missed nothing while it was down.
 	IsConfirmed bool
+	// IsContradicted is set once a leader has contradicted an entry that the replica knows to be committed.
+	// The replica then keeps its rows and takes no part in its group, until an operator discards it.
+	IsContradicted bool
 	// IsVerified reports that the replica's rows were shown to match those of other replicas since its store
 	// was opened, and have not diverged since. Only such a replica returns results and sends snapshots.
 	IsVerified bool
