@@ -17,44 +17,53 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/testcluster"
 )
 
 func newCheckContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 20*time.Second)
 }
 
-// listHosts returns the hosts of one role by node ID, and fails if one of them has failed.
-func (s *simulation) listHosts(role config.Role) (map[uint32]*replication.Host, error) {
+var replicatedRoles = []config.Role{config.RoleControl, config.RoleIndex}
+
+// listHosts returns the working hosts of one role by node ID, and an error if there is any other.
+func listHosts(cluster *testcluster.Cluster, role config.Role) (map[uint32]*replication.Host, error) {
 	hosts := make(map[uint32]*replication.Host)
 	var err error
-	for index, member := range s.cluster.Config.Nodes {
-		if !member.HasRole(role) {
-			continue
-		}
-		var host *replication.Host
-		if server := s.cluster.Node(index).IndexServer(); role == config.RoleIndex && server != nil {
-			host = server.Host()
-		} else if server := s.cluster.Node(index).ControlServer(); role == config.RoleControl && server != nil {
-			host = server.Host()
-		}
-		if host == nil || host.Err() != nil {
-			err = fmt.Errorf("the %s store of %s has failed", role, member.Name)
-		} else {
+	for index, member := range cluster.Config.Nodes {
+		if host := findHost(cluster.Node(index), role); host != nil && host.Err() == nil {
 			hosts[member.ID()] = host
+		} else if member.HasRole(role) {
+			err = fmt.Errorf("the %s store of %s is stopped or has failed", role, member.Name)
 		}
 	}
 	return hosts, err
 }
 
+func findHost(running *node.Node, role config.Role) *replication.Host {
+	if running == nil {
+		return nil
+	}
+	if server := running.IndexServer(); role == config.RoleIndex && server != nil {
+		return server.Host()
+	}
+	if server := running.ControlServer(); role == config.RoleControl && server != nil {
+		return server.Host()
+	}
+	return nil
+}
+
 // attestStores is the operator's statement that the surviving index disks were not rolled back.
 func (s *simulation) attestStores() {
-	for _, role := range []config.Role{config.RoleIndex, config.RoleControl} {
-		hosts, _ := s.listHosts(role)
-		for _, host := range hosts {
-			_, _ = host.AttestStore() // repeated until the checks pass
+	for _, index := range s.cluster.ListNodes() {
+		for _, role := range replicatedRoles {
+			if host := findHost(s.cluster.Node(index), role); host != nil && !s.plan.suspectIndexDisks[index] {
+				_, _ = host.AttestStore() // repeated until the checks pass
+			}
 		}
 	}
 }
@@ -62,8 +71,8 @@ func (s *simulation) attestStores() {
 // visitGroups calls visit for the leader of the control group and of each range, and fails unless
 // the ranges tile the key space.
 func (s *simulation) visitGroups(visit func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error) error {
-	for _, role := range []config.Role{config.RoleControl, config.RoleIndex} {
-		hosts, err := s.listHosts(role)
+	for _, role := range replicatedRoles {
+		hosts, err := listHosts(s.cluster, role)
 		if err == nil {
 			err = visitLeaders(hosts, visit)
 		}
@@ -237,8 +246,8 @@ func (s *simulation) logClusterState() {
 	}))
 	keys, _, err := observer.Index.ScanReferences(ctx, nil, 1000)
 	logState("references in the first range %v, error %v", keys, err)
-	for _, role := range []config.Role{config.RoleControl, config.RoleIndex} {
-		hosts, _ := s.listHosts(role)
+	for _, role := range replicatedRoles {
+		hosts, _ := listHosts(s.cluster, role)
 		for nodeID, host := range hosts {
 			for _, status := range host.ListReplicas() {
 				logState("%s replica on node %d with store %d: %+v", role, nodeID, host.StoreID(), status)

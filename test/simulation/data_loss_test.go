@@ -12,28 +12,25 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // addDataLoss destroys synced bytes in part or all of one site, and on one drive of another site.
 func (s *schedule) addDataLoss() {
 	members := s.cluster.ListSite(s.random.IntN(cluster.SiteCount))
-	offset, wipedIndexCount := s.drawOffset(), 0
+	s.damagedSite = members
+	offset := s.drawOffset()
 	if s.random.IntN(3) == 0 {
 		for _, index := range members {
 			s.addDiskReplacement(index, offset, s.cluster.NewEmptyDisks(index), "every disk")
 		}
-		wipedIndexCount = len(members)
 	} else {
 		for _, index := range members {
 			switch s.random.IntN(8) {
 			case 0, 1:
 				s.addDiskReplacement(index, s.drawOffset(), testcluster.Disks{Index: s.cluster.NewEmptyDisks(index).Index}, "the index disk")
-				wipedIndexCount++
 			case 2:
 				s.addIndexRot(index)
-				wipedIndexCount++
 			}
 			for driveIndex := range s.cluster.Config.Nodes[index].Drives {
 				if s.random.IntN(4) == 0 {
@@ -51,8 +48,8 @@ func (s *schedule) addDataLoss() {
 		s.addDriveDamage(index, driveIndex, offset)
 	case 1:
 		s.addDiskReplacement(index, offset, testcluster.Disks{Index: s.cluster.NewEmptyDisks(index).Index}, "the index disk")
-		s.needsAttestation = wipedIndexCount >= 3
 	case 2:
+		s.suspectIndexDisks[index] = true
 		s.addRollback(index, offset, "the index disk", func(copied testcluster.Disks) testcluster.Disks {
 			return testcluster.Disks{Index: copied.Index}
 		})
@@ -70,6 +67,9 @@ func (s *schedule) replaceDisks(index int, downtime time.Duration, disks testclu
 }
 
 func (s *schedule) addDiskReplacement(index int, offset time.Duration, disks testcluster.Disks, description string) {
+	if disks.Index != nil {
+		s.suspectIndexDisks[index] = true
+	}
 	downtime := s.drawLength()
 	s.add(offset, func() { s.replaceDisks(index, downtime, disks) }, "wipe %s of %s, down for %v", description, s.formatNodes(index), downtime)
 }
@@ -85,16 +85,13 @@ func (s *schedule) addRollback(index int, offset time.Duration, description stri
 
 // addIndexRot flips one bit in every table of a node's index and control stores.
 func (s *schedule) addIndexRot(index int) {
+	s.suspectIndexDisks[index] = true
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	s.add(s.drawOffset(), func() {
 		filesystem := s.cluster.Disks(index).Index
-		for _, store := range []string{node.IndexStoreDirectory, node.ControlStoreDirectory} {
-			directory := path.Join(s.cluster.Config.Nodes[index].IndexDirectory, store)
-			names, _ := filesystem.List(directory) // a node without the role has no directory
-			for _, name := range names {
-				if path.Ext(name) == ".sst" {
-					_ = flipBit(filesystem, path.Join(directory, name), random) // fails if a compaction deleted the table
-				}
+		for name := range s.copyIndexDirectory(index) {
+			if path.Ext(name) == ".sst" {
+				_ = flipBit(filesystem, path.Join(s.cluster.Config.Nodes[index].IndexDirectory, name), random) // fails if a compaction deleted the table
 			}
 		}
 	}, "flip bits in the tables on the index disk of %s", s.formatNodes(index))

@@ -6,8 +6,9 @@
 //     copies, range reads and bucket deletions of package apimodel are linearizable.
 //  2. Every range, and the control group, has nine confirmed, identical replicas, three in each site.
 //  3. Every extent has a three-site geometry, and every block of every slot verifies on its drive.
-//  4. No index entry dangles.
-//  5. After all keys are deleted, no drive holds a shard file.
+//  4. After the quarantine period, no index entry dangles, and every key still reads back.
+//  5. No status was better than what the stores held, and health ends as ok.
+//  6. After all keys are deleted, no drive holds a shard file.
 //
 // A seed fixes the faults and the requests. It does not fix the order in which goroutines run, so a
 // failure may need several runs of its seed to recur.

@@ -45,6 +45,7 @@ type injector struct {
 	mutex        sync.Mutex
 	restartTimes map[int]time.Time
 	triggers     []*trigger
+	pointDelays  map[fault.Point]time.Duration
 	partitions   map[*func()]bool
 }
 
@@ -81,10 +82,13 @@ func (j *injector) restartDueNodes() {
 		j.mutex.Unlock()
 		if isDue {
 			logEvent(j.t, "start %s", j.cluster.Config.Nodes[index].Name)
-			j.cluster.Start(index)
+			j.startNode(index)
 		}
 	}
 }
+
+// startNode fails the test if the node refuses to start: no fault of one drive may stop its other drives.
+func (j *injector) startNode(index int) { requireNoError(j.t, j.cluster.TryStart(index)) }
 
 // stopNodes calls stop, and schedules the restart of the nodes.
 func (j *injector) stopNodes(stop func(...int), downtime time.Duration, indexes ...int) {
@@ -105,6 +109,22 @@ func (j *injector) wait(ctx context.Context, duration time.Duration) {
 	case <-j.ended:
 	case <-ctx.Done():
 	}
+}
+
+func (j *injector) hasEnded() bool {
+	select {
+	case <-j.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// setPointDelays makes every arrival at the fault points wait, until the faults end.
+func (j *injector) setPointDelays(delays map[fault.Point]time.Duration) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.pointDelays = delays
 }
 
 // partition keeps the network change that block makes for the given time.
@@ -161,7 +181,11 @@ func (j *injector) reachPoint(ctx context.Context, nodeIndex int, point fault.Po
 			j.background.Add(1)
 		}
 	}
+	delay := j.pointDelays[point]
 	j.mutex.Unlock()
+	if delay > 0 {
+		j.wait(ctx, delay)
+	}
 	if fired != nil {
 		defer j.background.Done()
 		logEvent(j.t, "point %s on %s: %s", point, j.cluster.Config.Nodes[nodeIndex].Name, fired.description)
@@ -181,6 +205,6 @@ func (j *injector) endFaults() {
 		for _, drive := range j.cluster.Disks(index).Drives {
 			drive.InjectErrors(nil)
 		}
+		j.startNode(index)
 	}
-	j.cluster.Start(j.cluster.ListNodes()...)
 }

@@ -29,7 +29,7 @@ func TestLongRun(t *testing.T) {
 		t.Skip("needs -long")
 	}
 	failurePattern := regexp.MustCompile(`(FAILURE|panic|fatal error|DATA RACE).*`)
-	pointPattern := regexp.MustCompile(`SIMULATION point (\S+)`)
+	pointPattern := regexp.MustCompile(`SIMULATION (?:point|metadata fault) ([^\s:]+)`)
 	errorPattern := regexp.MustCompile(`level=ERROR msg="([^"]*)"`)
 	unrecoverablePattern := regexp.MustCompile(`level=ERROR msg="[^"]*unrecoverable`)
 	var mutex sync.Mutex
@@ -77,6 +77,6 @@ func TestLongRun(t *testing.T) {
 	}
 	t.Logf("%d of %d schedules failed (logs in %s); %v of CPU per schedule",
 		failureCount, *seedCount, *outputDirectory, (cpuTime / time.Duration(*seedCount)).Round(time.Millisecond))
-	t.Logf("faults at points: %v", pointCounts)
+	t.Logf("metadata faults, and faults at points: %v", pointCounts)
 	t.Logf("errors that the nodes logged: %v", errorCounts)
 }

@@ -24,10 +24,13 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
+	"github.com/tristore/tristore/test/operator"
+	"github.com/tristore/tristore/test/storedamage"
 )
 
 // quietDuration precedes the first fault, so that every schedule has objects to lose.
@@ -39,7 +42,7 @@ var faultPoints = slices.Concat(
 )
 
 // schedule is a seeded list of faults. Transient faults are unlimited. Faults that destroy synced
-// bytes stay within P1 and I10: they hit one site plus one drive, and roll back at most one node.
+// bytes stay within P1: they hit one site plus one drive, or what the guards approve.
 type schedule struct {
 	injector *injector
 	cluster  *testcluster.Cluster
@@ -48,9 +51,25 @@ type schedule struct {
 	events []event
 	// outage is set if the only faults are a site outage and the loss of one drive, so that P4 applies.
 	outage *siteOutage
-	// needsAttestation is set if the index disks of a site and of one more node are lost, after
-	// which restarted survivors need the operator's attestation (I10).
-	needsAttestation bool
+	// damagedSite lists the nodes of the site that loses synced bytes, if there is one.
+	damagedSite []int
+	// suspectIndexDisks has the nodes whose index disks are lost, damaged or rolled back.
+	suspectIndexDisks map[int]bool
+	operator          *operator.Operator
+	// The caller sets foreignImages before it runs the events, if needsForeignImages is set.
+	needsForeignImages bool
+	foreignImages      map[int]storedamage.Image
+}
+
+// needsAttestation reports whether the voters of a site and one more can be lost, after which
+// restarted survivors need the operator's attestation (I10).
+func (s *schedule) needsAttestation() bool {
+	var lostCounts [cluster.SiteCount]int
+	for index := range s.suspectIndexDisks {
+		lostCounts[index%cluster.SiteCount]++
+	}
+	highestCount := slices.Max(lostCounts[:])
+	return highestCount >= placement.VotersPerSite && len(s.suspectIndexDisks) > highestCount
 }
 
 type siteOutage struct {
@@ -59,12 +78,13 @@ type siteOutage struct {
 }
 
 func drawSchedule(j *injector, random *rand.Rand) *schedule {
-	s := &schedule{injector: j, cluster: j.cluster, random: random}
+	s := &schedule{injector: j, cluster: j.cluster, random: random, suspectIndexDisks: make(map[int]bool)}
 	for range random.IntN(4) {
 		s.addSplit()
 	}
 	if random.IntN(5) == 0 {
 		s.addSiteOutage()
+		s.addRestore(s.cluster.ListSite(s.outage.site), drawDuration(random, s.outage.start, faultDuration-time.Second))
 		return s
 	}
 	// Each schedule uses a few kinds of fault, so that some schedules repeat one kind many times.
@@ -96,6 +116,7 @@ func drawSchedule(j *injector, random *rand.Rand) *schedule {
 	if random.IntN(5) == 0 {
 		s.addFullIndexDrives()
 	}
+	s.addMetadataFaults()
 	return s
 }
 
@@ -362,7 +383,6 @@ func (s *schedule) addTrigger(points []fault.Point) {
 // addSiteOutage cuts one site off until the end, and empties one data drive of another site.
 func (s *schedule) addSiteOutage() {
 	s.outage = &siteOutage{site: s.random.IntN(cluster.SiteCount), start: drawDuration(s.random, quietDuration, faultDuration/2)}
-	const untilFaultsEnd = time.Hour
 	members := s.cluster.ListSite(s.outage.site)
 	if s.random.IntN(2) == 0 {
 		s.add(s.outage.start, func() { s.injector.stopNodes(s.cluster.Crash, untilFaultsEnd, members...) }, "outage: crash %s", s.formatNodes(members...))

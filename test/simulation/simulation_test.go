@@ -27,6 +27,10 @@ var (
 // faultDuration is the virtual time during which requests are sent and faults begin.
 const faultDuration = 20 * time.Second
 
+// collectionDuration exceeds three epochs, the longest quarantine_period, and a collection on either
+// side of it. A wrong deletion of a sealed extent is complete after it.
+const collectionDuration = 10 * time.Second
+
 // simulation is one run of one schedule.
 type simulation struct {
 	t             *testing.T
@@ -79,6 +83,9 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 		options.Settings["group_width"] = choose(random, "24", "36")
 		options.DrivesPerNode = 4
 	}
+	if seed%3 > 0 {
+		options.MemTableBytes = 32 << 10 // several flushes per schedule
+	}
 	if *isDebug {
 		options.LogLevel = slog.LevelDebug
 	}
@@ -103,6 +110,15 @@ func runSchedule(t *testing.T, seed uint64) {
 	s := newSimulation(t, options)
 	plan := drawSchedule(s.injector, random)
 	s.plan = plan
+	if plan.needsForeignImages {
+		plan.foreignImages = buildForeignImages(t, options)
+	}
+
+	var oracle sync.WaitGroup
+	oracleContext, stopOracle := context.WithCancel(t.Context())
+	defer oracle.Wait()
+	defer stopOracle()
+	oracle.Go(func() { s.watchHealth(oracleContext) })
 
 	var workloads sync.WaitGroup
 	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)
@@ -122,16 +138,21 @@ func runSchedule(t *testing.T, seed uint64) {
 	}
 	s.injector.endFaults()
 	workloads.Wait()
+	if plan.operator != nil {
+		s.waitUntil("the operator's drains and removals are taken back", plan.operator.Finish)
+	}
 	s.verify(checkOptions)
 }
 
-// verify checks the package's five requirements.
+// verify checks the package's requirements.
 func (s *simulation) verify(checkOptions history.Options) {
 	s.readBack(checkOptions)
 	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
 	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
+	time.Sleep(collectionDuration)
 	s.waitUntil("the audit completes", s.checkAudit)
+	s.waitUntil("health is ok", s.checkHealthy)
 	report := s.readBack(checkOptions)
 	s.waitUntil("every key of the model reads back", s.modelWorkload.ReadBack)
 	if err := s.modelWorkload.Check(); err != nil {
@@ -164,7 +185,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 			s.logClusterState()
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
-		if s.plan.needsAttestation {
+		if s.plan.needsAttestation() {
 			s.attestStores()
 		}
 		time.Sleep(time.Second)

@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/repair"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/operator"
+)
+
+// untilFaultsEnd is longer than any schedule.
+const untilFaultsEnd = time.Hour
+
+// newAdminClient returns a client that tries the running nodes in a random order.
+func newAdminClient(cluster *testcluster.Cluster) *adminapi.Client {
+	return cluster.NewAdminClient(slices.DeleteFunc(rand.Perm(len(cluster.Config.Nodes)), func(index int) bool {
+		return cluster.Node(index) == nil || !cluster.Config.Nodes[index].HasRole(config.RoleControl)
+	})...)
+}
+
+// addOperator adds an operator who acts several times a second, while snapshots and repairs take seconds.
+func (s *schedule) addOperator() {
+	j := s.injector
+	s.operator = &operator.Operator{
+		Nodes: s.cluster.Config.Nodes, Machines: machines{j}, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		NewClient: func() *adminapi.Client { return newAdminClient(s.cluster) },
+		Logf:      func(format string, arguments ...any) { logEvent(j.t, format, arguments...) },
+	}
+	delays := map[fault.Point]time.Duration{replication.PointSnapshotBeforeInstall: s.drawLength(), repair.PointBeforeWrite: s.drawLength()}
+	interval := choose(s.random, 10*time.Millisecond, 200*time.Millisecond, time.Second)
+	s.add(quietDuration, func() {
+		j.setPointDelays(delays)
+		j.background.Go(func() {
+			for !j.hasEnded() {
+				s.operator.Act()
+				j.wait(context.Background(), interval)
+			}
+		})
+	}, "metadata fault operator: an operator acts every %v, with delays %v", interval, delays)
+}
+
+// machines implements operator.Machines.
+type machines struct{ *injector }
+
+func (m machines) StopNode(index int) { m.stopNodes(m.cluster.Crash, untilFaultsEnd, index) }
+
+func (m machines) StartNode(index int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.restartTimes[index] = time.Now()
+}
+
+func (m machines) EmptyIndexDirectory(index int) {
+	m.cluster.ReplaceDisks(index, testcluster.Disks{Index: m.cluster.NewEmptyDisks(index).Index})
+}
+
+func (m machines) EmptyDrive(index, driveIndex int) {
+	m.cluster.Disks(index).Drives[driveIndex].Empty()
+}
+
+// watchHealth checks the reported health against the stores themselves, until ctx ends.
+func (s *simulation) watchHealth(ctx context.Context) {
+	oracle := operator.HealthOracle{
+		NewClient: func() *adminapi.Client { return newAdminClient(s.cluster) },
+		GetTruth:  s.getTruth,
+		// node_down_timeout, and the heartbeat interval on either side of it.
+		DetectionTimeout: 5 * time.Second,
+	}
+	checkedCount, err := oracle.Run(ctx)
+	if err != nil {
+		s.t.Errorf("FAILURE: %v", err)
+	}
+	logEvent(s.t, "%d statuses agreed with the stores", checkedCount)
+}
+
+func (s *simulation) getTruth() operator.Truth {
+	indexHosts, indexErr := listHosts(s.cluster, config.RoleIndex)
+	controlHosts, controlErr := listHosts(s.cluster, config.RoleControl)
+	truth := operator.Truth{IndexVoterCount: countFewestHolders(indexHosts), ControlVoterCount: countFewestHolders(controlHosts)}
+	// A node that the operator has removed is no impairment.
+	if s.plan.operator == nil && (indexErr != nil || controlErr != nil) {
+		truth.Impairment = fmt.Sprint(indexErr, controlErr)
+	}
+	return truth
+}
+
+// countFewestHolders returns the lowest number, over all keys, of running stores that hold the key
+// and that its newest descriptor names.
+func countFewestHolders(hosts map[uint32]*replication.Host) int {
+	boundaries := map[string]bool{"": true}
+	for _, host := range hosts {
+		for _, status := range host.ListReplicas() {
+			boundaries[string(status.Descriptor.StartKey)] = true
+			boundaries[string(status.Descriptor.EndKey)] = true
+		}
+	}
+	fewest := placement.VoterCount
+	for key := range boundaries {
+		var newest *replication.Descriptor
+		holders := make(map[uint64]bool)
+		for _, host := range hosts {
+			if status, found := host.Lookup([]byte(key)); found {
+				holders[host.StoreID()] = true
+				if status.Descriptor.Generation >= newest.GetGeneration() {
+					newest = status.Descriptor
+				}
+			}
+		}
+		holderCount := 0
+		for _, replica := range newest.GetReplicas() {
+			if holders[replica.StoreId] {
+				holderCount++
+			}
+		}
+		fewest = min(fewest, holderCount)
+	}
+	return fewest
+}
+
+// checkHealthy requires that a converged cluster reports no finding, except that one key can exceed
+// the schedules' range_max_bytes.
+func (s *simulation) checkHealthy() error {
+	ctx, cancel := newCheckContext()
+	defer cancel()
+	status, err := adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
+	if slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID != "RANGE_CANNOT_SPLIT" }) {
+		err = fmt.Errorf("health is %s: %+v", status.Health, status.Findings)
+	}
+	return err
+}
