@@ -135,7 +135,7 @@ func (c *directory) open(previous *drive) (*drive, error) {
 	case previous != nil && previous.driveID == loaded.driveID && !errors.Is(previous.getFailure(), errDirectoryChanged):
 		return nil, previous.getFailure()
 	}
-	opened, err := openDrive(&c.service.environment, c.filesystem, loaded, staleCopy)
+	opened, err := openDrive(&c.service.environment, pinnedFS{FS: c.filesystem, identity: loaded.identity, root: volume}, loaded, staleCopy)
 	if err != nil {
 		return nil, err
 	}
@@ -145,10 +145,11 @@ func (c *directory) open(previous *drive) (*drive, error) {
 	return opened, c.service.addDrive(opened)
 }
 
-// wasMountPoint reports whether this process or the cluster map knows the path as a mount point.
+// wasMountPoint reports whether this process or the cluster map knows the path as a mount point. A
+// removed drive counts: its removal does not make the parent filesystem a drive.
 func (c *directory) wasMountPoint(clusterMap *cluster.Map, nodeID uint32) bool {
 	for _, known := range clusterMap.Drives {
-		if known.MountPoint && known.NodeId == nodeID && known.Path == c.filesystem.Path() && known.State != clusterpb.Drive_REMOVED {
+		if known.MountPoint && known.NodeId == nodeID && known.Path == c.filesystem.Path() {
 			return true
 		}
 	}
@@ -167,6 +168,9 @@ func (c *directory) buildReport() *clusterpb.DriveReport {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		report.Id = d.driveID
+		if !c.service.config.OmitsDeviceIDs {
+			report.DeviceId = d.volume.DeviceID
+		}
 		report.CapacityBytes, report.AvailableBytes = uint64(d.volume.CapacityBytes), uint64(d.volume.AvailableBytes)
 		report.Full = d.volume.AvailableBytes < d.computeReserve(d.volume, ClassClient)+d.refusedBytes
 		for _, groupBytes := range d.groupBytes {

@@ -25,7 +25,7 @@ type environment struct {
 type drive struct {
 	*environment
 	identity
-	filesystem drivefs.FS
+	filesystem pinnedFS
 	logger     *slog.Logger
 	scheduler  *scheduler
 
@@ -49,7 +49,7 @@ type drive struct {
 }
 
 // openDrive makes both superblock copies equal to loaded and durable.
-func openDrive(shared *environment, filesystem drivefs.FS, loaded superblock, staleCopy int) (*drive, error) {
+func openDrive(shared *environment, filesystem pinnedFS, loaded superblock, staleCopy int) (*drive, error) {
 	d := &drive{
 		environment: shared, identity: loaded.identity, filesystem: filesystem,
 		logger:          shared.config.Logger.With("drive", fmt.Sprintf("%016x", loaded.driveID), "path", filesystem.Path()),
@@ -77,12 +77,14 @@ func openDrive(shared *environment, filesystem drivefs.FS, loaded superblock, st
 // checkDirectory fails the drive if its directory was deleted, emptied, unmounted or swapped. It runs
 // periodically, and before any answer that depends on a file's absence.
 func (d *drive) checkDirectory() error {
-	err := checkIdentity(d.filesystem, d.identity)
+	err := d.filesystem.checkDirectory()
 	if err == nil {
-		_, err = d.refreshVolume()
+		if _, err = d.refreshVolume(); err != nil {
+			err = fmt.Errorf("%w: %w", errDirectoryChanged, err)
+		}
 	}
 	if err != nil && !isResourceShortage(err) {
-		return d.fail(fmt.Errorf("%w: %w", errDirectoryChanged, err))
+		return d.fail(err)
 	}
 	return err
 }

@@ -39,8 +39,10 @@ type Config struct {
 	ReserveBytes int64
 	// MaxOpenFiles bounds the shard files that stay open between writes. Zero selects 8192.
 	MaxOpenFiles int
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// OmitsDeviceIDs is set in a development cluster, whose drives share a device by design.
+	OmitsDeviceIDs bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Service serves the drives of one node.

@@ -138,6 +138,13 @@ func loadSuperblock(filesystem drivefs.FS) (loaded superblock, staleCopy int, er
 	}
 }
 
+// ReadClusterID returns the ID of the cluster that formatted a directory, or zero if the directory has
+// no readable superblock.
+func ReadClusterID(filesystem drivefs.FS) uint64 {
+	loaded, _, _ := loadSuperblock(filesystem) // The Service reports the error.
+	return loaded.clusterID
+}
+
 func writeSuperblockCopy(filesystem drivefs.FS, copyIndex int, encoded []byte) error {
 	file, err := filesystem.Open(formatSuperblockName(copyIndex), drivefs.ModeCreate)
 	if err != nil {
@@ -177,7 +184,7 @@ func checkEmpty(filesystem drivefs.FS) error {
 			}
 		}
 		if entry.Name != "lost+found" && !strings.HasPrefix(entry.Name, superblockPrefix) {
-			return fmt.Errorf("directory %s has no valid superblock and contains %q; empty it to use it as a new drive", filesystem.Path(), entry.Name)
+			return fmt.Errorf("directory %s has no valid superblock and contains %q; keep its contents, and mount the right drive or a new one there", filesystem.Path(), entry.Name)
 		}
 	}
 	return err

@@ -67,4 +67,6 @@ type Volume struct {
 	CapacityBytes, AvailableBytes int64
 	// IsMountPoint reports whether the directory is on another device than its parent.
 	IsMountPoint bool
+	// DeviceID and Inode identify the directory on its machine. They are zero for one in memory.
+	DeviceID, Inode uint64
 }

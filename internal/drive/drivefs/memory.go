@@ -236,7 +236,7 @@ func (m *Memory) SyncDirectory(directory string) error {
 // Stat implements FS.
 func (m *Memory) Stat(directory string) (volume Volume, err error) {
 	err = m.runInDirectory(OperationMetadata, directory, func(node *inode) error {
-		volume = Volume{m.capacityBytes, max(0, m.capacityBytes-m.usedBytes), m.isMountPoint && node == m.root}
+		volume = Volume{CapacityBytes: m.capacityBytes, AvailableBytes: max(0, m.capacityBytes-m.usedBytes), IsMountPoint: m.isMountPoint && node == m.root}
 		return nil
 	})
 	return volume, err

@@ -117,6 +117,8 @@ func (o OS) Stat(directory string) (Volume, error) {
 		CapacityBytes:  int64(volume.Blocks * blockSize),
 		AvailableBytes: int64(volume.Bavail * blockSize),
 		IsMountPoint:   self.Dev != parent.Dev,
+		DeviceID:       self.Dev,
+		Inode:          self.Ino,
 	}, nil
 }
 
