@@ -150,7 +150,7 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope) error {
 func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
-		Created: convertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{},
+		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{},
 	}
 	for _, scope := range key.GetScopes() {
 		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -45,7 +46,7 @@ func (s *Service) locateObject(ctx context.Context, request adminapi.ObjectReque
 		return location, err
 	}
 	location = adminapi.ObjectLocation{
-		Size: object.Size, Modified: convertTime(object.ModifiedMs), Range: describeRange(s.Control.Map(), &indexpb.RangeStatus{Route: route}),
+		Size: object.Size, Modified: adminapi.ConvertTime(object.ModifiedMs), Range: describeRange(s.Control.Map(), &indexpb.RangeStatus{Route: route}),
 		Extents: []adminapi.ObjectExtent{}, Problems: []string{}, Readable: request.Verify,
 	}
 	for _, locators := range groupByExtent(object.Locators) {
@@ -85,10 +86,11 @@ func (s *Service) describeExtent(ctx context.Context, locators []*clusterpb.Loca
 	}
 	m := s.Control.Map()
 	group := m.Groups[cluster.ExtentGroupID(extentID)]
-	online, missing := m.FindOnlineSlots(group), erasure.SlotSet(row.MissingSlots)
+	layout := health.NewGroupLayout(m, group)
+	missing := erasure.SlotSet(row.MissingSlots)
 	described := adminapi.ObjectExtent{
 		ID: adminapi.FormatID(extentID), Group: group.Id, State: strings.ToLower(row.State.String()), Code: geometry.String(),
-		RecordCount: len(locators), Margin: geometry.Margin(online &^ missing),
+		RecordCount: len(locators), Margin: layout.ComputeExtentMargin(geometry, missing),
 	}
 	for _, locator := range locators {
 		described.Bytes += uint64(locator.Length)
@@ -97,10 +99,10 @@ func (s *Service) describeExtent(ctx context.Context, locators []*clusterpb.Loca
 		entity := m.Drives[group.DriveIds[slot]]
 		node := m.Nodes[entity.NodeId]
 		shard := adminapi.Shard{
-			Slot: slot, Site: getSiteName(m, node.Site), Node: node.Name, State: shardPresent,
+			Slot: slot, Site: health.GetSiteName(m, node.Site), Node: node.Name, State: shardPresent,
 			Path: entity.Path + "/" + drive.ShardFilePath(extentID, slot),
 		}
-		if !online.Contains(slot) {
+		if !layout.Online.Contains(slot) {
 			shard.State = shardOffline
 		} else if missing.Contains(slot) {
 			shard.State = shardMissing
@@ -132,7 +134,8 @@ func (s *Service) verifyShards(ctx context.Context, locators []*clusterpb.Locato
 			s.Control.ReportDamage(locators[0].ExtentId, uint64(erasure.SlotSetOf(shard.Slot)))
 		}
 	}
-	described.Margin = erasure.Geometry(locators[0].Geometry).Margin(valid)
+	m := s.Control.Map()
+	described.Margin = health.NewGroupLayout(m, m.Groups[described.Group]).ComputeMargin(erasure.Geometry(locators[0].Geometry), valid)
 	return problems
 }
 

@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -19,13 +22,33 @@ const (
 )
 
 func (s *Service) listRanges(ctx context.Context, _ adminapi.Empty) (adminapi.RangeList, error) {
+	var survey health.Survey
+	var calls sync.WaitGroup
+	calls.Go(func() { survey = s.surveyIndexStores(ctx) })
 	statuses, err := s.Index.ListRanges(ctx)
+	calls.Wait()
 	if err != nil {
 		return adminapi.RangeList{}, fmt.Errorf("list the index ranges: %w", err)
 	}
-	list, m := adminapi.RangeList{Ranges: []adminapi.Range{}}, s.Control.Map()
+	for _, span := range survey.FindLostSpans() {
+		statuses = append(statuses, &indexpb.RangeStatus{Route: &indexpb.Route{StartKey: span.StartKey, EndKey: span.EndKey}})
+	}
+	slices.SortStableFunc(statuses, func(a, b *indexpb.RangeStatus) int {
+		return bytes.Compare(a.Route.GetStartKey(), b.Route.GetStartKey())
+	})
+	list := adminapi.RangeList{Ranges: []adminapi.Range{}}
+	m := s.Control.Map()
+	unserved := survey.FindUnservedSpans()
 	for _, status := range statuses {
-		list.Ranges = append(list.Ranges, describeRange(m, status))
+		described := describeRange(m, status)
+		span := &health.Span{StartKey: status.Route.GetStartKey(), EndKey: status.Route.GetEndKey()}
+		if status.ReporterNodeId == 0 {
+			described.State = adminapi.RangeLost
+		} else if span.OverlapsAny(unserved) {
+			described.State = adminapi.RangeLeaderless
+			described.Leader = ""
+		}
+		list.Ranges = append(list.Ranges, described)
 	}
 	return list, nil
 }
@@ -33,30 +56,22 @@ func (s *Service) listRanges(ctx context.Context, _ adminapi.Empty) (adminapi.Ra
 func describeRange(m *cluster.Map, status *indexpb.RangeStatus) adminapi.Range {
 	route := status.Route
 	described := adminapi.Range{
-		ID: adminapi.FormatID(route.GetRangeId()), Generation: route.GetGeneration(), Start: describeBoundary(m, route.GetStartKey()),
-		Cell: status.CellId, Leader: m.Nodes[route.GetLeaderNodeId()].GetName(), Replicas: listNodeNames(m, route.GetNodeIds()),
+		ID: adminapi.FormatID(route.GetRangeId()), Generation: route.GetGeneration(), Start: health.DescribeBoundary(m, route.GetStartKey()),
+		Cell: status.CellId, Leader: m.Nodes[route.GetLeaderNodeId()].GetName(), Replicas: health.ListNodeNames(m, route.GetNodeIds()),
 		SizeBytes: status.SizeBytes, OfferedWritesPerSecond: status.OfferedWritesPerSecond,
 		AdmittedWritesPerSecond: status.AdmittedWritesPerSecond, ReadsPerSecond: status.ReadsPerSecond,
-		SplitObstacle: status.SplitObstacle, Splits: []adminapi.Split{},
+		SplitObstacle: status.SplitObstacle, Splits: []adminapi.Split{}, State: adminapi.RangeServing,
 	}
 	if len(route.GetEndKey()) > 0 {
-		described.End = new(describeBoundary(m, route.EndKey))
+		described.End = new(health.DescribeBoundary(m, route.EndKey))
 	}
 	for _, split := range status.Splits {
 		described.Splits = append(described.Splits, adminapi.Split{
-			Time: convertTime(split.TimeMs), Reason: strings.ToLower(split.Reason.String()), Parent: adminapi.FormatID(split.ParentRangeId),
+			Time: adminapi.ConvertTime(split.TimeMs), Reason: strings.ToLower(split.Reason.String()), Parent: adminapi.FormatID(split.ParentRangeId),
 			ParentGeneration: split.ParentGeneration, RangeCount: split.RangeCount, OfferedWritesPerSecond: split.OfferedWritesPerSecond,
 		})
 	}
 	return described
-}
-
-func describeBoundary(m *cluster.Map, key []byte) adminapi.Boundary {
-	if len(key) < indexkey.BucketIDSize {
-		return adminapi.Boundary{}
-	}
-	bucketID := indexkey.BucketID(key)
-	return adminapi.Boundary{BucketID: bucketID, Bucket: m.Buckets[bucketID].GetName(), Key: string(indexkey.Name(key))}
 }
 
 func (s *Service) splitRanges(ctx context.Context, request adminapi.SplitRequest) (adminapi.Empty, error) {

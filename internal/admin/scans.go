@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -92,12 +93,15 @@ func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasT
 // findDamagedExtents returns the extents that may have unreadable records. The value is true if too
 // few of an extent's drives are online for any stripe, and false if only a read can tell.
 func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, error) {
-	current, err := s.takeCompleteSnapshot(ctx)
+	current, err := s.takeControlSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if unserved := current.IndexSurvey.FindUnservedSpans(); len(unserved) > 0 {
+		return nil, fmt.Errorf("%w: the objects of %d key spans are unreadable and cannot be listed; 'tristore admin ranges' shows the spans", index.ErrUnavailable, len(unserved))
+	}
 	var query cluster.ExtentQuery
-	for group, class := range current.iterateClasses() {
+	for group, class := range current.IterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
 		if stored != 0 && (class.Unrecoverable || geometry.Margin(stored&current.FindOnlineSlots(group)) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)
@@ -112,7 +116,7 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 			damaged[row.Id] = false
 		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0:
 		case row.Unrecoverable || geometry.Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0:
-			damaged[row.Id] = geometry.Margin(online) < 0
+			damaged[row.Id] = geometry.Margin(online|health.NewGroupLayout(current.Map, group).FormerOnline) < 0
 		}
 		return nil
 	})

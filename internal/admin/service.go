@@ -4,7 +4,7 @@
 // Invariants:
 //  1. The caller authenticates requests before Handler sees them.
 //  2. A secret key leaves the cluster once, in the response that creates it.
-//  3. A change of the topology is checked against the same map version that it is derived from.
+//  3. A change of the topology commits only if no other one has committed since its guard approved it.
 package admin
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/trace"
 )
@@ -52,6 +53,9 @@ type Config struct {
 	Gatherer prometheus.Gatherer
 	// Recorder provides the node's S3 requests.
 	Recorder *trace.Recorder
+	// IndexServer and ControlServer return the node's stores, or nil for one that is not open.
+	IndexServer   func() *indexserver.Server
+	ControlServer func() *control.Server
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
 	AttestStores func() (int, error)
 	Now          func() time.Time
@@ -67,6 +71,8 @@ func NewService(config Config) *Service {
 	getTrafficMethod.Handle(config.Transport, service.measureLocalTraffic)
 	readTraceMethod.Handle(config.Transport, service.readLocalTrace)
 	attestMethod.Handle(config.Transport, service.attestStores)
+	reportIndexStoreMethod.Handle(config.Transport, service.reportIndexStore)
+	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
 	return service
 }
 

@@ -30,7 +30,7 @@ func (s *Service) readTrace(ctx context.Context, request adminapi.TraceRequest) 
 		},
 	}
 	batch := adminapi.TraceBatch{Requests: []adminapi.TracedRequest{}, Failures: []string{}}
-	for _, result := range callGateways(ctx, gateways, func(ctx context.Context, nodeID uint32) (*tracepb.ReadResponse, error) {
+	for _, result := range callNodes(ctx, gateways, func(ctx context.Context, nodeID uint32) (*tracepb.ReadResponse, error) {
 		return readTraceMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, read)
 	}) {
 		if result.err != nil {

@@ -61,7 +61,7 @@ func (t *trafficSum) export() *adminpb.Traffic {
 func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Traffic, error) {
 	traffic := adminapi.Traffic{Operations: []adminapi.OperationTraffic{}}
 	var sum trafficSum
-	for _, result := range callGateways(ctx, listLiveGateways(s.Control.Map()), func(ctx context.Context, nodeID uint32) (*adminpb.Traffic, error) {
+	for _, result := range callNodes(ctx, listLiveGateways(s.Control.Map()), func(ctx context.Context, nodeID uint32) (*adminpb.Traffic, error) {
 		return getTrafficMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
 	}) {
 		if result.err == nil {

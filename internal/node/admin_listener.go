@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
@@ -39,7 +40,11 @@ func (n *Node) startAdmin() {
 		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
 		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
 		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
+		IndexServer: n.IndexServer, ControlServer: n.ControlServer,
 	})
+	ctx, cancel := context.WithCancel(context.Background())
+	n.goroutines.Go(func() { n.adminService.RunMonitor(ctx, n.registry) })
+	n.addCloser(cancel)
 }
 
 func (n *Node) attestStores() (int, error) {

@@ -7,8 +7,18 @@ type RangeList struct {
 	Ranges []Range `json:"ranges"`
 }
 
+// The values of Range.State.
+const (
+	RangeServing = "serving"
+	// RangeLeaderless means that replicas exist, and that none of them serves.
+	RangeLeaderless = "leaderless"
+	// RangeLost stands for keys of which no reachable store has a replica. Only Start and End are known.
+	RangeLost = "lost"
+)
+
 // Range describes one index range.
 type Range struct {
+	State      string   `json:"state"`
 	ID         string   `json:"id"`
 	Generation uint64   `json:"generation"`
 	Start      Boundary `json:"start"`

@@ -15,7 +15,7 @@ const (
 )
 
 // Status is the state of the whole cluster. If Control.Reachable is false, it is derived from the
-// answering node's cached map, and the figures about extents and capacity are zero.
+// answering node's cached map, and the figures about live nodes, drives, extents and capacity are unknown.
 type Status struct {
 	Time   time.Time `json:"time"`
 	Health Severity  `json:"health"`
@@ -71,7 +71,8 @@ type ControlStatus struct {
 type IndexStatus struct {
 	Cells      []Cell `json:"cells"`
 	RangeCount int    `json:"range_count"`
-	// VotersUp is the lowest number of live voters of any range, of nine.
+	// VotersUp is the lowest number of live voters of any range, of nine. A voter is live if its replica
+	// is confirmed, verified and caught up. Keys without a serving leader have none.
 	VotersUp        int     `json:"voters_up"`
 	SizeBytes       uint64  `json:"size_bytes"` // of one replica
 	WritesPerSecond float64 `json:"writes_per_second"`

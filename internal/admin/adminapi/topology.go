@@ -5,7 +5,7 @@ import "time"
 // NodeList holds every node, ordered by site and name.
 type NodeList struct {
 	Nodes []Node `json:"nodes"`
-	// Cached is set if no control leader answered. Nodes then has the last known states.
+	// Cached is set if no control leader answered. Every node is then Unknown.
 	Cached bool `json:"cached"`
 }
 
@@ -17,8 +17,10 @@ type Node struct {
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
 	// State is "active", "draining" or "removed".
-	State            string    `json:"state"`
-	Up               bool      `json:"up"`
+	State string `json:"state"`
+	Up    bool   `json:"up"`
+	// Unknown is set, and Up is not, if no control leader answered or the leader has yet to hear from the node.
+	Unknown          bool      `json:"unknown"`
 	DownSince        time.Time `json:"down_since,omitzero"`
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	ControlVoter     bool      `json:"control_voter"`
@@ -56,6 +58,7 @@ type Verdict struct {
 }
 
 // MaintenanceRequest defers the replacement of the targets' drives and voters. Zero seconds end it.
+// It is refused unless the targets are safe to stop.
 type MaintenanceRequest struct {
 	Targets []string `json:"targets"`
 	Seconds float64  `json:"seconds"`

@@ -1,8 +1,7 @@
-package admin
+package health
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
@@ -19,13 +18,8 @@ const (
 	stateRejected = "rejected"
 )
 
-func (s *Service) listNodes(ctx context.Context, _ adminapi.Empty) (adminapi.NodeList, error) {
-	current := s.takeSnapshot(ctx)
-	return adminapi.NodeList{Nodes: current.describeNodes(), Cached: current.status == nil}, nil
-}
-
-// describeNodes returns every node. A removed drive appears only while it has slots or is reported.
-func (s *snapshot) describeNodes() []adminapi.Node {
+// DescribeNodes returns every node. A removed drive appears only while it has slots or is reported.
+func (s *Snapshot) DescribeNodes() []adminapi.Node {
 	slotCounts := schedule.CountSlots(s.Map)
 	drivesByNode := map[uint32][]*clusterpb.Drive{}
 	for _, drive := range s.Drives {
@@ -40,15 +34,16 @@ func (s *snapshot) describeNodes() []adminapi.Node {
 	nodes := []adminapi.Node{}
 	for _, node := range s.listSortedNodes() {
 		heartbeat := s.heartbeats[node.Id]
+		isUnknown := s.Status == nil || s.isUnreported(node)
 		described := adminapi.Node{
-			Name: node.Name, Site: getSiteName(s.Map, node.Site), Rack: node.Rack, Address: node.Address, Roles: listRoles(node.Roles),
-			State: strings.ToLower(node.State.String()), Up: !node.Down, DownSince: convertTime(node.DownSinceMs),
+			Name: node.Name, Site: GetSiteName(s.Map, node.Site), Rack: node.Rack, Address: node.Address, Roles: listRoles(node.Roles),
+			State: strings.ToLower(node.State.String()), Up: !node.Down && !isUnknown, Unknown: isUnknown, DownSince: adminapi.ConvertTime(node.DownSinceMs),
 			ControlVoter: slices.Contains(s.listControlVoters(), node.Id), Cell: cellsByNode[node.Id],
 			StoreFailure: cmp.Or(heartbeat.GetIndexFailure(), heartbeat.GetControlFailure()),
 			Drives:       s.describeDrives(drivesByNode[node.Id], heartbeat.GetDrives(), slotCounts),
 		}
-		if node.MaintenanceUntilMs > s.now.UnixMilli() {
-			described.MaintenanceUntil = convertTime(node.MaintenanceUntilMs)
+		if node.MaintenanceUntilMs > s.Now.UnixMilli() {
+			described.MaintenanceUntil = adminapi.ConvertTime(node.MaintenanceUntilMs)
 		}
 		nodes = append(nodes, described)
 	}
@@ -67,7 +62,7 @@ func listRoles(roles *clusterpb.Roles) []string {
 }
 
 // describeDrives joins the registered drives of a node with its reports.
-func (s *snapshot) describeDrives(registered []*clusterpb.Drive, reports []*clusterpb.DriveReport, slotCounts map[uint64]int) []adminapi.Drive {
+func (s *Snapshot) describeDrives(registered []*clusterpb.Drive, reports []*clusterpb.DriveReport, slotCounts map[uint64]int) []adminapi.Drive {
 	drives := []adminapi.Drive{}
 	unmatched := slices.Clone(reports)
 	for _, drive := range registered {
@@ -82,7 +77,7 @@ func (s *snapshot) describeDrives(registered []*clusterpb.Drive, reports []*clus
 		}
 		described := adminapi.Drive{
 			ID: adminapi.FormatID(drive.Id), Path: drive.Path, State: strings.ToLower(drive.State.String()),
-			Online: s.IsDriveOnline(drive.Id), Full: drive.Full, Slow: report.GetSlow(), Failure: report.GetFailure(),
+			Online: s.Status != nil && s.IsDriveOnline(drive.Id), Full: drive.Full, Slow: report.GetSlow(), Failure: report.GetFailure(),
 			SlotCount: slotCounts[drive.Id], CapacityBytes: drive.CapacityBytes, AvailableBytes: report.GetAvailableBytes(), ShardBytes: report.GetShardBytes(),
 		}
 		if schedule.IsDriveDraining(s.Map, drive.Id) {

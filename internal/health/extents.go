@@ -1,4 +1,4 @@
-package admin
+package health
 
 import (
 	"iter"
@@ -13,8 +13,8 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 )
 
-// iterateClasses yields every extent class with its group.
-func (s *snapshot) iterateClasses() iter.Seq2[*clusterpb.Group, *clusterpb.ExtentClass] {
+// IterateClasses yields every extent class with its group.
+func (s *Snapshot) IterateClasses() iter.Seq2[*clusterpb.Group, *clusterpb.ExtentClass] {
 	return func(yield func(*clusterpb.Group, *clusterpb.ExtentClass) bool) {
 		for _, group := range s.Groups {
 			for _, class := range s.summaries[group.Id].GetClasses() {
@@ -39,14 +39,15 @@ func countShardBytes(class *clusterpb.ExtentClass) uint64 {
 	return countSlotBytes(class) * uint64(erasure.Geometry(class.Geometry).Slots().Count())
 }
 
-func (s *snapshot) describeRedundancy() adminapi.Redundancy {
-	redundancy := adminapi.Redundancy{GroupCount: len(s.Groups), Codes: []string{}, AbandonedExtents: s.status.GetAbandonedExtentCount()}
+func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
+	redundancy := adminapi.Redundancy{GroupCount: len(s.Groups), Codes: []string{}, AbandonedExtents: s.Status.GetAbandonedExtentCount()}
 	if len(s.Groups) > 0 {
 		redundancy.MinimumMargin, redundancy.MinimumSiteMargin = erasure.MaxWidth, erasure.MaxWidth
 	}
 	histogram := map[int]adminapi.MarginCount{}
 	for _, group := range s.Groups {
-		summary, online := s.summaries[group.Id], s.FindOnlineSlots(group)
+		summary := s.summaries[group.Id]
+		layout := NewGroupLayout(s.Map, group)
 		if code := erasure.DefaultGeometry(len(group.DriveIds)).String(); !slices.Contains(redundancy.Codes, code) {
 			redundancy.Codes = append(redundancy.Codes, code)
 		}
@@ -56,15 +57,15 @@ func (s *snapshot) describeRedundancy() adminapi.Redundancy {
 		if group.State == clusterpb.Group_FENCING {
 			redundancy.FencingGroups++
 		}
-		redundancy.MinimumMargin = min(redundancy.MinimumMargin, cluster.ComputeGroupMargin(group, summary, online))
+		redundancy.MinimumMargin = min(redundancy.MinimumMargin, layout.computeGroupMargin(summary))
 		for site := range cluster.SiteCount {
-			redundancy.MinimumSiteMargin = min(redundancy.MinimumSiteMargin, cluster.ComputeGroupMargin(group, summary, online.OutsideSite(site)))
+			redundancy.MinimumSiteMargin = min(redundancy.MinimumSiteMargin, layout.withoutSite(site).computeGroupMargin(summary))
 		}
 		for _, class := range summary.GetClasses() {
 			if !cluster.IsSealedData(class) {
 				continue
 			}
-			margin := cluster.ComputeClassMargin(class, online)
+			margin := layout.ComputeExtentMargin(erasure.Geometry(class.Geometry), erasure.SlotSet(class.MissingSlots))
 			bar := histogram[margin]
 			histogram[margin] = adminapi.MarginCount{Margin: margin, ExtentCount: bar.ExtentCount + class.ExtentCount, DataBytes: bar.DataBytes + countDataBytes(class)}
 			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite {
@@ -73,18 +74,19 @@ func (s *snapshot) describeRedundancy() adminapi.Redundancy {
 		}
 	}
 	slices.Sort(redundancy.Codes)
-	redundancy.Histogram = ensureList(slices.SortedFunc(maps.Values(histogram), func(a, b adminapi.MarginCount) int { return a.Margin - b.Margin }))
+	redundancy.Histogram = slices.AppendSeq([]adminapi.MarginCount{}, maps.Values(histogram))
+	slices.SortFunc(redundancy.Histogram, func(a, b adminapi.MarginCount) int { return a.Margin - b.Margin })
 	return redundancy
 }
 
-func (s *snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capacity {
+func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capacity {
 	var capacity adminapi.Capacity
 	for _, site := range sites {
 		capacity.TotalBytes += site.CapacityBytes
 		capacity.AvailableBytes += site.AvailableBytes
 		capacity.ShardBytes += site.ShardBytes
 	}
-	for _, class := range s.iterateClasses() {
+	for _, class := range s.IterateClasses() {
 		switch class.State {
 		case clusterpb.Extent_OPEN:
 			capacity.OpenExtents += class.ExtentCount
@@ -107,8 +109,8 @@ func (s *snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 }
 
 // describeRepair counts the missing shards, and those of failed and removed drives.
-func (s *snapshot) describeRepair() adminapi.Progress {
-	progress := adminapi.Progress{BytesPerSecond: s.status.GetRepairRate() * drive.BlockSize}
+func (s *Snapshot) describeRepair() adminapi.Progress {
+	progress := adminapi.Progress{BytesPerSecond: s.Status.GetRepairRate() * drive.BlockSize}
 	for _, group := range s.Groups {
 		usable, extentCount := cluster.SelectSlots(group, s.IsDriveUsable), progress.BacklogExtents
 		for _, class := range s.summaries[group.Id].GetClasses() {
@@ -129,8 +131,8 @@ func (s *snapshot) describeRepair() adminapi.Progress {
 }
 
 // describeMoves counts the moves in progress, and the slots of draining drives that await one.
-func (s *snapshot) describeMoves() adminapi.Progress {
-	progress := adminapi.Progress{BytesPerSecond: s.status.GetCopyRate() * drive.BlockSize}
+func (s *Snapshot) describeMoves() adminapi.Progress {
+	progress := adminapi.Progress{BytesPerSecond: s.Status.GetCopyRate() * drive.BlockSize}
 	for _, group := range s.Groups {
 		progress.CompletedBytes += s.summaries[group.Id].GetCopiedBlocks() * drive.BlockSize
 		leaving := cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) })
@@ -161,12 +163,12 @@ func estimateCompletion(progress adminapi.Progress) adminapi.Progress {
 	return progress
 }
 
-func (s *snapshot) describeScrub() adminapi.ScrubStatus {
+func (s *Snapshot) describeScrub() adminapi.ScrubStatus {
 	scrub := adminapi.ScrubStatus{
-		BytesPerSecond: s.status.GetScrubRate() * drive.BlockSize,
+		BytesPerSecond: s.Status.GetScrubRate() * drive.BlockSize,
 		PeriodSeconds:  cluster.Duration(s.Settings().ScrubPeriodMs).Seconds(),
 	}
-	for _, class := range s.iterateClasses() {
+	for _, class := range s.IterateClasses() {
 		if cluster.IsSealedData(class) {
 			scrub.TotalBytes += countShardBytes(class)
 		}
@@ -174,8 +176,8 @@ func (s *snapshot) describeScrub() adminapi.ScrubStatus {
 	for _, summary := range s.summaries {
 		scrub.CompletedBytes += summary.ScrubbedBlocks * drive.BlockSize
 	}
-	if oldestMs := s.status.GetOldestScrubMs(); oldestMs != 0 {
-		scrub.OldestSeconds = max(0, s.now.Sub(convertTime(oldestMs)).Seconds())
+	if oldestMs := s.Status.GetOldestScrubMs(); oldestMs != 0 {
+		scrub.OldestSeconds = max(0, s.Now.Sub(adminapi.ConvertTime(oldestMs)).Seconds())
 		scrub.RequestPending = oldestMs <= s.Header.ScrubRequestedMs
 	}
 	if scrub.BytesPerSecond > 0 {

@@ -1,26 +1,21 @@
-package admin
+package health
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/placement"
 )
 
-func (s *Service) getStatus(ctx context.Context, _ adminapi.Empty) (adminapi.Status, error) {
-	return s.takeSnapshot(ctx).describeStatus(), nil
-}
-
-func (s *snapshot) describeStatus() adminapi.Status {
-	nodes := s.describeNodes()
+// DescribeStatus returns the state of the whole cluster, with its findings.
+func (s *Snapshot) DescribeStatus() adminapi.Status {
+	nodes := s.DescribeNodes()
 	status := adminapi.Status{
-		Time: s.now.UTC(), Sites: s.describeSites(nodes), Index: s.describeIndex(),
+		Time: s.Now.UTC(), Sites: s.describeSites(nodes), Index: s.describeIndex(),
 		Redundancy: s.describeRedundancy(), Repair: s.describeRepair(), Moves: s.describeMoves(), Scrub: s.describeScrub(),
 		Control: adminapi.ControlStatus{
-			Reachable: s.status != nil, Leader: s.Nodes[s.status.GetLeaderNodeId()].GetName(),
-			Voters: listNodeNames(s.Map, s.listControlVoters()), VotersUp: s.countLiveControlVoters(),
+			Reachable: s.Status != nil, Leader: s.Nodes[s.Status.GetLeaderNodeId()].GetName(),
+			Voters: ListNodeNames(s.Map, s.listControlVoters()), VotersUp: s.countFewestLiveVoters(&s.ControlSurvey),
 			MapVersion: s.Version, Epoch: s.Header.Epoch, CollectableEpoch: s.Header.CollectableEpoch,
 		},
 	}
@@ -34,11 +29,11 @@ func (s *snapshot) describeStatus() adminapi.Status {
 	return status
 }
 
-func (s *snapshot) describeSites(nodes []adminapi.Node) []adminapi.SiteStatus {
+func (s *Snapshot) describeSites(nodes []adminapi.Node) []adminapi.SiteStatus {
 	sites := make([]adminapi.SiteStatus, cluster.SiteCount)
-	for index, isDark := range s.FindDarkSites() {
+	for index, isDark := range s.findKnownUnavailableSites() {
 		site := &sites[index]
-		site.Name, site.Dark = getSiteName(s.Map, uint32(index)), isDark
+		site.Name, site.Dark = GetSiteName(s.Map, uint32(index)), isDark
 		for _, node := range nodes {
 			if node.Site != site.Name || node.State == stateRemoved {
 				continue
@@ -71,19 +66,19 @@ func addDrive(site *adminapi.SiteStatus, drive adminapi.Drive) {
 	}
 }
 
-func (s *snapshot) describeIndex() adminapi.IndexStatus {
-	index := adminapi.IndexStatus{Cells: []adminapi.Cell{}, RangeCount: len(s.ranges)}
+func (s *Snapshot) describeIndex() adminapi.IndexStatus {
+	index := adminapi.IndexStatus{Cells: []adminapi.Cell{}, RangeCount: s.IndexSurvey.countServingGroups(), VotersUp: s.countFewestLiveVoters(&s.IndexSurvey)}
 	for _, cell := range s.Cells {
-		index.Cells = append(index.Cells, adminapi.Cell{ID: cell.Id, Nodes: listNodeNames(s.Map, cell.NodeIds)})
+		index.Cells = append(index.Cells, adminapi.Cell{ID: cell.Id, Nodes: ListNodeNames(s.Map, cell.NodeIds)})
+		var largestStoreBytes uint64
+		for _, nodeID := range cell.NodeIds {
+			largestStoreBytes = max(largestStoreBytes, s.IndexSurvey.firstResponses[nodeID].GetUsage().GetSizeBytes())
+		}
+		index.SizeBytes += largestStoreBytes
 	}
 	slices.SortFunc(index.Cells, func(a, b adminapi.Cell) int { return int(a.ID) - int(b.ID) })
-	if len(s.ranges) > 0 {
-		index.VotersUp = placement.VoterCount
-	}
-	for _, status := range s.ranges {
-		index.VotersUp = min(index.VotersUp, s.countLiveIndexVoters(status))
-		index.SizeBytes += status.SizeBytes
-		index.WritesPerSecond += status.AdmittedWritesPerSecond
+	for _, response := range s.IndexSurvey.firstResponses {
+		index.WritesPerSecond += response.Usage.GetWritesPerSecond()
 	}
 	return index
 }

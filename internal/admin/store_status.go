@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+type reportMethod = rpc.Method[*replicationpb.ReportRequest, *adminpb.StoreStatus]
+
+var (
+	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore")
+	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore")
+)
+
+func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
+	server := s.IndexServer()
+	if server == nil {
+		return nil, replication.ErrClosed
+	}
+	report, err := server.Host().Report(request)
+	if err != nil || len(request.Spans) > 0 {
+		return &adminpb.StoreStatus{Report: report}, err
+	}
+	usage := server.MeasureUsage()
+	return &adminpb.StoreStatus{
+		Report: report,
+		Usage:  &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons},
+	}, nil
+}
+
+func (s *Service) reportControlStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
+	host := s.findControlHost()
+	if host == nil {
+		return nil, replication.ErrClosed
+	}
+	report, err := host.Report(request)
+	return &adminpb.StoreStatus{Report: report}, err
+}
+
+// findControlHost returns nil if the node has no open control store.
+func (s *Service) findControlHost() *replication.Host {
+	if server := s.ControlServer(); server != nil {
+		return server.Host()
+	}
+	return nil
+}

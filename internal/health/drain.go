@@ -1,0 +1,71 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/drive"
+)
+
+// CheckDrain returns the work of a drain, and the obstacles to it. The targets have the state DRAINING.
+func (s *Snapshot) CheckDrain(targets Targets) adminapi.DrainResponse {
+	return s.withChange(targets.BuildChange()).previewDrain(targets)
+}
+
+// previewDrain runs the schedulers' choices on a snapshot in which the targets are draining.
+func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
+	var response adminapi.DrainResponse
+	obstacles := map[string]bool{}
+	layout := schedule.BuildLayout(s.Map, s.summaries, func(uint32) bool { return false }, rand.New(rand.NewPCG(0, 0)))
+	for _, groupID := range s.ListGroupIDs() {
+		group := s.Groups[groupID]
+		for slot := range cluster.SelectSlots(group, func(driveID uint64) bool { return schedule.IsDriveDraining(s.Map, driveID) }).All() {
+			if drained.containsDrive(s.Map, group.DriveIds[slot]) {
+				response.SlotCount++
+				response.Bytes += cluster.CountSlotBlocks(s.summaries[groupID]) * drive.BlockSize
+			}
+			if _, err := layout.ReplaceSlot(groupID, slot); err != nil {
+				obstacles[fmt.Sprintf("site %s has too few other online drives with free space", GetSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
+			}
+		}
+	}
+	observation := &schedule.Observation{Map: s.Map, NowMs: s.Now.UnixMilli(), Nodes: map[uint32]schedule.NodeObservation{}}
+	for nodeID, heartbeat := range s.heartbeats {
+		if node := s.Nodes[nodeID]; node != nil && !node.Down {
+			observation.Nodes[nodeID] = schedule.NodeObservation{Heartbeat: heartbeat}
+		}
+	}
+	plannedVoters, changedCells := schedule.PlanControlVoters(observation), schedule.PlanCells(observation)
+	for nodeID, node := range drained.Nodes {
+		if slices.Contains(s.Header.ControlNodes, nodeID) {
+			response.VoterCount++
+		}
+		if slices.Contains(plannedVoters, nodeID) {
+			obstacles[fmt.Sprintf("no spare node with the control role can replace %s", node.Name)] = true
+		}
+		if cell := s.findCell(nodeID); cell != nil {
+			response.VoterCount++
+			if !slices.ContainsFunc(changedCells, func(next *clusterpb.Cell) bool { return next.Id == cell.Id && !slices.Contains(next.NodeIds, nodeID) }) {
+				obstacles[fmt.Sprintf("no spare node with the index role can replace %s", node.Name)] = true
+			}
+		}
+	}
+	if response.SlotCount > 0 && s.Settings().MaxConcurrentMoves == 0 {
+		obstacles["max_concurrent_moves is 0"] = true
+	}
+	if darkSites := s.FindDarkSites(); slices.Contains(darkSites[:], true) {
+		obstacles["a site is dark"] = true
+	}
+	if len(drained.Nodes) > 0 && len(s.IndexSurvey.FindUnservedSpans()) > 0 {
+		obstacles["some index keys have no serving leader, so their replicas cannot move"] = true
+	}
+	response.Obstacles = slices.AppendSeq([]string{}, maps.Keys(obstacles))
+	slices.Sort(response.Obstacles)
+	return response
+}

@@ -1,0 +1,81 @@
+package health
+
+import "github.com/tristore/tristore/internal/admin/adminapi"
+
+// findingKind is a finding without affected components. docs/operations.md lists the IDs.
+type findingKind adminapi.Finding
+
+// allKinds is complete once the package is initialized.
+var allKinds []adminapi.Finding
+
+func defineKind(id string, severity adminapi.Severity, summary, remedy string) findingKind {
+	kind := adminapi.Finding{ID: id, Severity: severity, Summary: summary, Remedy: remedy}
+	allKinds = append(allKinds, kind)
+	return findingKind(kind)
+}
+
+// ListFindingKinds returns every possible finding, without affected components. It must not be modified.
+func ListFindingKinds() []adminapi.Finding { return allKinds }
+
+const critical, warning = adminapi.SeverityCritical, adminapi.SeverityWarning
+
+// The kinds of findings. They are never modified.
+var (
+	controlUnavailable = defineKind("CONTROL_UNAVAILABLE", critical, "no control leader answers, so nodes, drives and capacity are unknown",
+		"Restore five of the nine control voters.")
+	indexUnavailable = defineKind("INDEX_UNAVAILABLE", critical, "index keys have no serving leader, and requests for them fail",
+		"Restore five of the nine voters of each range. 'tristore admin ranges' lists the ranges.")
+	indexLost = defineKind("INDEX_LOST", critical, "no reachable store has a replica of some index keys",
+		"Start the nodes of their cell with their original index drives. Erase and remove nothing.")
+	evidenceMissing = defineKind("EVIDENCE_MISSING", critical, "a quorum of voters runs, but its restarted replicas cannot prove that they are current",
+		"Start more of the voters. If none can return and no store was restored from a copy, see 'tristore admin attest --help'.")
+	replicaContradicted = defineKind("REPLICA_CONTRADICTED", critical, "replicas hold committed writes that their leader lacks",
+		"Other voters were restored from copies. Keep the index drives of these nodes: they may hold the only copy of those writes.")
+	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
+		"Synchronize the clocks of all sites.")
+	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
+	quorumAtRisk = defineKind("QUORUM_AT_RISK", critical, "voter sets lose their quorum with one more failure",
+		"Restore the nodes that are down, or add nodes with the index and control roles to their sites.")
+	dataUnreadable = defineKind("DATA_UNREADABLE", critical, "placement groups have too few shards online",
+		"Bring the offline nodes and drives back; do not remove them. 'tristore admin damaged' lists the objects.")
+	dataUnrecoverable = defineKind("DATA_UNRECOVERABLE", critical, "placement groups have stripes that repair cannot decode",
+		"'tristore admin damaged' lists the objects. Upload them again or delete them.")
+	marginExhausted = defineKind("MARGIN_EXHAUSTED", critical, "placement groups become unreadable with one more drive loss",
+		"Stop nothing. Restore offline nodes, and raise repair_bytes_per_second if it is set.")
+	noWritableGroup = defineKind("NO_WRITABLE_GROUP", critical, "no placement group accepts writes",
+		"Restore offline nodes, free or add space, or wait for a new cluster's storage nodes to start.")
+
+	siteDark = defineKind("SITE_DARK", warning, "sites have most of their nodes down",
+		"Restore the site; it is not rebuilt elsewhere. If it will not return, add its new nodes and run 'tristore admin site-lost'.")
+	nodeDown = defineKind("NODE_DOWN", warning, "nodes send no heartbeats",
+		"Restart them. Their drives are rebuilt after rebuild_delay, or at once after 'tristore admin remove'.")
+	nodeInMaintenance = defineKind("NODE_IN_MAINTENANCE", warning, "nodes are down for maintenance",
+		"Start them before their maintenance period ends. Their drives and votes are not replaced until then.")
+	storeFailed = defineKind("STORE_FAILED", warning, "nodes cannot use their index or control store",
+		"Mount the node's own index drive. If it is broken, replace it once 'tristore admin safe-to-stop' approves the node, and keep the old one.")
+	replicaDiverged = defineKind("REPLICA_DIVERGED", warning, "replicas differ from the majority and serve nothing",
+		"A snapshot replaces them. Check the node's memory and index drive.")
+	replicaUnverified = defineKind("REPLICA_UNVERIFIED", warning, "restarted replicas have not yet proved that they match the others",
+		"Wait before you stop another node. If this persists, start the other voters.")
+	voterDown = defineKind("VOTER_DOWN", warning, "voter sets have fewer than nine live voters",
+		"A running voter catches up unaided. A spare in the same site replaces a dead one after voter_replacement_delay; add one if the site has none.")
+	driveFailed = defineKind("DRIVE_FAILED", warning, "drives have failed",
+		"Mount the drive again, or a new one at the same path. Keep the old drive until 'tristore admin safe-to-remove' approves it.")
+	driveRejected = defineKind("DRIVE_REJECTED", warning, "drive directories are not in use",
+		"Mount the right drive, or a new one. Keep the contents of this one: they may be the only copy of some data.")
+	driveShared = defineKind("DRIVES_SHARE_DEVICE", warning, "drives share a device and fail together",
+		"Mount each drive's own filesystem, or run 'tristore admin drain' on all but one drive of each device.")
+	driveSlow = defineKind("DRIVE_SLOW", warning, "drives answer slowly", "Check the hardware; 'tristore admin drain' takes a drive out of use.")
+	driveFull = defineKind("DRIVE_FULL", warning, "drives are full, and their groups take no writes",
+		"Add drives, or delete objects and lower quarantine_period.")
+	spaceLow        = defineKind("SPACE_LOW", warning, "sites have less than 15% of their capacity available", "Add drives to every site.")
+	slotsUnassigned = defineKind("SLOTS_UNASSIGNED", warning, "placement groups have slots on failed or removed drives",
+		"If this persists: add a drive to that site, end its maintenance, or restore the drives that unreadable data needs.")
+	repairPending = defineKind("REPAIR_PENDING", warning, "placement groups have missing shards",
+		"None while 'tristore admin progress' shows a rate.")
+	clockWrong   = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s", "Synchronize their clocks.")
+	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
+		"Raise scrub_bytes_per_second or scrub_period.")
+	rangeCannotSplit = defineKind("RANGE_CANNOT_SPLIT", warning, "index ranges are overloaded and cannot split",
+		"Strictly increasing keys load one range only. Put a varying component, such as the user, before the increasing one.")
+)

@@ -1,0 +1,190 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	maxAffectedPerFinding = 20
+	// lowSpaceFraction is the available share of a site's capacity below which it is reported.
+	lowSpaceFraction = 0.15
+	// scrubOverduePeriods is the age of the oldest unscrubbed extent, in periods, that is reported.
+	scrubOverduePeriods = 2
+	maxClockOffset      = 5 * time.Second
+)
+
+// findingList collects findings by kind, in the order of their first occurrence.
+type findingList []adminapi.Finding
+
+func (l *findingList) addIf(condition bool, kind findingKind, format string, arguments ...any) {
+	if condition {
+		l.add(kind, format, arguments...)
+	}
+}
+
+func (l *findingList) add(kind findingKind, format string, arguments ...any) {
+	index := slices.IndexFunc(*l, func(finding adminapi.Finding) bool { return finding.ID == kind.ID })
+	if index < 0 {
+		index = len(*l)
+		*l = append(*l, adminapi.Finding(kind))
+	}
+	finding := &(*l)[index]
+	finding.AffectedCount++
+	if finding.AffectedCount <= maxAffectedPerFinding {
+		finding.Affected = append(finding.Affected, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// listFindings returns the findings, critical ones first.
+func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) []adminapi.Finding {
+	findings := findingList{}
+	findings.addIf(s.Status == nil, controlUnavailable, "%v", s.ControlErr)
+	s.addIndexFindings(&findings)
+	for _, surveyed := range s.listTiers() {
+		s.addQuorumFindings(&findings, surveyed)
+		s.addReplicaFindings(&findings, surveyed)
+	}
+	if s.Status != nil {
+		findings.addIf(len(s.ControlSurvey.FindUnservedSpans()) > 0, quorumAtRisk, "control: no leader reported its voters")
+		findings.addIf(status.Redundancy.WritableGroups == 0, noWritableGroup, "%d groups", len(s.Groups))
+		findings.addIf(!slices.ContainsFunc(s.listSortedNodes(), isLiveGateway), noGateway, "all sites")
+		findings.addIf(status.Scrub.OldestSeconds > scrubOverduePeriods*status.Scrub.PeriodSeconds, scrubOverdue, "%.0f seconds", status.Scrub.OldestSeconds)
+		addSiteFindings(&findings, status, nodes)
+		s.addSharedDeviceFindings(&findings)
+		s.addGroupFindings(&findings)
+		s.addClockFindings(&findings)
+	}
+	// "critical" sorts before "warning".
+	slices.SortStableFunc(findings, func(a, b adminapi.Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
+	return findings
+}
+
+func (s *Snapshot) addIndexFindings(findings *findingList) {
+	for _, span := range s.IndexSurvey.FindUnservedSpans() {
+		findings.add(indexUnavailable, "%s", formatSpan(s.Map, span))
+	}
+	for _, span := range s.IndexSurvey.FindLostSpans() {
+		findings.addIf(s.Header.IndexBootstrapped, indexLost, "%s", formatSpan(s.Map, span))
+	}
+	splitBlockedReasons := map[uint64]string{}
+	for _, response := range s.IndexSurvey.firstResponses {
+		maps.Copy(splitBlockedReasons, response.Usage.GetSplitBlockedReasons())
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(splitBlockedReasons)) {
+		findings.add(rangeCannotSplit, "range %s: %s", adminapi.FormatID(rangeID), splitBlockedReasons[rangeID])
+	}
+}
+
+func (s *Snapshot) addClockFindings(findings *findingList) {
+	findings.addIf(s.Status.ClusterTimeMs == 0, clusterTimeUnknown, "control")
+	var wrongClocks []string
+	for _, reported := range s.Status.Nodes {
+		node := s.Nodes[reported.Id]
+		offset := cluster.Duration(reported.ClockOffsetMs)
+		if offset.Abs() > maxClockOffset && !node.GetDown() && node.GetState() != clusterpb.Node_REMOVED {
+			wrongClocks = append(wrongClocks, fmt.Sprintf("%s: offset of %v", node.GetName(), offset.Round(time.Second)))
+		}
+	}
+	for _, affected := range sortUnique(wrongClocks) {
+		findings.add(clockWrong, "%s", affected)
+	}
+}
+
+// addSiteFindings adds the findings of the sites, their nodes and their drives. SITE_DARK stands for
+// the down nodes of its site.
+func addSiteFindings(findings *findingList, status *adminapi.Status, nodes []adminapi.Node) {
+	for _, site := range status.Sites {
+		findings.addIf(site.Dark, siteDark, "%s (%d of %d nodes up): %s", site.Name, site.NodesUp, site.NodeCount, describeClientImpact(status))
+		findings.addIf(float64(site.AvailableBytes) < lowSpaceFraction*float64(site.CapacityBytes), spaceLow, "%s", site.Name)
+		for _, node := range nodes {
+			if node.Site == site.Name && node.State != stateRemoved {
+				addNodeFindings(findings, node, site.Dark)
+			}
+		}
+	}
+}
+
+func describeClientImpact(status *adminapi.Status) string {
+	switch {
+	case status.Index.VotersUp == 0 || status.Redundancy.MinimumMargin < 0:
+		return "requests for some objects fail"
+	case status.Redundancy.WritableGroups == 0:
+		return "reads continue through the other sites, and PUTs get SlowDown"
+	}
+	return "reads and writes continue through the other sites"
+}
+
+func addNodeFindings(findings *findingList, node adminapi.Node, isSiteUnavailable bool) {
+	switch {
+	case node.Up || isSiteUnavailable:
+	case !node.MaintenanceUntil.IsZero():
+		findings.add(nodeInMaintenance, "%s", node.Name)
+	case node.Unknown:
+		findings.add(nodeDown, "%s (none since the control leader changed)", node.Name)
+	default:
+		findings.add(nodeDown, "%s", node.Name)
+	}
+	findings.addIf(node.StoreFailure != "", storeFailed, "%s: %s", node.Name, node.StoreFailure)
+	for _, drive := range node.Drives {
+		findings.addIf(drive.State == stateFailed, driveFailed, "%s:%s (%s)", node.Name, drive.Path, cmp.Or(drive.Failure, "no longer reported"))
+		findings.addIf(drive.State == stateRejected, driveRejected, "%s:%s (%s)", node.Name, drive.Path, drive.Failure)
+		findings.addIf(drive.Online && drive.Slow, driveSlow, "%s:%s", node.Name, drive.Path)
+		findings.addIf(drive.Online && drive.Full, driveFull, "%s:%s", node.Name, drive.Path)
+	}
+}
+
+func (s *Snapshot) addSharedDeviceFindings(findings *findingList) {
+	namesByDevice := map[device][]string{}
+	for _, drive := range s.Drives {
+		if drive.DeviceId != 0 && s.IsDriveUsable(drive.Id) {
+			key := findDevice(s.Map, drive)
+			namesByDevice[key] = append(namesByDevice[key], FormatDrive(s.Map, drive))
+		}
+	}
+	var shared []string
+	for _, names := range namesByDevice {
+		if len(names) > 1 {
+			shared = append(shared, strings.Join(sortUnique(names), " and "))
+		}
+	}
+	for _, names := range sortUnique(shared) {
+		findings.add(driveShared, "%s", names)
+	}
+}
+
+// addGroupFindings reports no missing shard of an unavailable site, because repair waits for the site.
+func (s *Snapshot) addGroupFindings(findings *findingList) {
+	repairable := erasure.AllSlots(erasure.MaxWidth)
+	for site, isUnavailable := range s.findKnownUnavailableSites() {
+		if isUnavailable {
+			repairable = repairable.OutsideSite(site)
+		}
+	}
+	for _, groupID := range s.ListGroupIDs() {
+		group := s.Groups[groupID]
+		margin := NewGroupLayout(s.Map, group).computeGroupMargin(s.summaries[groupID])
+		var missing erasure.SlotSet
+		hasUnrecoverable := false
+		for _, class := range s.summaries[groupID].GetClasses() {
+			if cluster.IsSealedData(class) {
+				missing |= erasure.SlotSet(class.MissingSlots)
+				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable
+			}
+		}
+		findings.addIf(margin < 0, dataUnreadable, "group %d", groupID)
+		findings.addIf(margin == 0, marginExhausted, "group %d", groupID)
+		findings.addIf(hasUnrecoverable, dataUnrecoverable, "group %d", groupID)
+		findings.addIf(cluster.SelectSlots(group, s.IsDriveUsable).Count() < len(group.DriveIds), slotsUnassigned, "group %d", groupID)
+		findings.addIf(missing&repairable != 0, repairPending, "group %d", groupID)
+	}
+}

@@ -1,0 +1,220 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// The guards return the reasons for a refusal, or none. Each requires a Snapshot with a Status.
+
+// CheckStop requires that, with the targets stopped, the cluster still serves reads and writes, and
+// every object and voter set survives one more failure. A node in maintenance may stop at any time, so
+// it counts as stopped.
+func (s *Snapshot) CheckStop(targets Targets) []string {
+	var change clusterpb.MapUpdate
+	var maintenanceNames []string
+	for _, node := range s.listSortedNodes() {
+		isTarget := targets.Nodes[node.Id] != nil
+		if isTarget || s.isUnreported(node) || s.isInMaintenance(node) {
+			stopped := node.CloneVT()
+			stopped.Down = true
+			change.Nodes = append(change.Nodes, stopped)
+		}
+		if !isTarget && !node.Down && s.isInMaintenance(node) {
+			maintenanceNames = append(maintenanceNames, node.Name)
+		}
+	}
+	for _, drive := range s.listDrivesOnTargetDevices(targets) {
+		stopped := drive.CloneVT()
+		stopped.State = clusterpb.Drive_FAILED
+		change.Drives = append(change.Drives, stopped)
+	}
+	reasons := s.withChange(&change).listAvailabilityRisks()
+	if len(reasons) > 0 && len(maintenanceNames) > 0 {
+		reasons = append(reasons, "nodes in maintenance count as stopped: "+strings.Join(maintenanceNames, ", "))
+	}
+	return reasons
+}
+
+// listDrivesOnTargetDevices returns the drives that targets names, and those that share a device with one.
+func (s *Snapshot) listDrivesOnTargetDevices(targets Targets) []*clusterpb.Drive {
+	isTargetDevice := map[device]bool{}
+	for _, drive := range targets.Drives {
+		isTargetDevice[findDevice(s.Map, drive)] = drive.DeviceId != 0 && s.IsDriveUsable(drive.Id)
+	}
+	var drives []*clusterpb.Drive
+	for _, drive := range s.Drives {
+		if targets.Drives[drive.Id] != nil || isTargetDevice[findDevice(s.Map, drive)] {
+			drives = append(drives, drive)
+		}
+	}
+	return drives
+}
+
+func (s *Snapshot) listAvailabilityRisks() []string {
+	var reasons []string
+	margin := erasure.MaxWidth
+	hasWritableGroup := false
+	for _, group := range s.Groups {
+		hasWritableGroup = hasWritableGroup || schedule.IsGroupWritable(s.Map, group)
+		layout := NewGroupLayout(s.Map, group)
+		margin = min(margin, layout.computeGroupMargin(nil))
+		for _, class := range s.summaries[group.Id].GetClasses() {
+			if !s.isBeyondRecovery(group, class) {
+				margin = min(margin, layout.computeProvedMargin(class, s.findProvedSlots(group)))
+			}
+		}
+	}
+	if margin < 1 {
+		reasons = append(reasons, fmt.Sprintf("the weakest object could have a margin of %d drives, expected at least 1", margin))
+	}
+	if !hasWritableGroup {
+		reasons = append(reasons, "no placement group would accept writes")
+	}
+	for _, surveyed := range s.listTiers() {
+		if len(surveyed.FindUnservedSpans()) > 0 {
+			reasons = append(reasons, fmt.Sprintf("some %s keys have no serving leader, so their voters are unknown", surveyed.name))
+		}
+		for _, set := range surveyed.listServingSets() {
+			if liveCount := s.countLiveVoters(set); liveCount <= quorumSize {
+				reasons = append(reasons, fmt.Sprintf("%s would have %d live voters, expected at least %d", surveyed.formatSet(set), liveCount, quorumSize+1))
+			}
+		}
+	}
+	if !slices.ContainsFunc(s.listSortedNodes(), isLiveGateway) {
+		reasons = append(reasons, "no gateway would run")
+	}
+	return sortUnique(reasons)
+}
+
+func isLiveGateway(node *clusterpb.Node) bool {
+	return node.Roles.GetGateway() && !node.Down && node.State != clusterpb.Node_REMOVED
+}
+
+// findProvedSlots returns the online slots of group whose contents its summary describes. A slot
+// that was replaced after control built the summary is not yet missing in it.
+func (s *Snapshot) findProvedSlots(group *clusterpb.Group) erasure.SlotSet {
+	slots := s.FindOnlineSlots(group)
+	if group.ModifiedVersion > s.Status.MapVersion {
+		slots &^= erasure.SlotSet(group.RebuildingSlots)
+	}
+	return slots
+}
+
+func (s *Snapshot) mayDriveReturn(driveID uint64) bool {
+	return s.Drives[driveID].GetState() != clusterpb.Drive_REMOVED
+}
+
+// findPossibleSlots returns the slots in which a drive that satisfies isSelected may hold shards of class.
+func findPossibleSlots(group *clusterpb.Group, class *clusterpb.ExtentClass, isSelected func(driveID uint64) bool) erasure.SlotSet {
+	geometry, stored := cluster.DescribeStoredSlots(group, class)
+	missing := geometry.Slots() & erasure.SlotSet(class.MissingSlots)
+	return stored&cluster.SelectSlots(group, isSelected) | missing&selectFormerSlots(group, isSelected)
+}
+
+// isBeyondRecovery reports whether the sealed extents of class stay unreadable even if every drive
+// that was not removed returns. No guard protects them.
+func (s *Snapshot) isBeyondRecovery(group *clusterpb.Group, class *clusterpb.ExtentClass) bool {
+	return cluster.IsSealedData(class) && erasure.Geometry(class.Geometry).Margin(findPossibleSlots(group, class, s.mayDriveReturn)) < 0
+}
+
+// CheckRemove requires that the targets hold nothing.
+func (s *Snapshot) CheckRemove(targets Targets) []string {
+	return append(s.ListRemainingAssignments(targets), s.ListDataLossRisks(targets)...)
+}
+
+// ListRemainingAssignments describes the slots, the former slots and the replicas that the targets hold.
+func (s *Snapshot) ListRemainingAssignments(targets Targets) []string {
+	var assignments []string
+	for driveID, slotCount := range schedule.CountSlots(s.Map) {
+		if targets.containsDrive(s.Map, driveID) {
+			assignments = append(assignments, fmt.Sprintf("%s holds %d slots", FormatDrive(s.Map, s.Drives[driveID]), slotCount))
+		}
+	}
+	for _, group := range s.Groups {
+		for _, former := range group.FormerDrives {
+			if targets.containsDrive(s.Map, former.DriveId) && s.mayDriveReturn(former.DriveId) {
+				assignments = append(assignments, FormatDrive(s.Map, s.Drives[former.DriveId])+" is the former drive of slots that are not rebuilt yet")
+			}
+		}
+	}
+	for nodeID, node := range targets.Nodes {
+		if s.ControlSurvey.hasMember(nodeID) || slices.Contains(s.listControlVoters(), nodeID) || slices.Contains(s.Header.ControlNodes, nodeID) {
+			assignments = append(assignments, node.Name+" is a control voter")
+		}
+		if s.IndexSurvey.hasMember(nodeID) || s.findCell(nodeID) != nil {
+			assignments = append(assignments, node.Name+" holds index replicas")
+		}
+	}
+	return sortUnique(assignments)
+}
+
+// findCell returns the cell that has the node as a member, or nil.
+func (s *Snapshot) findCell(nodeID uint32) *clusterpb.Cell {
+	for _, cell := range s.Cells {
+		if slices.Contains(cell.NodeIds, nodeID) {
+			return cell
+		}
+	}
+	return nil
+}
+
+// ListDataLossRisks requires that the hardware that is online now, without the targets, can read every
+// object and form every quorum to which the targets may contribute. Other offline hardware does not
+// count, because it may never return.
+func (s *Snapshot) ListDataLossRisks(targets Targets) []string {
+	var risks []string
+	if groupCount := s.countGroupsLosingData(targets); groupCount > 0 {
+		risks = append(risks, fmt.Sprintf("%d placement groups have objects that cannot be read without the targets", groupCount))
+	}
+	for _, surveyed := range s.listTiers() {
+		risks = append(risks, s.listQuorumLossRisks(surveyed, targets)...)
+	}
+	return sortUnique(risks)
+}
+
+func (s *Snapshot) countGroupsLosingData(targets Targets) int {
+	isTarget := func(driveID uint64) bool { return targets.containsDrive(s.Map, driveID) && s.mayDriveReturn(driveID) }
+	// Control removes the drives of a removed node only in its next scheduling round.
+	isGivenUp := func(driveID uint64) bool {
+		return isTarget(driveID) || s.Nodes[s.Drives[driveID].GetNodeId()].GetState() == clusterpb.Node_REMOVED
+	}
+	groupCount := 0
+	for _, group := range s.Groups {
+		layout := NewGroupLayout(s.Map, group)
+		remaining := s.findProvedSlots(group) &^ cluster.SelectSlots(group, isGivenUp)
+		if slices.ContainsFunc(s.summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
+			return findPossibleSlots(group, class, isTarget) != 0 && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining) < 0
+		}) {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
+func (s *Snapshot) listQuorumLossRisks(surveyed tier, targets Targets) []string {
+	var risks []string
+	for _, set := range surveyed.listServingSets() {
+		remainingCount := set.countVoters(func(index int) bool {
+			return s.isLiveMember(set, index) && targets.Nodes[set.members[index].NodeId] == nil
+		})
+		if remainingCount < quorumSize && targets.containsMember(set) {
+			risks = append(risks, fmt.Sprintf("%s would keep %d live voters, expected at least %d", surveyed.formatSet(set), remainingCount, quorumSize))
+		}
+	}
+	// A follower's descriptor can be outdated, so without a leader any store may be a voter.
+	if len(surveyed.FindUnservedSpans()) > 0 {
+		for _, node := range targets.Nodes {
+			if surveyed.hasRole(node.Roles) {
+				risks = append(risks, fmt.Sprintf("some %s keys have no serving leader, and their quorum may need the targets", surveyed.name))
+			}
+		}
+	}
+	return risks
+}
