@@ -11,6 +11,21 @@ groups:
         annotations:
           summary: No node is the control leader.
           remedy: Restore five of the nine control voters.
+      - alert: TristoreHealthUnknown
+        expr: absent(tristore_cluster_findings) or absent(tristore_cluster_live_voters)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No scraped node exports the cluster's health.
+          remedy: Run "tristore admin health", and scrape every node with the control role.
+      # The two rules for findings cover every ID that has no rule of its own.
+      - alert: TristoreCriticalFinding
+        expr: max by (id) (tristore_cluster_findings{severity="critical", id!~"DATA_UNREADABLE|MARGIN_EXHAUSTED|NO_WRITABLE_GROUP"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.id }} affects {{ $value }} components."
+          remedy: Run "tristore admin health".
       - alert: TristoreMarginExhausted
         expr: min(tristore_cluster_minimum_margin) <= 0
         labels: { severity: critical }
@@ -55,6 +70,15 @@ groups:
 
   - name: tristore-warning
     rules:
+      - alert: TristoreWarningFinding
+        expr: |
+          max by (id) (tristore_cluster_findings{severity="warning",
+            id!~"SITE_DARK|NODE_DOWN|NODE_IN_MAINTENANCE|VOTER_DOWN|DRIVE_FAILED|DRIVE_FULL|SPACE_LOW|REPAIR_PENDING|RANGE_CANNOT_SPLIT"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.id }} affects {{ $value }} components."
+          remedy: Run "tristore admin health".
       - alert: TristoreNodeDown
         expr: max by (site) (tristore_cluster_nodes_down) > 0
         for: 5m
@@ -62,6 +86,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of site {{ $labels.site }} are down."
           remedy: Restart them before rebuild_delay ends, or set a maintenance period.
+      - alert: TristoreVoterDown
+        expr: max(tristore_cluster_findings{id="VOTER_DOWN"}) > 0 unless max(tristore_cluster_findings{id="NODE_IN_MAINTENANCE"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} voter sets have fewer than nine live voters."
+          remedy: Run "tristore admin health".
       - alert: TristoreNodeDisconnected
         expr: tristore_control_connected == 0 or up{job="tristore"} == 0
         for: 5m

@@ -181,5 +181,8 @@ func judgeFailure(hasFailed bool, exitCode int, format string, arguments ...any)
 }
 
 func formatVoters(liveCount int) string {
+	if liveCount == 0 {
+		return "some keys have no leader"
+	}
 	return fmt.Sprintf("%d of %d voters up", liveCount, placement.VoterCount)
 }

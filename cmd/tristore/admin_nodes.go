@@ -28,7 +28,9 @@ func newNodesCommand(flags *adminFlags) *cobra.Command {
 				if node.Cell != 0 {
 					votes = append(votes, fmt.Sprint("cell ", node.Cell))
 				}
-				if !node.Up {
+				if node.Unknown {
+					notes = append(notes, "liveness unknown")
+				} else if !node.Up {
 					notes = append(notes, "down since "+node.DownSince.Format(time.RFC3339))
 				}
 				if !node.MaintenanceUntil.IsZero() {
@@ -48,7 +50,7 @@ func newNodesCommand(flags *adminFlags) *cobra.Command {
 
 func printCacheNotice(output io.Writer, list adminapi.NodeList) {
 	if list.Cached {
-		fmt.Fprintln(output, "\nNo control leader answers. These are the last known states; more nodes may be down.")
+		fmt.Fprintln(output, "\nNo control leader answers. This is the last known inventory; which nodes run is unknown.")
 	}
 }
 
@@ -59,8 +61,14 @@ func newDrivesCommand(flags *adminFlags) *cobra.Command {
 			rows := newTable(output, "DRIVE", "ID", "STATE", "SLOTS", "SHARDS", "AVAILABLE", "CAPACITY", "NOTE")
 			for _, node := range list.Nodes {
 				for _, drive := range node.Drives {
+					shards := unknownText
+					available := unknownText
+					if node.Up {
+						shards = formatBytes(drive.ShardBytes)
+						available = formatBytes(drive.AvailableBytes)
+					}
 					rows.addRow(node.Name+":"+drive.Path, drive.ID, drive.State, drive.SlotCount,
-						formatBytes(drive.ShardBytes), formatBytes(drive.AvailableBytes), formatBytes(drive.CapacityBytes), describeDriveCondition(node, drive))
+						shards, available, formatBytes(drive.CapacityBytes), describeDriveCondition(node, drive))
 				}
 			}
 			rows.flush()
@@ -71,6 +79,8 @@ func newDrivesCommand(flags *adminFlags) *cobra.Command {
 
 func describeDriveCondition(node adminapi.Node, drive adminapi.Drive) string {
 	switch {
+	case node.Unknown:
+		return "liveness unknown"
 	case !node.Up:
 		return "node is down"
 	case drive.Failure == "" && drive.Full:

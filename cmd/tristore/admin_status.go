@@ -14,7 +14,10 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 )
 
-const scrubPollInterval = time.Second
+const (
+	scrubPollInterval = time.Second
+	unknownText       = "unknown"
+)
 
 type statusReport struct {
 	adminapi.Status
@@ -37,11 +40,11 @@ func newStatusCommand(flags *adminFlags) *cobra.Command {
 			return report, err
 		},
 		print: printStatus,
-		judge: func(report statusReport) error { return judgeHealth(report.Health) },
+		judge: func(report statusReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "status", Short: "Show health, redundancy, sites, quorums, capacity and throughput"})
 }
 
-func judgeHealth(health adminapi.Severity) error {
+func checkHealth(health adminapi.Severity) error {
 	if health == adminapi.SeverityCritical {
 		return resultError{"health is critical", exitCritical}
 	}
@@ -52,17 +55,17 @@ func printStatus(output io.Writer, report statusReport) {
 	redundancy, capacity := report.Redundancy, report.Capacity
 	fields := newTable(output)
 	fields.addField("Health", "%s", report.Health)
-	fields.addField("Redundancy", "%s", describeMargins(redundancy))
-	fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 	if report.Control.Reachable {
+		fields.addField("Redundancy", "%s", describeMargins(redundancy))
+		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 		fields.addField("Control", "%s, leader %s", formatVoters(report.Control.VotersUp), report.Control.Leader)
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))
 		fields.addField("Repair", "%s", describeProgress(report.Repair))
 		fields.addField("Moves", "%s", describeProgress(report.Moves))
 	} else {
-		fields.addField("Control", "unreachable")
+		fields.addField("Control", "unreachable, so redundancy and capacity are unknown")
 	}
-	fields.addField("Index", "%s, %d ranges in %d cells, %s per replica", formatVoters(report.Index.VotersUp), report.Index.RangeCount, len(report.Index.Cells), formatBytes(report.Index.SizeBytes))
+	fields.addField("Index", "%s, %d serving ranges in %d cells, %s per replica", formatVoters(report.Index.VotersUp), report.Index.RangeCount, len(report.Index.Cells), formatBytes(report.Index.SizeBytes))
 	fields.addField("Clients", "%s/s in, %s/s out, %d gateways", formatBytes(report.Traffic.ReceivedBytesPerSecond), formatBytes(report.Traffic.SentBytesPerSecond), report.Traffic.GatewayCount)
 	for _, operation := range report.Traffic.Operations {
 		fields.addField("  "+operation.Name, "%.0f/s, %.0f errors/s, p50 %.0f ms, p99 %.0f ms",
@@ -72,6 +75,10 @@ func printStatus(output io.Writer, report statusReport) {
 	fmt.Fprintln(output)
 	sites := newTable(output, "SITE", "NODES UP", "DRIVES ONLINE", "SHARDS", "AVAILABLE")
 	for _, site := range report.Sites {
+		if !report.Control.Reachable {
+			sites.addRow(site.Name, unknownText, unknownText, unknownText, unknownText)
+			continue
+		}
 		sites.addRow(site.Name, fmt.Sprintf("%d/%d", site.NodesUp, site.NodeCount), fmt.Sprintf("%d/%d", site.DrivesOnline, site.DriveCount),
 			formatBytes(site.ShardBytes), formatBytes(site.AvailableBytes))
 	}
@@ -129,7 +136,7 @@ func newHealthCommand(flags *adminFlags) *cobra.Command {
 			fmt.Fprintln(output, report.Health)
 			printFindings(output, report.Findings)
 		},
-		judge: func(report healthReport) error { return judgeHealth(report.Health) },
+		judge: func(report healthReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "health", Short: "List problems with their remedies"})
 }
 

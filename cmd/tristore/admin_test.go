@@ -40,7 +40,7 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 		expectedOutput   string
 		expectedExitCode int
 	}{
-		{"status", adminapi.Status{Health: adminapi.SeverityOK, Redundancy: adminapi.Redundancy{GroupCount: 1, MinimumMargin: 6, MinimumSiteMargin: 2}}, "survives 6 more drive failures, or a site and 2", 0},
+		{"status", adminapi.Status{Health: adminapi.SeverityOK, Control: adminapi.ControlStatus{Reachable: true}, Redundancy: adminapi.Redundancy{GroupCount: 1, MinimumMargin: 6, MinimumSiteMargin: 2}}, "survives 6 more drive failures, or a site and 2", 0},
 		{"health", adminapi.Status{Health: adminapi.SeverityWarning, Findings: []adminapi.Finding{{Affected: []string{"a"}, AffectedCount: 3}}}, "a, and 2 more", exitWarning},
 		{"health --json", adminapi.Status{Health: adminapi.SeverityCritical}, `"health": "critical"`, exitCritical},
 		{"progress", adminapi.Status{}, "", 1},

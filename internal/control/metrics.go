@@ -11,15 +11,14 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/erasure"
 )
 
 // serverMetrics describes the whole cluster. Only the leader exports the vectors.
 type serverMetrics struct {
-	isLeader                               prometheus.Gauge
-	nodesDown, siteDark, drives            *prometheus.GaugeVec
-	minimumMargin, backlog, writableGroups *prometheus.GaugeVec
-	capacityBytes, availableBytes          *prometheus.GaugeVec
+	isLeader                      prometheus.Gauge
+	nodesDown, siteDark, drives   *prometheus.GaugeVec
+	backlog, writableGroups       *prometheus.GaugeVec
+	capacityBytes, availableBytes *prometheus.GaugeVec
 }
 
 func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
@@ -29,12 +28,11 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 	}
 	return &serverMetrics{
 		isLeader:       factory.NewGauge(prometheus.GaugeOpts{Name: "tristore_control_leader", Help: "1 on the control leader."}),
-		nodesDown:      newVector("nodes_down", "Nodes whose heartbeats are overdue.", "site"),
+		nodesDown:      newVector("nodes_down", "Nodes whose heartbeats are overdue, except those in maintenance.", "site"),
 		siteDark:       newVector("site_dark", "1 if more than half of the site's nodes are down.", "site"),
 		drives:         newVector("drives", "Drives by state.", "state", "full"),
 		capacityBytes:  newVector("capacity_bytes", "Size of the online drives.", "site"),
 		availableBytes: newVector("available_bytes", "Available space of the online drives.", "site"),
-		minimumMargin:  newVector("minimum_margin", "Further drive losses that the least redundant extent survives."),
 		backlog:        newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
 		writableGroups: newVector("writable_groups", "Placement groups that can take new extents."),
 	}
@@ -42,7 +40,7 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 
 func (s *serverMetrics) reset() {
 	s.isLeader.Set(0)
-	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.minimumMargin, s.backlog, s.writableGroups, s.capacityBytes, s.availableBytes} {
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.backlog, s.writableGroups, s.capacityBytes, s.availableBytes} {
 		vector.Reset()
 	}
 }
@@ -51,7 +49,7 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 	m := observation.Map
 	var downCounts, capacityBytes, availableBytes [cluster.SiteCount]float64
 	for _, node := range m.Nodes {
-		if node.Down && node.State != clusterpb.Node_REMOVED {
+		if node.Down && node.State != clusterpb.Node_REMOVED && node.MaintenanceUntilMs <= observation.NowMs {
 			downCounts[node.Site]++
 		}
 		for _, report := range observation.Nodes[node.Id].Heartbeat.GetDrives() {
@@ -84,17 +82,14 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 			s.drives.WithLabelValues(strings.ToLower(name), strconv.FormatBool(isFull)).Set(driveCounts[driveClass{clusterpb.Drive_State(state), isFull}])
 		}
 	}
-	minimumMargin, backlogBlocks, writableCount := erasure.MaxWidth, uint64(0), 0
+	var backlogBlocks uint64
+	writableCount := 0
 	for _, group := range m.Groups {
 		summary := observation.Summaries[group.Id]
-		minimumMargin = min(minimumMargin, cluster.ComputeGroupMargin(group, summary, m.FindOnlineSlots(group)))
 		backlogBlocks += cluster.CountMissingBlocks(summary)
 		if schedule.IsGroupWritable(m, group) {
 			writableCount++
 		}
-	}
-	if len(m.Groups) > 0 {
-		s.minimumMargin.WithLabelValues().Set(float64(minimumMargin))
 	}
 	s.backlog.WithLabelValues().Set(float64(backlogBlocks * drive.BlockSize))
 	s.writableGroups.WithLabelValues().Set(float64(writableCount))

@@ -31,6 +31,8 @@ var (
 		"Start more of the voters. If none can return and no store was restored from a copy, see 'tristore admin attest --help'.")
 	replicaContradicted = defineKind("REPLICA_CONTRADICTED", critical, "replicas hold committed writes that their leader lacks",
 		"Other voters were restored from copies. Keep the index drives of these nodes: they may hold the only copy of those writes.")
+	deletionsSuspended = defineKind("DELETIONS_SUSPENDED", critical, "committed metadata may have been lost, so no shard is deleted",
+		"Erase and remove no index drive, and follow the runbook for restored stores.")
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")

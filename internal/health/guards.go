@@ -208,13 +208,15 @@ func (s *Snapshot) listQuorumLossRisks(surveyed tier, targets Targets) []string 
 			risks = append(risks, fmt.Sprintf("%s would keep %d live voters, expected at least %d", surveyed.formatSet(set), remainingCount, quorumSize))
 		}
 	}
+	if !targets.containsRole(surveyed.hasRole) {
+		return risks
+	}
 	// A follower's descriptor can be outdated, so without a leader any store may be a voter.
 	if len(surveyed.FindUnservedSpans()) > 0 {
-		for _, node := range targets.Nodes {
-			if surveyed.hasRole(node.Roles) {
-				risks = append(risks, fmt.Sprintf("some %s keys have no serving leader, and their quorum may need the targets", surveyed.name))
-			}
-		}
+		risks = append(risks, fmt.Sprintf("some %s keys have no serving leader, and their quorum may need the targets", surveyed.name))
+	}
+	if s.Header.DeletionsSuspendedReason != "" {
+		risks = append(risks, "a leader lacks committed writes, and the targets may hold the only copy of them")
 	}
 	return risks
 }

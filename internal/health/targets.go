@@ -24,6 +24,15 @@ func (t Targets) containsMember(set replicaSet) bool {
 	return slices.ContainsFunc(set.members, func(member *replicationpb.MemberReport) bool { return t.Nodes[member.NodeId] != nil })
 }
 
+func (t Targets) containsRole(hasRole func(*clusterpb.Roles) bool) bool {
+	for _, node := range t.Nodes {
+		if hasRole(node.Roles) {
+			return true
+		}
+	}
+	return false
+}
+
 // IncludeNodeDrives adds the drives of the target nodes for which isSelected returns true.
 func (t Targets) IncludeNodeDrives(m *cluster.Map, isSelected func(*clusterpb.Drive) bool) {
 	for _, drive := range m.Drives {

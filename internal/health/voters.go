@@ -81,7 +81,7 @@ func (s *Snapshot) addQuorumFindings(findings *findingList, surveyed tier) {
 		liveCounts[name] = append(liveCounts[name], s.countLiveVoters(set))
 		for index, member := range set.members {
 			node := s.Nodes[member.NodeId]
-			isExplained := node.GetDown() && unavailableSites[node.GetSite()]
+			isExplained := node.GetDown() && unavailableSites[node.Site]
 			if member.Role != replicationpb.Role_ROLE_LEARNER && !s.isLiveMember(set, index) && !isExplained {
 				absentNames[name] = append(absentNames[name], node.GetName())
 			}

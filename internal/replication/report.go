@@ -51,6 +51,8 @@ func (r *replica) collectEvidence() replicaEvidence {
 func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 	status, isPublished := r.getStatus()
 	switch {
+	case status.IsContradicted:
+		return pb.UnreadyReplicas_CONTRADICTED
 	case r.isDiverged:
 		return pb.UnreadyReplicas_DIVERGED
 	case !isPublished:

@@ -5,7 +5,7 @@ import { formatBytes, formatInteger } from "./format.js";
 
 /** With more matching nodes than this, names are hidden and drives are small. */
 const MAX_LABELED_NODES = 48;
-const LEGEND = { ok: "Online, filled by usage", blue: "Draining", warning: "Slow or full", critical: "Failed or offline" };
+const LEGEND = { ok: "Online, filled by usage", blue: "Draining", warning: "Slow or full", critical: "Failed or offline", gray: "Unknown or removed" };
 
 const filterInput = findElement("node-filter");
 const problemsCheckbox = findElement("problems-only");
@@ -15,19 +15,21 @@ let nodes = [];
 let selectedName;
 
 /** Returns the label and the color of a drive's state. */
-function classifyDrive(drive) {
+function classifyDrive(drive, node) {
   if (drive.state === "removed") return ["removed", "gray"];
   if (drive.state === "failed" || drive.state === "rejected") return [drive.state, "critical"];
+  if (node.unknown) return ["unknown", "gray"];
   if (!drive.online) return ["offline", "critical"];
   if (drive.slow || drive.full) return [drive.slow ? "slow" : "full", "warning"];
   return drive.state === "draining" ? ["draining", "blue"] : ["online", "ok"];
 }
 
 function classifyNode(node) {
+  if (node.unknown) return ["unknown", "gray"];
   if (node.maintenance_until) return [node.up ? "maintenance" : "down for maintenance", "warning"];
   if (!node.up) return ["down", "critical"];
   if (node.store_failure) return ["index drive failed", "critical"];
-  if (node.drives.some((drive) => ["warning", "critical"].includes(classifyDrive(drive)[1]))) return ["degraded", "warning"];
+  if (node.drives.some((drive) => ["warning", "critical"].includes(classifyDrive(drive, node)[1]))) return ["degraded", "warning"];
   return node.state === "draining" ? ["draining", "blue"] : ["up", "ok"];
 }
 
@@ -52,7 +54,7 @@ function updateNodeButton(node) {
   if (!nodeButtons.has(node.name)) nodeButtons.set(node.name, Object.assign(createElement("button", ""), { value: node.name }));
   const button = nodeButtons.get(node.name);
   const [state, color] = classifyNode(node);
-  const drives = node.drives.map((drive) => [classifyDrive(drive)[1], computeUsagePercent(drive)]);
+  const drives = node.drives.map((drive) => [classifyDrive(drive, node)[1], computeUsagePercent(drive)]);
   button.ariaPressed = node.name === selectedName;
   renderIfChanged(button, [state, drives], () => {
     button.className = `node ${color}`;
@@ -69,7 +71,7 @@ function createNodeDetails(node) {
   const rows = node.drives.map((drive) => [
     drive.failure ? `${drive.path}: ${drive.failure}` : drive.path,
     createElement("code", "", drive.id),
-    createBadge(classifyDrive(drive)),
+    createBadge(classifyDrive(drive, node)),
     formatInteger(drive.slot_count),
     formatBytes(drive.shard_bytes),
     formatBytes(drive.available_bytes),
@@ -98,13 +100,13 @@ export function renderNodes(list) {
   renderNodeLists();
 }
 
-export function renderSites(sites) {
+export function renderSites({ sites, control }) {
   for (const site of sites) {
     const usedBytes = site.capacity_bytes - site.available_bytes;
     const counts = `${site.nodes_up}/${site.node_count} nodes · ${formatInteger(site.drives_online)}/${formatInteger(site.drive_count)} drives`;
     const name = createElement("h3", "", `${site.name} `, site.dark ? createElement("span", "badge critical", "dark") : "");
     findOrCreateSiteView(site.name).header.replaceChildren(
-      createElement("div", "title", name, createElement("span", "muted", `${counts} · ${formatBytes(site.available_bytes)} free`)),
+      createElement("div", "title", name, createElement("span", "muted", control.reachable ? `${counts} · ${formatBytes(site.available_bytes)} free` : "nodes and capacity unknown")),
       createBar([["blue", usedBytes]], site.capacity_bytes),
     );
   }

@@ -57,7 +57,7 @@ function initializeTheme() {
 initializeTheme();
 pollEndpoint("status", (status) => {
   renderStatus(status);
-  renderSites(status.sites);
+  renderSites(status);
 });
 pollEndpoint("nodes", renderNodes);
 pollEndpoint("ranges", renderRanges);
