@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -20,6 +22,8 @@ type Faults struct {
 	Drives map[string]DriveFault `json:"drives,omitempty"`
 	// ClockOffsetMs is added to the wall clock.
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
+	// LeadershipTarget names a node to which this one offers each of its current leaderships, once.
+	LeadershipTarget string `json:"leadership_target,omitempty"`
 }
 
 // DriveFault slows or fills one drive.
@@ -29,6 +33,42 @@ type DriveFault struct {
 	// BytesPerSecond limits reads and writes; zero is unlimited.
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	IsFull         bool  `json:"full,omitempty"`
+}
+
+// SetFaults replaces the faults injected into a node of a development cluster.
+func (n *Node) SetFaults(faults Faults) error {
+	if n.faults == nil {
+		return errors.New("fault injection needs a development table in the cluster file")
+	}
+	if faults.LeadershipTarget != "" {
+		target, err := n.cluster.FindNode(faults.LeadershipTarget)
+		if err != nil {
+			return fmt.Errorf("leadership_target: %w", err)
+		}
+		n.OfferLeaderships(target.ID())
+	}
+	return n.faults.apply(faults)
+}
+
+// OfferLeaderships starts to transfer every group that this node leads to its replica on nodeID.
+func (n *Node) OfferLeaderships(nodeID uint32) {
+	var hosts []*replication.Host
+	if server := n.IndexServer(); server != nil {
+		hosts = append(hosts, server.Host())
+	}
+	if server := n.ControlServer(); server != nil {
+		hosts = append(hosts, server.Host())
+	}
+	for _, host := range hosts {
+		if host == nil {
+			continue
+		}
+		for _, status := range host.ListReplicas() {
+			if status.IsLeader {
+				host.TransferLeadership(status.Descriptor.GroupId, nodeID)
+			}
+		}
+	}
 }
 
 // faultInjector sits between a node of a development cluster and its environment.

@@ -214,11 +214,3 @@ func (n *Node) CheckReady() error {
 	}
 	return nil
 }
-
-// SetFaults replaces the faults injected into a node of a development cluster.
-func (n *Node) SetFaults(faults Faults) error {
-	if n.faults == nil {
-		return errors.New("fault injection needs a development table in the cluster file")
-	}
-	return n.faults.apply(faults)
-}

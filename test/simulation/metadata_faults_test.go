@@ -124,14 +124,9 @@ func (s *schedule) addStoreDamage(index int) {
 }
 
 func (s *schedule) transferLeaderships(index int) {
-	for _, role := range replicatedRoles {
-		hosts, _ := listHosts(s.cluster, role) // Stopped and failed stores lead nothing.
-		for _, host := range hosts {
-			for _, status := range host.ListReplicas() {
-				if status.IsLeader {
-					host.TransferLeadership(status.Descriptor.GroupId, s.cluster.Config.Nodes[index].ID())
-				}
-			}
+	for _, other := range s.cluster.ListNodes() {
+		if running := s.cluster.Node(other); running != nil {
+			running.OfferLeaderships(s.cluster.Config.Nodes[index].ID())
 		}
 	}
 }
