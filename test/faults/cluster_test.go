@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -37,6 +38,10 @@ type member struct {
 	// faults is what the node's current process was last told to inject.
 	faults  node.Faults
 	running bool
+	// isSilent is set while the node is stopped or paused. The health oracle reads these two flags.
+	isSilent, hasForeignStores atomic.Bool
+	// hasDamagedStores permits the node to log that its replicas have diverged.
+	hasDamagedStores bool
 }
 
 // testCluster is a development cluster and the record of everything that clients did to it.
@@ -177,6 +182,7 @@ func (c *testCluster) stopNodes(signal syscall.Signal, members ...*member) {
 			if err := c.StopNode(m.Name, signal); err != nil {
 				c.t.Error(err)
 			}
+			m.isSilent.Store(true)
 		})
 	}
 	group.Wait()
@@ -184,6 +190,7 @@ func (c *testCluster) stopNodes(signal syscall.Signal, members ...*member) {
 
 func (c *testCluster) startNodes(members ...*member) {
 	for _, m := range members {
+		m.isSilent.Store(false)
 		c.requireSuccess(c.StartNode(m.Name))
 		m.running = true
 	}
@@ -191,6 +198,7 @@ func (c *testCluster) startNodes(members ...*member) {
 
 func (c *testCluster) signalNodes(signal syscall.Signal, members ...*member) {
 	for _, m := range members {
+		m.isSilent.Store(signal == syscall.SIGSTOP)
 		c.requireSuccess(c.SignalNode(m.Name, signal))
 	}
 }

@@ -21,14 +21,20 @@ import (
 // convergenceTimeout bounds each stage of recovery after the last fault.
 const convergenceTimeout = 3 * time.Minute
 
+// newAdminClient returns a client that tries the nodes that are neither stopped nor paused.
+func (c *testCluster) newAdminClient() *adminapi.Client {
+	client := &adminapi.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout},
+		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey}
+	for _, m := range c.selectMembers(func(m *member) bool { return !m.isSilent.Load() && m.Endpoint != "" }) {
+		client.URLs = append(client.URLs, m.AdminEndpoint)
+	}
+	return client
+}
+
 // callAdmin calls the API behind `tristore admin`, retrying errors.
 func callAdmin[Request, Response any](c *testCluster, endpoint adminapi.Endpoint[Request, Response], request Request) (response Response) {
 	c.t.Helper()
-	client := &adminapi.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout},
-		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey}
-	for _, m := range c.members {
-		client.URLs = append(client.URLs, m.AdminEndpoint)
-	}
+	client := c.newAdminClient()
 	c.waitUntil(recoveryTimeout, func() (err error) {
 		response, err = endpoint.Call(context.Background(), client, request)
 		return err
@@ -86,6 +92,17 @@ func (c *testCluster) checkShardFiles() error {
 		}
 	}
 	return nil
+}
+
+// verifyRecovery ends the load, and checks its history before and after convergence and a quarantine period.
+func (c *testCluster) verifyRecovery(running *load) {
+	c.t.Helper()
+	running.stop()
+	c.verifyHistory()
+	c.verifyConvergence()
+	time.Sleep(collectionDuration)
+	c.verifyHistory()
+	c.verifyNoOrphans()
 }
 
 // verifyConvergence requires full redundancy and no dangling index entry, with no operator action but a request to scrub now.

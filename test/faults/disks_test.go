@@ -50,20 +50,24 @@ func (c *testCluster) emptyDirectory(directory string) {
 	c.requireSuccess(os.MkdirAll(directory, 0o700))
 }
 
-// copyDirectory takes a crash-consistent copy of a directory of a running node, and returns the function that
-// replaces the directory by that copy while the node is stopped.
-func (c *testCluster) copyDirectory(owner *member, directory string) (rollBack func()) {
-	backup := directory + ".backup"
-	c.requireSuccess(os.MkdirAll(directory, 0o700)) // An overlapping fault may have deleted it.
+// copyDirectories takes a crash-consistent copy of directories of a running node, and returns the function that
+// replaces them by that copy while the node is stopped.
+func (c *testCluster) copyDirectories(owner *member, directories ...string) (rollBack func()) {
+	const suffix = ".backup"
 	c.signalNodes(syscall.SIGSTOP, owner)
 	time.Sleep(200 * time.Millisecond) // Lets system calls in progress finish.
-	if output, err := exec.Command("cp", "-a", directory, backup).CombinedOutput(); err != nil {
-		c.requireSuccess(fmt.Errorf("copy %s: %w: %s", directory, err, output))
+	for _, directory := range directories {
+		c.requireSuccess(os.MkdirAll(directory, 0o700)) // An overlapping fault may have deleted it.
+		if output, err := exec.Command("cp", "-a", directory, directory+suffix).CombinedOutput(); err != nil {
+			c.requireSuccess(fmt.Errorf("copy %s: %w: %s", directory, err, output))
+		}
 	}
 	c.signalNodes(syscall.SIGCONT, owner)
 	return func() {
-		c.destroyDirectory(directory)
-		c.requireSuccess(os.Rename(backup, directory))
+		for _, directory := range directories {
+			c.destroyDirectory(directory)
+			c.requireSuccess(os.Rename(directory+suffix, directory))
+		}
 	}
 }
 

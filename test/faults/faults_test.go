@@ -27,6 +27,7 @@ func (s *schedule) listFaultConstructors() []func() fault {
 		s.newKill, s.newKill, s.newPause, s.newPause, s.newPartition, s.newPartition, s.newOneWayPartition, s.newSiteLinkFailure,
 		s.newSiteOutage, s.newSiteOutage, s.newRollingRestart, s.newClockJump,
 		s.newSlowDrives, s.newFullDrives, s.newCorruptDrive, s.newDeletedDrive, s.newRolledBackDrive, s.newIndexDamage, s.newIndexDamage,
+		s.newStoreDamage, s.newStoreDamage, s.newWrongDirectories, s.newWrongDirectories, s.newSiteRestore,
 	}
 }
 
@@ -165,7 +166,7 @@ func (s *schedule) newDeletedDrive() fault {
 func (s *schedule) rollBackDirectory(owner *member, directory string) fault {
 	var rollBack func()
 	return fault{description: "roll back " + directory, stoppedNodes: []*member{owner},
-		inject: func() { rollBack = s.copyDirectory(owner, directory) },
+		inject: func() { rollBack = s.copyDirectories(owner, directory) },
 		end: func() {
 			s.stopNodes(syscall.SIGKILL, owner)
 			rollBack()
@@ -181,13 +182,11 @@ func (s *schedule) newRolledBackDrive() fault {
 // newIndexDamage rolls back, empties or corrupts the index and control stores of a node of the victim site.
 func (s *schedule) newIndexDamage() fault {
 	victim, seed := chooseOne(s.random, s.selectSite(s.victimSite)), s.random.Uint64()
-	if s.rollsBackIndex && !s.indexRolledBack {
-		s.indexRolledBack = true
+	if s.random.IntN(3) == 0 {
 		return s.rollBackDirectory(victim, victim.IndexDirectory)
 	}
 	damage := s.killNodes([]*member{victim}, true)
 	switch restart := damage.end; {
-	case s.rollsBackIndex:
 	case seed%3 == 0:
 		damage.description += " and corrupt its index tables"
 		damage.end = func() {

@@ -9,11 +9,14 @@ import (
 
 	"github.com/tristore/tristore/internal/bench/workload"
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/test/storedamage"
 )
 
 const (
 	episodeCount    = 14
 	schedulePutRate = 300
+	// collectionDuration exceeds three epochs, quarantine_period, and a collection on either side of it.
+	collectionDuration = 15 * time.Second
 )
 
 // newScheduleSettings shortens every background period, so that splits, seals, rebuilds, scrubbing,
@@ -39,14 +42,14 @@ func newScheduleWorkload() workload.Specification {
 // schedule injects a seeded sequence of faults.
 //
 // Faults that end can hit any nodes, in any number. Permanent damage stays within what P1 promises:
-// any drives of victimSite and extraDrive; and either any index directories of victimSite, or one rollback there.
+// any drives and index directories of victimSite, and extraDrive. An operator follows, who does whatever the guards approve.
 type schedule struct {
 	*testCluster
 	random     *rand.Rand
 	victimSite int
 	extraDrive dataDrive
-	// rollsBackIndex selects the kind of index damage, and indexRolledBack records that the rollback happened.
-	rollsBackIndex, indexRolledBack bool
+	// foreignImages has the index directories of another cluster, by node name.
+	foreignImages map[string]storedamage.Image
 }
 
 type dataDrive struct {
@@ -64,8 +67,9 @@ func TestRandomFaultSchedules(t *testing.T) {
 }
 
 func runSchedule(t *testing.T, seed uint64) {
-	s := &schedule{testCluster: startCluster(t, newScheduleSettings()), random: rand.New(rand.NewPCG(seed, 0))}
-	s.victimSite, s.rollsBackIndex = s.random.IntN(siteCount), s.random.IntN(2) == 0
+	s := &schedule{foreignImages: buildForeignImages(t), testCluster: startCluster(t, newScheduleSettings()), random: rand.New(rand.NewPCG(seed, 0))}
+	s.watchHealth()
+	s.victimSite = s.random.IntN(siteCount)
 	s.extraDrive = s.chooseDrive(s.selectOthers(s.selectSite(s.victimSite)))
 	running := s.startLoad(newScheduleWorkload(), schedulePutRate)
 	time.Sleep(3 * time.Second)
@@ -77,8 +81,11 @@ func runSchedule(t *testing.T, seed uint64) {
 	running.stop()
 	s.verifyHistory()
 	s.verifyConvergence()
-	s.verifyHistory()
-	s.verifyNoOrphans()
+
+	// The guards cannot know of silent damage, so the operator starts after the scrub.
+	running = s.startLoad(newScheduleWorkload(), schedulePutRate)
+	s.runOperator(seed, 20*time.Second)
+	s.verifyRecovery(running)
 }
 
 func (s *schedule) chooseDuration(minimum, maximum time.Duration) time.Duration {
