@@ -36,7 +36,9 @@ func TestStoreWithLostFlushesGivesNoWrongAnswer(t *testing.T) {
 	skipUnlessFullSize(t)
 	c, running := startMetadataScenario(t)
 	c.damageStores(c.findVoter(0), c.findVoter(1), func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string) {
-		maps.DeleteFunc(current, func(name string, _ []byte) bool { return path.Ext(name) != ".log" && path.Base(path.Dir(name)) == "database" })
+		maps.DeleteFunc(current, func(name string, _ []byte) bool {
+			return path.Ext(name) != ".log" && path.Base(path.Dir(name)) == "database"
+		})
 		maps.Copy(older[0], current)
 		return older[0], "roll back the databases except for their WALs"
 	})
