@@ -65,6 +65,7 @@ func (m *LogPosition) CloneVT() *LogPosition {
 	r := new(LogPosition)
 	r.Index = m.Index
 	r.Term = m.Term
+	r.HistoryDigest = m.HistoryDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -265,6 +266,7 @@ func (m *ChecksumRequest) CloneVT() *ChecksumRequest {
 	r := new(ChecksumRequest)
 	r.CheckId = m.CheckId
 	r.RequesterReplicaId = m.RequesterReplicaId
+	r.StartsHistoryDigest = m.StartsHistoryDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -336,6 +338,9 @@ func (this *LogPosition) EqualVT(that *LogPosition) bool {
 		return false
 	}
 	if this.Term != that.Term {
+		return false
+	}
+	if this.HistoryDigest != that.HistoryDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -655,6 +660,9 @@ func (this *ChecksumRequest) EqualVT(that *ChecksumRequest) bool {
 	if this.RequesterReplicaId != that.RequesterReplicaId {
 		return false
 	}
+	if this.StartsHistoryDigest != that.StartsHistoryDigest {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -791,6 +799,12 @@ func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -1212,6 +1226,16 @@ func (m *ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartsHistoryDigest {
+		i--
+		if m.StartsHistoryDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RequesterReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequesterReplicaId))
 		i--
@@ -1275,6 +1299,9 @@ func (m *LogPosition) SizeVT() (n int) {
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.HistoryDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1455,6 +1482,9 @@ func (m *ChecksumRequest) SizeVT() (n int) {
 	}
 	if m.RequesterReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequesterReplicaId))
+	}
+	if m.StartsHistoryDigest {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1734,6 +1764,16 @@ func (m *LogPosition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
+			}
+			m.HistoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2625,6 +2665,26 @@ func (m *ChecksumRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsHistoryDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsHistoryDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

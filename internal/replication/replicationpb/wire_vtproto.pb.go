@@ -110,6 +110,7 @@ func (m *Message) CloneVT() *Message {
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.Nonce = m.Nonce
 	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
+	r.History = m.History.CloneVT()
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -393,6 +394,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.GroupDescriptor.EqualVT(that.GroupDescriptor) {
+		return false
+	}
+	if !this.History.EqualVT(that.History) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -748,6 +752,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.GroupDescriptor != nil {
 		size, err := m.GroupDescriptor.MarshalToSizedBufferVT(dAtA[:i])
@@ -1260,6 +1276,10 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.GroupDescriptor != nil {
 		l = m.GroupDescriptor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.History != nil {
+		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2168,6 +2188,42 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.GroupDescriptor = &Descriptor{}
 			}
 			if err := m.GroupDescriptor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &LogPosition{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
