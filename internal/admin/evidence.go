@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,13 +47,30 @@ func (s *Service) takeSnapshot(ctx context.Context) *health.Snapshot {
 	return health.NewSnapshot(evidence)
 }
 
-// takeControlSnapshot is takeSnapshot, but fails unless the control leader answers.
+// takeControlSnapshot is takeSnapshot with a ping of every node. It fails unless the control leader answers.
 func (s *Service) takeControlSnapshot(ctx context.Context) (*health.Snapshot, error) {
+	unreachable := make(chan map[uint32]bool, 1)
+	go func() { unreachable <- s.findUnreachableNodes(ctx) }()
 	current := s.takeSnapshot(ctx)
+	current.Unreachable = <-unreachable
 	if current.ControlErr != nil {
 		return nil, fmt.Errorf("read the cluster's state: %w", current.ControlErr)
 	}
 	return current, nil
+}
+
+func (s *Service) findUnreachableNodes(ctx context.Context) map[uint32]bool {
+	nodes := slices.DeleteFunc(slices.Collect(maps.Values(s.Control.Map().Nodes)), func(node *clusterpb.Node) bool {
+		return node.Down || node.State == clusterpb.Node_REMOVED
+	})
+	results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*rpc.Empty, error) {
+		return pingMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
+	})
+	unreachable := map[uint32]bool{}
+	for index, result := range results {
+		unreachable[nodes[index].Id] = result.err != nil
+	}
+	return unreachable
 }
 
 func (s *Service) addControlStatus(ctx context.Context, evidence *health.Evidence) {

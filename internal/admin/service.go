@@ -73,6 +73,7 @@ func NewService(config Config) *Service {
 	attestMethod.Handle(config.Transport, service.attestStores)
 	reportIndexStoreMethod.Handle(config.Transport, service.reportIndexStore)
 	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
+	pingMethod.Handle(config.Transport, func(context.Context, *rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, nil })
 	return service
 }
 

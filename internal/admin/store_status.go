@@ -14,6 +14,7 @@ type reportMethod = rpc.Method[*replicationpb.ReportRequest, *adminpb.StoreStatu
 var (
 	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore")
 	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore")
+	pingMethod               = rpc.NewMethod[rpc.Empty, rpc.Empty](812, "admin.Ping")
 )
 
 func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {

@@ -35,6 +35,8 @@ var (
 		"Erase and remove no index drive, and follow the runbook for restored stores.")
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
+	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and the ranges that they lead refuse PUTs",
+		"Enlarge the index drives, add index nodes, or delete objects.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
 	quorumAtRisk = defineKind("QUORUM_AT_RISK", critical, "voter sets lose their quorum with one more failure",
 		"Restore the nodes that are down, or add nodes with the index and control roles to their sites.")

@@ -21,7 +21,7 @@ func (s *Snapshot) CheckStop(targets Targets) []string {
 	var maintenanceNames []string
 	for _, node := range s.listSortedNodes() {
 		isTarget := targets.Nodes[node.Id] != nil
-		if isTarget || s.isUnreported(node) || s.isInMaintenance(node) {
+		if isTarget || s.isLivenessUnproved(node) || s.isInMaintenance(node) {
 			stopped := node.CloneVT()
 			stopped.Down = true
 			change.Nodes = append(change.Nodes, stopped)
@@ -65,9 +65,10 @@ func (s *Snapshot) listAvailabilityRisks() []string {
 		hasWritableGroup = hasWritableGroup || schedule.IsGroupWritable(s.Map, group)
 		layout := NewGroupLayout(s.Map, group)
 		margin = min(margin, layout.computeGroupMargin(nil))
+		proved := s.findProvedSlots(group)
 		for _, class := range s.summaries[group.Id].GetClasses() {
 			if !s.isBeyondRecovery(group, class) {
-				margin = min(margin, layout.computeProvedMargin(class, s.findProvedSlots(group)))
+				margin = min(margin, layout.computeProvedMargin(class, proved))
 			}
 		}
 	}
@@ -100,11 +101,19 @@ func isLiveGateway(node *clusterpb.Node) bool {
 // findProvedSlots returns the online slots of group whose contents its summary describes. A slot
 // that was replaced after control built the summary is not yet missing in it.
 func (s *Snapshot) findProvedSlots(group *clusterpb.Group) erasure.SlotSet {
-	slots := s.FindOnlineSlots(group)
+	slots := cluster.SelectSlots(group, s.isDriveProved)
 	if group.ModifiedVersion > s.Status.MapVersion {
 		slots &^= erasure.SlotSet(group.RebuildingSlots)
 	}
 	return slots
+}
+
+// isDriveProved reports whether the drive is online, also by the evidence that the map reflects only
+// after a delay.
+func (s *Snapshot) isDriveProved(driveID uint64) bool {
+	drive := s.Drives[driveID]
+	node := s.Nodes[drive.NodeId]
+	return s.IsDriveOnline(driveID) && s.IsDriveReported(drive) && node.State != clusterpb.Node_REMOVED && !s.isLivenessUnproved(node)
 }
 
 func (s *Snapshot) mayDriveReturn(driveID uint64) bool {
@@ -181,14 +190,10 @@ func (s *Snapshot) ListDataLossRisks(targets Targets) []string {
 
 func (s *Snapshot) countGroupsLosingData(targets Targets) int {
 	isTarget := func(driveID uint64) bool { return targets.containsDrive(s.Map, driveID) && s.mayDriveReturn(driveID) }
-	// Control removes the drives of a removed node only in its next scheduling round.
-	isGivenUp := func(driveID uint64) bool {
-		return isTarget(driveID) || s.Nodes[s.Drives[driveID].GetNodeId()].GetState() == clusterpb.Node_REMOVED
-	}
 	groupCount := 0
 	for _, group := range s.Groups {
 		layout := NewGroupLayout(s.Map, group)
-		remaining := s.findProvedSlots(group) &^ cluster.SelectSlots(group, isGivenUp)
+		remaining := s.findProvedSlots(group) &^ cluster.SelectSlots(group, isTarget)
 		if slices.ContainsFunc(s.summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
 			return findPossibleSlots(group, class, isTarget) != 0 && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining) < 0
 		}) {

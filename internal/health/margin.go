@@ -99,7 +99,7 @@ func (l GroupLayout) ComputeExtentMargin(geometry erasure.Geometry, missing eras
 // An open extent counts as fully written in the slots that were not replaced. summary may be nil.
 func (l GroupLayout) computeGroupMargin(summary *clusterpb.GroupSummary) int {
 	defaultGeometry := erasure.DefaultGeometry(l.width)
-	margin := l.ComputeMargin(defaultGeometry, l.Online)
+	margin := max(l.ComputeMargin(defaultGeometry, l.Online), 0) // only a stored extent can be unreadable
 	for _, class := range summary.GetClasses() {
 		missing := erasure.SlotSet(class.MissingSlots)
 		if cluster.IsSealedData(class) && !class.Unrecoverable {

@@ -30,6 +30,8 @@ type Evidence struct {
 	ControlErr    error
 	ControlSurvey Survey
 	IndexSurvey   Survey
+	// Unreachable has the nodes that are up in the map and did not answer a call. Only the guards need it.
+	Unreachable map[uint32]bool
 }
 
 // Snapshot is Evidence with lookup tables.
@@ -81,6 +83,11 @@ func (s *Snapshot) listSortedNodes() []*clusterpb.Node {
 // leader. A new leader marks it down only after node_down_timeout.
 func (s *Snapshot) isUnreported(node *clusterpb.Node) bool {
 	return s.Status != nil && !node.Down && node.State != clusterpb.Node_REMOVED && s.heartbeats[node.Id] == nil
+}
+
+// isLivenessUnproved reports whether node may have stopped before the map could say so.
+func (s *Snapshot) isLivenessUnproved(node *clusterpb.Node) bool {
+	return s.Unreachable[node.Id] || s.isUnreported(node)
 }
 
 func (s *Snapshot) isInMaintenance(node *clusterpb.Node) bool {

@@ -119,6 +119,7 @@ func isAwaitingProof(reason replicationpb.UnreadyReplicas_Reason) bool {
 
 func (s *Snapshot) addReplicaFindings(findings *findingList, surveyed tier) {
 	for _, node := range s.listSortedNodes() {
+		findings.addIf(surveyed.stores[node.Id].GetIsSpaceLow(), indexFull, "%s: %s store", node.Name, surveyed.name)
 		for _, replicas := range surveyed.stores[node.Id].GetUnready() {
 			affected := fmt.Sprintf("%s: %d %s %s replicas", node.Name, len(replicas.GroupIds), strings.ToLower(replicas.Reason.String()), surveyed.name)
 			findings.addIf(replicas.Reason == replicationpb.UnreadyReplicas_CONTRADICTED, replicaContradicted, "%s", affected)

@@ -31,7 +31,10 @@ func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pb.StoreReport{StoreId: h.StoreID(), ReplicaSets: aggregateReplicaSets(replicas, request), Unready: listUnreadyReplicas(replicas)}, nil
+	return &pb.StoreReport{
+		StoreId: h.StoreID(), IsSpaceLow: h.IsSpaceLow(),
+		ReplicaSets: aggregateReplicaSets(replicas, request), Unready: listUnreadyReplicas(replicas),
+	}, nil
 }
 
 func (r *replica) collectEvidence() replicaEvidence {

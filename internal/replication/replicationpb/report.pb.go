@@ -207,6 +207,7 @@ type StoreReport struct {
 	ReplicaSets []*ReplicaSetReport    `protobuf:"bytes,2,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	// Of all local replicas, whatever the request selects.
 	Unready       []*UnreadyReplicas `protobuf:"bytes,3,rep,name=unready,proto3" json:"unready,omitempty"`
+	IsSpaceLow    bool               `protobuf:"varint,4,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *StoreReport) GetUnready() []*UnreadyReplicas {
 		return x.Unready
 	}
 	return nil
+}
+
+func (x *StoreReport) GetIsSpaceLow() bool {
+	if x != nil {
+		return x.IsSpaceLow
+	}
+	return false
 }
 
 // ReplicaSetReport aggregates the groups that agree in fields 1 to 3.
@@ -482,11 +490,13 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\tGroupSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xb4\x01\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xd6\x01\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12I\n" +
 	"\freplica_sets\x18\x02 \x03(\v2&.tristore.replication.ReplicaSetReportR\vreplicaSets\x12?\n" +
-	"\aunready\x18\x03 \x03(\v2%.tristore.replication.UnreadyReplicasR\aunready\"\x8b\x02\n" +
+	"\aunready\x18\x03 \x03(\v2%.tristore.replication.UnreadyReplicasR\aunready\x12 \n" +
+	"\fis_space_low\x18\x04 \x01(\bR\n" +
+	"isSpaceLow\"\x8b\x02\n" +
 	"\x10ReplicaSetReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12\x17\n" +

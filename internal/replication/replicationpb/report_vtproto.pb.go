@@ -77,6 +77,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	}
 	r := new(StoreReport)
 	r.StoreId = m.StoreId
+	r.IsSpaceLow = m.IsSpaceLow
 	if rhs := m.ReplicaSets; rhs != nil {
 		tmpContainer := make([]*ReplicaSetReport, len(rhs))
 		for k, v := range rhs {
@@ -281,6 +282,9 @@ func (this *StoreReport) EqualVT(that *StoreReport) bool {
 				return false
 			}
 		}
+	}
+	if this.IsSpaceLow != that.IsSpaceLow {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -547,6 +551,16 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSpaceLow {
+		i--
+		if m.IsSpaceLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Unready) > 0 {
 		for iNdEx := len(m.Unready) - 1; iNdEx >= 0; iNdEx-- {
@@ -830,6 +844,9 @@ func (m *StoreReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsSpaceLow {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1248,6 +1265,26 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSpaceLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

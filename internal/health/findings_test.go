@@ -1,0 +1,75 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+func TestFindings(t *testing.T) {
+	for _, test := range []struct {
+		modify         func(*model)
+		expectedIDs    string
+		expectedMargin int
+	}{
+		{func(*model) {}, "", 6},
+		{func(m *model) { m.indexStores[2].StoreId = 99 }, "VOTER_DOWN", 6},
+		{func(m *model) { m.indexStores[2].IsSpaceLow = true }, "INDEX_FULL", 6},
+		{func(m *model) { m.ranges = slices.Delete(m.ranges, 1, 2) }, "INDEX_UNAVAILABLE INDEX_LOST", 6},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_CONTRADICTED, 1, 2) }, "REPLICA_CONTRADICTED VOTER_DOWN", 6},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_DIVERGED, 1, 2) }, "VOTER_DOWN REPLICA_DIVERGED", 6},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_UNCONFIRMED, 1, 2, 3, 4, 5) }, "QUORUM_AT_RISK REPLICA_UNVERIFIED", 6},
+		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 6},
+		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 6},
+		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 6},
+		{func(m *model) { m.Status.ClusterTimeMs = 0 }, "CLUSTER_TIME_UNKNOWN", 6},
+		{func(m *model) {
+			m.markDown(15)
+			m.Nodes[15].MaintenanceUntilMs = m.Now.UnixMilli() + 1
+		}, "NODE_IN_MAINTENANCE", 6},
+		{func(m *model) { m.shareDevice(1, 4, 7) }, "DRIVES_SHARE_DEVICE", 4},
+		{func(m *model) {
+			m.Drives[1].DeviceId = 7
+			m.Drives[4].DeviceId = 7 // on another machine
+		}, "", 6},
+		{func(m *model) {
+			m.replaceLastSlots()
+			m.markDown(2, 3, 5, 6)
+		}, "QUORUM_AT_RISK MARGIN_EXHAUSTED NODE_DOWN REPAIR_PENDING", 0},
+		{func(m *model) {
+			m.replaceLastSlots()
+			m.markDown(2, 3, 5, 6)
+			m.group.FormerDrives = nil
+		}, "QUORUM_AT_RISK DATA_UNREADABLE NODE_DOWN REPAIR_PENDING", -1},
+	} {
+		m := newModel()
+		test.modify(m)
+		status := m.takeSnapshot().DescribeStatus()
+		var actualIDs []string
+		for _, finding := range status.Findings {
+			if finding.ID != noWritableGroup.ID {
+				actualIDs = append(actualIDs, finding.ID)
+			}
+		}
+		if strings.Join(actualIDs, " ") != test.expectedIDs || status.Redundancy.MinimumMargin != test.expectedMargin {
+			t.Errorf("findings %v and margin %d, expected %q and %d", actualIDs, status.Redundancy.MinimumMargin, test.expectedIDs, test.expectedMargin)
+		}
+	}
+}
+
+func TestNodesAreUnknownWithoutControl(t *testing.T) {
+	m := newModel()
+	m.Status = nil
+	snapshot := m.takeSnapshot()
+	if status := snapshot.DescribeStatus(); status.Health != adminapi.SeverityCritical || len(status.Findings) != 1 {
+		t.Errorf("the findings are %+v, expected only CONTROL_UNAVAILABLE", status.Findings)
+	}
+	for _, node := range snapshot.DescribeNodes() {
+		if node.Up || !node.Unknown || node.Drives[0].Online {
+			t.Errorf("node %+v is not unknown", node)
+		}
+	}
+}

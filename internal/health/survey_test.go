@@ -1,0 +1,56 @@
+package health
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestHealthySurveyListsNoRange(t *testing.T) {
+	survey := newModel().takeSnapshot().IndexSurvey
+	if !survey.IsSettled() || survey.roundCount != 1 || survey.countServingGroups() != 3 {
+		t.Errorf("the survey is %+v, expected 3 ranges after 1 round", survey)
+	}
+}
+
+// A range that changes its leader is absent from a round, and on a busy cluster some range always is.
+func TestSurveyCombinesIncompleteRounds(t *testing.T) {
+	m := newModel()
+	var survey Survey
+	for absentIndex := range m.ranges {
+		addRound(&survey, m.indexStores, m.members, slices.Delete(slices.Clone(m.ranges), absentIndex, absentIndex+1))
+	}
+	if !survey.IsSettled() || survey.countServingGroups() != 3 {
+		t.Errorf("%d ranges serve, and %v do not", survey.countServingGroups(), survey.FindUnservedSpans())
+	}
+}
+
+func TestUnservedSpansAreExactlyTheUncoveredKeys(t *testing.T) {
+	const keyCount = 8
+	encodeKey := func(number int) []byte {
+		if number%keyCount == 0 {
+			return nil
+		}
+		return []byte{byte(number)}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		m := newModel()
+		m.ranges = nil
+		var isCovered [keyCount]bool
+		for groupID := range random.Uint64N(8) {
+			start := random.IntN(keyCount)
+			end := start + 1 + random.IntN(keyCount-start)
+			m.ranges = append(m.ranges, &Span{GroupId: groupID + 1, StartKey: encodeKey(start), EndKey: encodeKey(end)})
+			for number := start; number < end; number++ {
+				isCovered[number] = true
+			}
+		}
+		unserved := m.takeSnapshot().IndexSurvey.FindUnservedSpans()
+		for number := range keyCount {
+			if key := (&Span{StartKey: encodeKey(number), EndKey: encodeKey(number + 1)}); key.OverlapsAny(unserved) == isCovered[number] {
+				t.Fatalf("ranges %v give the unserved spans %v, which is wrong for key %d", m.ranges, unserved, number)
+			}
+		}
+	}
+}

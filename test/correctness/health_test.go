@@ -1,0 +1,125 @@
+package correctness
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// listExportedFindings returns the IDs whose tristore_cluster_findings gauge is positive on the control leader.
+func (f *fixture) listExportedFindings() (findingIDs []string) {
+	leaderIndex, _ := f.findLeader(node.ControlStoreDirectory)
+	families, err := f.Node(leaderIndex).Gather()
+	requireNoError(f.t, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "tristore_cluster_findings" && metric.Gauge.GetValue() > 0 {
+				findingIDs = append(findingIDs, metric.Label[0].GetValue())
+			}
+		}
+	}
+	return findingIDs
+}
+
+func TestCellWithoutQuorumOrReplicasIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, IndexCells: 2})
+		keys := f.putObjects(0, "photo", 1)
+		boundary := index.Key{BucketID: f.BucketID, Name: "p"}
+		requireNoError(t, f.Node(0).Index.Split(t.Context(), []index.Key{boundary, {BucketID: f.BucketID, Name: "q"}}))
+		requireNoError(t, f.Node(0).Index.Move(t.Context(), boundary, 2))
+		time.Sleep(10 * time.Second)
+		var cellIndexes []int
+		for _, nodeID := range f.Node(0).Control.Map().Cells[2].NodeIds {
+			cellIndexes = append(cellIndexes, f.findNodeIndex(nodeID))
+		}
+		checkReports := func(expectedState, expectedFinding string) {
+			time.Sleep(15 * time.Second)
+			if result := f.readObjects(0, keys); result.ErrorCount != 1 {
+				t.Fatalf("%s: the read gives %+v, expected an error", expectedState, result)
+			}
+			status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{})
+			requireNoError(t, err)
+			if exported := f.listExportedFindings(); status.Health != adminapi.SeverityCritical || status.Index.VotersUp != 0 || !slices.Contains(exported, expectedFinding) {
+				t.Errorf("%s: the status is %+v, and the metrics have %v", expectedState, status, exported)
+			}
+			list, err := callAdmin(f, 0, adminapi.ListRanges, adminapi.Empty{})
+			requireNoError(t, err)
+			if ranges := list.Ranges; len(ranges) != 3 || ranges[0].State != adminapi.RangeServing || ranges[2].State != adminapi.RangeServing ||
+				ranges[1].State != expectedState || ranges[1].Start.Key != "p" || ranges[1].End.Key != "q" {
+				t.Errorf("%s: the ranges are %+v", expectedState, ranges)
+			}
+			if report, err := callAdmin(f, 0, adminapi.ListDamaged, adminapi.Empty{}); err == nil {
+				t.Errorf("%s: the damage report is %+v, expected an error", expectedState, report)
+			}
+			verdict, err := callAdmin(f, 0, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNodeNames(1)})
+			if verdict.Safe || err != nil {
+				t.Errorf("%s: safe-to-stop returned %+v and error %v", expectedState, verdict, err)
+			}
+		}
+		emptyStores := func(nodeIndexes []int) {
+			f.Kill(nodeIndexes...)
+			for _, nodeIndex := range nodeIndexes {
+				f.ReplaceDisks(nodeIndex, testcluster.Disks{Index: f.NewEmptyDisks(nodeIndex).Index})
+			}
+			f.Start(nodeIndexes...)
+		}
+		emptyStores(cellIndexes[:5])
+		checkReports(adminapi.RangeLeaderless, "INDEX_UNAVAILABLE")
+		emptyStores(cellIndexes[5:])
+		checkReports(adminapi.RangeLost, "INDEX_LOST")
+	})
+}
+
+func TestStoppedSiteIsOneFinding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.putObjects(0, "before", 2)
+		f.Kill(f.ListSite(2)...)
+		time.Sleep(15 * time.Second)
+		f.putObjects(0, "after", 2)
+		time.Sleep(10 * time.Second)
+		status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{})
+		requireNoError(t, err)
+		if len(status.Findings) != 1 || !strings.Contains(status.Findings[0].Affected[0], "reads and writes continue") {
+			t.Errorf("the findings are %+v", status.Findings)
+		}
+	})
+}
+
+func TestOnlyOneOfConcurrentSiteMaintenancesIsApproved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		time.Sleep(5 * time.Second)
+		var approvedCount, approvedSite atomic.Int32
+		var requests sync.WaitGroup
+		for site := range 3 {
+			requests.Go(func() {
+				_, err := callAdmin(f, 0, adminapi.SetMaintenance, adminapi.MaintenanceRequest{Targets: f.listNodeNames(f.ListSite(site)...), Seconds: 3600})
+				if err == nil {
+					approvedCount.Add(1)
+					approvedSite.Store(int32(site))
+				}
+			})
+		}
+		requests.Wait()
+		if approvedCount.Load() != 1 {
+			t.Fatalf("%d sites are in maintenance, expected 1", approvedCount.Load())
+		}
+
+		f.Kill(f.ListSite(int(approvedSite.Load()))[3])
+		time.Sleep(15 * time.Second)
+		if exported := f.listExportedFindings(); !slices.Equal(exported, []string{"NODE_IN_MAINTENANCE"}) {
+			t.Errorf("with a node down for maintenance, the metrics have the findings %v", exported)
+		}
+	})
+}
