@@ -99,9 +99,16 @@ func (n *Node) ID() uint32 { return cluster.NodeID(n.Name) }
 // HasRole reports whether the node runs role.
 func (n *Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
 
-// Complete fills in defaults, resolves relative paths against baseDirectory, and validates c.
+// Complete expands ranges, fills in defaults, resolves relative paths against baseDirectory, and validates c.
 func (c *Cluster) Complete(baseDirectory string) error {
-	resolvePath := func(path *string) {
+	nodes, err := expandNodes(c.Nodes)
+	if err != nil {
+		return err
+	}
+	c.Nodes = nodes
+	v := &validator{owners: make(map[string]string)}
+	resolvePath := func(key string, path *string) {
+		v.checkPath(key, *path)
 		if filepath.IsAbs(*path) {
 			*path = filepath.Clean(*path)
 		} else if *path != "" {
@@ -111,9 +118,9 @@ func (c *Cluster) Complete(baseDirectory string) error {
 	setDefault(&c.Region, DefaultRegion)
 	setDefault(&c.SecurityDirectory, DefaultSecurityDirectory)
 	setDefault(&c.MemoryLimit, DefaultMemoryLimit)
-	resolvePath(&c.SecurityDirectory)
-	resolvePath(&c.S3.CertificateFile)
-	resolvePath(&c.S3.KeyFile)
+	resolvePath("security_directory", &c.SecurityDirectory)
+	resolvePath("s3.certificate_file", &c.S3.CertificateFile)
+	resolvePath("s3.key_file", &c.S3.KeyFile)
 	c.S3.Domain = strings.ToLower(c.S3.Domain)
 	for i := range c.Nodes {
 		node := &c.Nodes[i]
@@ -126,11 +133,11 @@ func (c *Cluster) Complete(baseDirectory string) error {
 			node.Roles[j] = Role(strings.ToLower(string(role)))
 		}
 		for j := range node.Drives {
-			resolvePath(&node.Drives[j])
+			resolvePath(fmt.Sprintf("node %q drives[%d]", node.Name, j), &node.Drives[j])
 		}
-		resolvePath(&node.IndexDirectory)
+		resolvePath(fmt.Sprintf("node %q index_directory", node.Name), &node.IndexDirectory)
 	}
-	return c.validate()
+	return c.validate(v)
 }
 
 func setDefault[T comparable](field *T, value T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/pki"
@@ -67,6 +68,7 @@ func TestEquivalentSpellingsGiveTheSameCluster(t *testing.T) {
 		"letter case":     strings.NewReplacer("region", "Region", "2GiB", "2 gib", "drives", "DRIVES").Replace(buildValidFile()),
 		"trailing slash":  strings.ReplaceAll(buildValidFile(), "/data/1", "/data/1/"),
 		"size as integer": strings.ReplaceAll(buildValidFile(), `"2GiB"`, "2147483648"),
+		"short forms":     strings.NewReplacer("2GiB", "2Gi", `"/data/1", "/data/2"`, `"/data/{1..2}"`).Replace(buildValidFile()),
 		"format version":  "format_version = 1\n" + buildValidFile(),
 		"encoded":         string(encoded),
 	} {
@@ -92,7 +94,21 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		{"[settings]", "[settings]\ngroup_width = 36", `site "east" has 6 data drives`},
 		{"[settings]", "[s3]\nkey_file = \"key\"\n[settings]", "s3.certificate_file and s3.key_file"},
 		{"[settings]", "[development]\nsite_rtt = 20\n[settings]", "invalid duration"},
-		{"2GiB", "2G", "memory_limit"},
+		{"2GiB", "2 gigs", "memory_limit: invalid size"},
+		{"2GiB", "1,5GiB", "memory_limit: invalid size"},
+		{`"7d"`, `"12h1d"`, "invalid duration"},
+		{`["/data/1", "/data/2"]`, `"/data/1"`, "nodes[0].drives is a string (/data/1), expected an array"},
+		{`"/data/1", "/data/2"`, `"/data/1,/data/2"`, "looks like several paths"},
+		{`"/data/1", "/data/2"`, `"/data/*"`, "wildcards are not expanded"},
+		{`"/data/1", "/data/2"`, `"/data/{1-2}"`, "nodes[0].drives: \"/data/{1-2}\" has a brace"},
+		{`"/data/1", "/data/2"`, `"/data/{2...1}"`, "descending range"},
+		{`"/data/1", "/data/2"`, `"/data/{1...999999999}"`, "more than 1000 values"},
+		{"west0:7000", "west{1...2}:7000", "2 values, which cannot be divided evenly among the 1 nodes"},
+		{`"index"`, `"~/index"`, `index_directory is "~/index", but ~`},
+		{`"index"`, `"index "`, "nodes[0].index_directory is \"index \", which starts or ends with a space"},
+		{"west0:7000", "10.0.1,1:7000", "expected HOST:PORT"},
+		{"west0:7000", "10.0.1.256:7000", "expected HOST:PORT"},
+		{`site = "west"`, "site = \"west\"\nSite = \"east\"", `"Site" and "site" both use the key nodes[0].site`},
 		{"2GiB", "2MiB", "memory_limit is 2MiB"},
 		{`name = "west0"`, `name = "West1"`, `both use the name "west1"`},
 		{`name = "west0"`, `name = "../x"`, `nodes[0].name is "../x"`},
@@ -112,6 +128,39 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		_, err := Parse([]byte(strings.Replace(buildValidFile(), test.original, test.replacement, 1)), "/")
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q in place of %q: error %v, expected %q", test.replacement, test.original, err, test.expected)
+		}
+	}
+}
+
+func TestRangesDescribeAThousandNodes(t *testing.T) {
+	parsed := mustParse(t, `
+[[nodes]]
+name = "s{1...3}-n{001...340}"
+site = "site{1...3}"
+rack = "s{1...3}-r{1...17}"
+address = "10.{1...3}.{0...1}.{1...170}:7000"
+s3_address = "10.{1...3}.{0...1}.{1...170}:9000"
+drives = ["/mnt/drive{01...10}", "/mnt/spare"]
+index_directory = "/mnt/index"
+`, "/")
+	expected := Node{
+		Name: "s2-n172", Site: "site2", Rack: "s2-r9", Machine: "s2-n172", Address: "10.2.1.2:7000", S3Address: "10.2.1.2:9000",
+		Roles: AllRoles(), IndexDirectory: "/mnt/index", MemoryLimit: DefaultMemoryLimit,
+	}
+	for number := 1; number <= 10; number++ {
+		expected.Drives = append(expected.Drives, fmt.Sprintf("/mnt/drive%02d", number))
+	}
+	expected.Drives = append(expected.Drives, "/mnt/spare")
+	if actual := parsed.Nodes[340+171]; len(parsed.Nodes) != 1020 || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%d nodes, among them %+v; expected 1020 and %+v", len(parsed.Nodes), actual, expected)
+	}
+}
+
+func TestDurationsCombineDaysWithSmallerUnits(t *testing.T) {
+	for text, expected := range map[string]time.Duration{"1d12h": 36 * time.Hour, "1.5d": 36 * time.Hour, "2D 30m": 48*time.Hour + 30*time.Minute, "0": 0} {
+		var actual Duration
+		if err := actual.UnmarshalText([]byte(text)); err != nil || actual.Duration != expected {
+			t.Errorf("%q is %v with error %v, expected %v", text, actual, err, expected)
 		}
 	}
 }

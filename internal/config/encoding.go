@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"unicode/utf8"
 
@@ -45,14 +46,22 @@ func Parse(contents []byte, baseDirectory string) (*Cluster, error) {
 func Decode(contents []byte) (*Cluster, error) {
 	decoded := &Cluster{FormatVersion: 1}
 	contents = bytes.TrimPrefix(contents, []byte("\ufeff"))
+	var document map[string]any
+	if err := toml.Unmarshal(contents, &document); err != nil {
+		return nil, describeDecodeError(err, contents)
+	}
 	// The version comes first, because another version can have any other keys.
-	header := struct {
-		FormatVersion *int `toml:"format_version"`
-	}{&decoded.FormatVersion}
-	if toml.Unmarshal(contents, &header) == nil {
-		if err := checkFormatVersion(*header.FormatVersion); err != nil {
-			return nil, err
+	for key, value := range document {
+		if version, isInteger := value.(int64); isInteger && strings.EqualFold(key, "format_version") {
+			if err := checkFormatVersion(int(version)); err != nil {
+				return nil, err
+			}
 		}
+	}
+	v := &validator{owners: make(map[string]string)}
+	v.checkTable("", document, reflect.TypeFor[Cluster]())
+	if len(v.problems) > 0 {
+		return nil, errors.Join(v.problems...)
 	}
 	decoder := toml.NewDecoder(bytes.NewReader(contents))
 	if err := decoder.DisallowUnknownFields().Decode(decoded); err != nil {

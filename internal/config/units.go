@@ -17,8 +17,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 	trimmed := strings.TrimSpace(string(text))
 	digits := strings.TrimRightFunc(trimmed, unicode.IsLetter)
 	multiplier, isKnownUnit := map[string]float64{
-		"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
-	}[strings.ToLower(trimmed[len(digits):])]
+		"": 1, "k": 1e3, "m": 1e6, "g": 1e9, "t": 1e12, "ki": 1 << 10, "mi": 1 << 20, "gi": 1 << 30, "ti": 1 << 40,
+	}[strings.TrimSuffix(strings.ToLower(trimmed[len(digits):]), "b")]
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	if err != nil || !isKnownUnit || number < 0 || number*multiplier >= math.MaxInt64 {
 		return fmt.Errorf("invalid size %q, expected a value such as \"4096\", \"500MB\" or \"1.5GiB\"", text)
@@ -50,15 +50,22 @@ const day = 24 * time.Hour
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	normalized, multiplier := strings.ToLower(strings.ReplaceAll(string(text), " ", "")), time.Duration(1)
-	if dayCount, isDays := strings.CutSuffix(normalized, "d"); isDays {
-		normalized, multiplier = dayCount+"h", day/time.Hour
+	normalized := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
+	dayCount, rest, hasDays := strings.Cut(normalized, "d")
+	if !hasDays {
+		dayCount = "0"
+		rest = normalized
+	} else if rest == "" {
+		rest = "0"
 	}
-	parsed, err := time.ParseDuration(normalized)
-	if err != nil || parsed < 0 || parsed > math.MaxInt64/multiplier {
-		return fmt.Errorf("invalid duration %q, expected a value such as \"20ms\", \"1h30m\" or \"14d\"", text)
+	// time.ParseDuration has no unit for days, so they are parsed as hours.
+	const hoursPerDay = day / time.Hour
+	days, daysErr := time.ParseDuration(dayCount + "h")
+	remainder, err := time.ParseDuration(rest)
+	if daysErr != nil || err != nil || strings.Trim(dayCount, "0123456789.") != "" || remainder < 0 || days > (math.MaxInt64-remainder)/hoursPerDay {
+		return fmt.Errorf("invalid duration %q, expected a value such as \"20ms\", \"1h30m\" or \"1d12h\"", text)
 	}
-	d.Duration = parsed * multiplier
+	d.Duration = days*hoursPerDay + remainder
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,8 +44,24 @@ func (v *validator) checkName(key, name string) {
 	}
 }
 
-func (c *Cluster) validate() error {
-	v := &validator{owners: make(map[string]string)}
+// checkPath refuses what a shell would expand or split, and the node would take literally.
+func (v *validator) checkPath(key, path string) {
+	if strings.HasPrefix(path, "~") || strings.ContainsAny(path, "$*?[") {
+		v.report("%s is %q, but ~, variables and wildcards are not expanded; write the path in full", key, path)
+	} else if strings.ContainsAny(path, ",;") || strings.Contains(path, " /") {
+		v.report("%s is %q, which looks like several paths; write each as a string of its own", key, path)
+	}
+}
+
+func isValidHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || (namePattern.MatchString(host) && strings.Trim(host, "0123456789.") != "")
+}
+
+func (c *Cluster) validate(v *validator) error {
+	if c.ListenHost != "" && !isValidHost(c.ListenHost) {
+		v.report("listen_host is %q, expected a host name or an IP address", c.ListenHost)
+	}
 	v.checkName("region", c.Region)
 	if c.S3.Domain != "" {
 		v.checkName("s3.domain", c.S3.Domain)
@@ -122,7 +139,7 @@ func (v *validator) checkRoleKey(label, key string, isSet bool, role string, has
 
 func (v *validator) checkAddress(key string, node *Node, address string) (host string) {
 	host, portText, err := net.SplitHostPort(address)
-	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || host == "" || port == 0 {
+	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || !isValidHost(host) || port == 0 {
 		v.report("%s is %q, expected HOST:PORT", key, address)
 	} else if net.ParseIP(host).IsUnspecified() {
 		v.claim(fmt.Sprintf("%s on machine %q", address, node.Machine), key)
