@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
@@ -99,6 +100,7 @@ func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_RESIGNAT
 
 // prepareForVoteRequest decides, before Raft sees a vote request, whether to abandon the leader.
 func (r *replica) prepareForVoteRequest(request *pb.Message) {
+	r.voteRequestNonce = request.Nonce
 	switch {
 	case r.leader != nil:
 		r.resynchronizeFollower(request.FromReplicaId)
@@ -131,24 +133,39 @@ func (r *replica) getVote() election.Vote {
 	return election.Vote{Term: r.hardState.term, CandidateID: r.hardState.vote}
 }
 
-// recordVote passes a rejection to Raft, and a granted vote to the election machine.
-func (r *replica) recordVote(response *raftpb.Message) {
-	if response.GetReject() {
-		r.step(response)
+func (r *replica) getLocalState() election.LocalState {
+	return election.LocalState{Descriptor: r.descriptor, Vote: r.getVote(), IsStoreProved: r.host.IsStoreProved()}
+}
+
+// handleVoteResponse passes a rejection to Raft, and a granted vote to the election machine.
+func (r *replica) handleVoteResponse(response *pb.Message) {
+	if response.Reject {
+		r.step(decodeRaftMessage(response))
 		r.drainReady()
 		return
 	}
-	r.applyTally(r.election.RecordVote(response.GetFrom(), response.GetTerm(), newRandomID(), r.descriptor))
+	r.applyTally(r.election.RecordVote(response, r.getLocalState()))
+}
+
+// attachVoteNonces makes Raft's responses to a vote request repeat its nonce, which their contexts
+// hold until they are sent. Raft's output is drained after every vote request, so that a response
+// among responses belongs to the last one.
+func (r *replica) attachVoteNonces(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgVoteResp {
+			response.Context = binary.BigEndian.AppendUint64(nil, r.voteRequestNonce)
+		}
+	}
 }
 
 func (r *replica) handleVoteCheckRequest(request *pb.Message) {
-	if response := r.election.HandleVoteCheckRequest(request, r.getVote()); response != nil {
+	if response := r.election.HandleVoteCheckRequest(request, r.getLocalState()); response != nil {
 		r.send(request.FromReplicaId, response)
 	}
 }
 
 func (r *replica) handleVoteCheckResponse(response *pb.Message) {
-	r.applyTally(r.election.HandleVoteCheckResponse(response, r.descriptor))
+	r.applyTally(r.election.HandleVoteCheckResponse(response, r.getLocalState()))
 }
 
 func (r *replica) applyTally(tally election.Tally) {

@@ -188,7 +188,7 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		r.prepareForVoteRequest(message)
 		isSteady = false
 	case raftpb.MsgVoteResp:
-		r.recordVote(decodeRaftMessage(message))
+		r.handleVoteResponse(message)
 		return
 	case raftpb.MsgTimeoutNow:
 		if r.isDiverged {

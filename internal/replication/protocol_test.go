@@ -101,7 +101,8 @@ func isRaftType(messageType raftpb.MessageType) func(*pb.Message) bool {
 func (s *scriptedPeers) startElection() *pb.Message {
 	term := s.await(isRaftType(raftpb.MsgPreVote)).Term
 	s.send(&pb.Message{RaftType: int32(raftpb.MsgPreVoteResp), Term: term}, 1, 2, 3, 4)
-	return &pb.Message{RaftType: int32(raftpb.MsgVoteResp), Term: s.await(isRaftType(raftpb.MsgVote)).Term}
+	request := s.await(isRaftType(raftpb.MsgVote))
+	return &pb.Message{RaftType: int32(raftpb.MsgVoteResp), Term: request.Term, Nonce: request.Nonce}
 }
 
 func (s *scriptedPeers) requireLeadership(expected bool) {
@@ -116,7 +117,7 @@ func TestFiveVotesElectOnlyAfterAllAreCheckedAgain(t *testing.T) {
 		peers.send(vote, 1, 2, 3, 4)
 		peers.requireLeadership(false)
 		check := peers.await(isKind(pb.MessageKind_KIND_VOTE_CHECK_REQUEST))
-		response := &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Term: check.Term, Nonce: check.Nonce}
+		response := &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Term: check.Term, Nonce: check.Nonce, ProofLevel: pb.ProofLevel_PROOF_LEVEL_CONFIRMED}
 		peers.send(response, 1, 2, 3)
 		peers.requireLeadership(false)
 		peers.send(response, 4)
@@ -124,11 +125,30 @@ func TestFiveVotesElectOnlyAfterAllAreCheckedAgain(t *testing.T) {
 	})
 }
 
-func TestSixVotesElectWithoutCheck(t *testing.T) {
+func TestUnconfirmedVotersElectOnlyAfterSixProvedOnesAreChecked(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		peers := newScriptedPeers(c)
-		peers.send(peers.startElection(), 1, 2, 3, 4, 5)
+		peers.send(peers.startElection(), 1, 2, 3, 4, 5, 6, 7, 8)
+		check := peers.await(isKind(pb.MessageKind_KIND_VOTE_CHECK_REQUEST))
+		response := &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Term: check.Term, Nonce: check.Nonce}
+		peers.send(response, 6, 7, 8)
+		response.ProofLevel = pb.ProofLevel_PROOF_LEVEL_STORE
+		peers.send(response, 1, 2, 3, 4)
+		peers.requireLeadership(false)
+		peers.send(response, 5)
 		peers.requireLeadership(true)
+	})
+}
+
+// An earlier run of the candidate may have campaigned in the same term with a longer log.
+func TestVotesForEarlierRunAreIgnored(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		peers := newScriptedPeers(c)
+		vote := peers.startElection()
+		vote.Nonce++
+		peers.send(vote, 1, 2, 3, 4, 5, 6, 7, 8)
+		peers.requireLeadership(false)
+		requireEqual(t, "check request", peers.take(isKind(pb.MessageKind_KIND_VOTE_CHECK_REQUEST)), nil)
 	})
 }
 
@@ -139,10 +159,10 @@ func TestRestartedReplicaPollsFiveTermsAndCastsNoVoteInHighest(t *testing.T) {
 		c.Crash(subjectNodeID)
 		c.Start(subjectNodeID)
 		nonce := peers.await(isKind(pb.MessageKind_KIND_TERM_REQUEST)).Nonce
-		report := &pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Nonce: nonce, Term: oldTerm}
+		report := &pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Nonce: nonce, Term: oldTerm, ProofLevel: pb.ProofLevel_PROOF_LEVEL_CONFIRMED}
 		oldHeartbeat := &pb.Message{RaftType: int32(raftpb.MsgHeartbeat), Term: oldTerm}
 		peers.send(report, 1, 2, 3, 4, 4)
-		peers.send(&pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Nonce: nonce + 1, Term: oldTerm}, 6)
+		peers.send(&pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Nonce: nonce + 1, Term: oldTerm, ProofLevel: report.ProofLevel}, 6)
 		peers.send(oldHeartbeat, 1)
 		requireEqual(t, "heartbeat response after four reports", peers.take(isRaftType(raftpb.MsgHeartbeatResp)), nil)
 
@@ -157,7 +177,8 @@ func TestRestartedReplicaPollsFiveTermsAndCastsNoVoteInHighest(t *testing.T) {
 		peers.send(request, 2)
 		requireEqual(t, "rejection in the next term", peers.await(isRaftType(raftpb.MsgVoteResp)).Reject, false)
 		peers.send(&pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_REQUEST, Term: request.Term}, 2)
-		requireEqual(t, "check response while unconfirmed", peers.take(isKind(pb.MessageKind_KIND_VOTE_CHECK_RESPONSE)), nil)
+		level := peers.await(isKind(pb.MessageKind_KIND_VOTE_CHECK_RESPONSE)).ProofLevel
+		requireEqual(t, "check response claims a confirmation", level == pb.ProofLevel_PROOF_LEVEL_CONFIRMED, false)
 	})
 }
 

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"encoding/binary"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,6 +33,7 @@ func (r *replica) drainReady() {
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
+				r.attachVoteNonces(message.Responses)
 				r.persist(message, previous, previousLastIndex)
 			case raftpb.MsgStorageApply: // answered by finishApply
 			default:
@@ -65,7 +68,7 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 		case response.GetTo() != r.id:
 			r.sendRaftMessage(response)
 		case response.GetType() == raftpb.MsgVoteResp:
-			r.recordVote(response)
+			r.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
 		case response.GetType() == raftpb.MsgPreVoteResp:
 			r.step(response)
 			r.drainReady()
@@ -125,6 +128,11 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			encoded.Entries[i] = encodeEntry(entry)
 		}
 		encoded.ReplicatedIndex = r.replicatedIndex
+	case raftpb.MsgVote:
+		encoded.Nonce = r.election.Nonce()
+	case raftpb.MsgVoteResp:
+		encoded.Nonce = binary.BigEndian.Uint64(message.Context)
+		encoded.Context = nil
 	case raftpb.MsgHeartbeat:
 		r.describeAcknowledgedEntry(encoded, encoded.Commit)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

@@ -18,14 +18,15 @@ func (r *replica) pollTerms() {
 }
 
 func (r *replica) pollMember(member *pb.Replica) {
-	if request := r.election.MakeTermRequest(member.ReplicaId); request != nil && r.host.isMemberLive(member) {
+	if request := r.election.MakeTermRequest(member.ReplicaId, r.getLocalState()); request != nil && r.host.isMemberLive(member) {
 		r.send(member.ReplicaId, request)
 	}
 }
 
 func (r *replica) handleTermRequest(request *pb.Message) {
-	r.send(request.FromReplicaId, r.election.HandleTermRequest(request, r.getVote(), r.descriptor))
-	if member := r.descriptor.FindReplica(request.FromReplicaId); member != nil {
+	r.send(request.FromReplicaId, r.election.HandleTermRequest(request, r.getLocalState()))
+	member := r.descriptor.FindReplica(request.FromReplicaId)
+	if member != nil && r.election.NeedsTermResponse(member.ReplicaId, request.ProofLevel) {
 		r.pollMember(member)
 	}
 }
@@ -42,7 +43,7 @@ func (r *replica) finishPollIfSafe() {
 	if r.isFrozen {
 		return
 	}
-	vote, isFinished := r.election.FinishPoll(r.getVote())
+	vote, isFinished := r.election.FinishPoll(r.getLocalState())
 	if !isFinished {
 		return
 	}

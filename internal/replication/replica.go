@@ -55,6 +55,8 @@ type replica struct {
 	// successorNodeID is the target of this replica's last leadership transfer.
 	successorNodeID uint32
 	leader          *leaderState
+	// voteRequestNonce is the nonce of the last vote request that Raft was given.
+	voteRequestNonce uint64
 	// unknownSenders holds the nodes of senders that are newer than the descriptor, by replica ID.
 	unknownSenders map[uint64]uint32
 

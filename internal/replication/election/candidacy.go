@@ -6,20 +6,20 @@ import (
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// candidacy withholds granted votes from Raft until they are safe to count although one voter may
-// have been rolled back. That is the case with
-//   - one vote more than a majority, or
-//   - a majority of voters that, when asked again after all of them had voted, are confirmed and
-//     still hold their vote.
+// candidacy withholds granted votes from Raft until they are safe to count. Once a majority has
+// voted, the candidate asks each voter whether it still holds its vote, and wins when those that do
+// are enough witnesses.
 //
-// The second round is necessary: a voter can grant its vote while confirmed, lose it in a rollback,
-// poll only peers that have not seen the term yet, and help the old leader to commit. A voter that
-// restarts after the second round finds the term in its poll. See journal/restart-protocol.md.
+// No number of votes can replace that second round. Voters can grant their votes one after another,
+// lose them in rollbacks, poll only peers that have not seen the term yet, and help the old leader
+// to commit. A voter that restarts after its check finds the term in its poll, because a majority
+// had reached the term before. See journal/restart-protocol.md.
 type candidacy struct {
 	term       uint64
 	grantedIDs []uint64
-	checkNonce uint64
-	checkedIDs []uint64
+	// askedCount is the length of the prefix of grantedIDs that was sent a check request.
+	askedCount int
+	witnesses  witnessSet
 }
 
 // Tally is what a candidate must do after a vote or a check response. The zero value means nothing.
@@ -33,57 +33,66 @@ type Tally struct {
 }
 
 // StartCandidacy records that the replica has become a candidate in term.
-func (m *Machine) StartCandidacy(term uint64) { m.candidacy = &candidacy{term: term} }
+func (m *Machine) StartCandidacy(term uint64) {
+	m.candidacy = &candidacy{term: term, witnesses: witnessSet{}}
+}
 
 // EndCandidacy discards the votes, if any.
 func (m *Machine) EndCandidacy() { m.candidacy = nil }
 
-// RecordVote takes the durable vote of voterID, which may be the candidate itself, in term.
-// checkNonce must differ from that of every earlier call.
-func (m *Machine) RecordVote(voterID, term, checkNonce uint64, descriptor *pb.Descriptor) Tally {
-	c := m.candidacy
-	if c == nil || term != c.term || slices.Contains(c.grantedIDs, voterID) {
-		return Tally{}
-	}
-	c.grantedIDs = append(c.grantedIDs, voterID)
-	c.checkNonce = checkNonce
-	c.checkedIDs = nil
-	if m.isConfirmed && slices.Contains(c.grantedIDs, m.replicaID) {
-		c.checkedIDs = append(c.checkedIDs, m.replicaID)
-	}
-	tally := m.countVotes(descriptor)
-	if !tally.IsElected && HasQuorum(descriptor, matchReplicaIDs(c.grantedIDs)) {
-		tally.CheckRequest = &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_REQUEST, Term: c.term, Nonce: c.checkNonce}
-	}
-	return tally
+// belongsToCandidacy reports whether response is to a request of the current candidacy. The term
+// alone does not show that: an earlier run may have campaigned in the same term with a longer log.
+func (m *Machine) belongsToCandidacy(response *pb.Message) bool {
+	return m.candidacy != nil && response.Term == m.candidacy.term && response.Nonce == m.nonce
 }
 
-// HandleVoteCheckRequest returns the response of a replica with vote, or nil if it has none to give.
-func (m *Machine) HandleVoteCheckRequest(request *pb.Message, vote Vote) *pb.Message {
-	if !m.isConfirmed || vote != (Vote{Term: request.Term, CandidateID: request.FromReplicaId}) {
+// RecordVote takes a granted, durable vote, which may be the candidate's own. A vote request carries
+// the candidate's Nonce, and the vote repeats it.
+func (m *Machine) RecordVote(vote *pb.Message, local LocalState) Tally {
+	c := m.candidacy
+	if !m.belongsToCandidacy(vote) || slices.Contains(c.grantedIDs, vote.FromReplicaId) {
+		return Tally{}
+	}
+	c.grantedIDs = append(c.grantedIDs, vote.FromReplicaId)
+	// A leader whose own vote is not durable could be elected again in the same term after a crash.
+	if !slices.Contains(c.grantedIDs, m.replicaID) {
+		return Tally{}
+	}
+	if !HasQuorum(local.Descriptor, matchReplicaIDs(c.grantedIDs)) {
+		return Tally{}
+	}
+	if tally := m.countVotes(local); tally.IsElected {
+		return tally // the candidate is the only voter
+	}
+	recipientIDs := c.grantedIDs[c.askedCount:]
+	c.askedCount = len(c.grantedIDs)
+	request := &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_REQUEST, Term: c.term, Nonce: m.nonce}
+	return Tally{VoterIDs: recipientIDs, CheckRequest: request}
+}
+
+// HandleVoteCheckRequest returns the response to request, or nil if the replica does not hold the vote.
+func (m *Machine) HandleVoteCheckRequest(request *pb.Message, local LocalState) *pb.Message {
+	if local.Vote != (Vote{Term: request.Term, CandidateID: request.FromReplicaId}) {
 		return nil
 	}
-	return &pb.Message{Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Term: request.Term, Nonce: request.Nonce}
+	return &pb.Message{
+		Kind: pb.MessageKind_KIND_VOTE_CHECK_RESPONSE, Nonce: request.Nonce,
+		Term: request.Term, ProofLevel: m.getProofLevel(local),
+	}
 }
 
 // HandleVoteCheckResponse records response.
-func (m *Machine) HandleVoteCheckResponse(response *pb.Message, descriptor *pb.Descriptor) Tally {
-	c := m.candidacy
-	if c == nil || response.Nonce != c.checkNonce {
+func (m *Machine) HandleVoteCheckResponse(response *pb.Message, local LocalState) Tally {
+	if !m.belongsToCandidacy(response) {
 		return Tally{}
 	}
-	c.checkedIDs = append(c.checkedIDs, response.FromReplicaId)
-	return m.countVotes(descriptor)
+	m.candidacy.witnesses.addResponse(response)
+	return m.countVotes(local)
 }
 
-func (m *Machine) countVotes(descriptor *pb.Descriptor) Tally {
-	c := m.candidacy
-	// A leader whose own vote is not durable could be elected again in the same term after a crash.
-	isElected := slices.Contains(c.grantedIDs, m.replicaID) && holdsInBothHalves(func(voters voterSet) bool {
-		grantedCount, voterCount := voters.count(descriptor, matchReplicaIDs(c.grantedIDs))
-		checkedCount, _ := voters.count(descriptor, matchReplicaIDs(c.checkedIDs))
-		majority := computeMajority(voterCount)
-		return grantedCount >= min(majority+1, voterCount) || checkedCount >= majority
-	})
-	return Tally{VoterIDs: c.grantedIDs, IsElected: isElected}
+func (m *Machine) countVotes(local LocalState) Tally {
+	if !m.hasEnoughWitnesses(m.candidacy.witnesses, local.Descriptor, local) {
+		return Tally{}
+	}
+	return Tally{VoterIDs: m.candidacy.grantedIDs, IsElected: true}
 }

@@ -11,6 +11,15 @@
 //     counts for less. See candidacy.
 //  3. Confirmed. It has applied an entry that contains the nonce of this run. That entry was proposed
 //     after the restart, so its log holds everything that was committed before.
+//
+// A replica is proved if it is confirmed, or if evidence outside its store shows that the store is
+// current. The rules tolerate the rollback of any number of unproved replicas, and in addition that
+// of one replica whose store appears proved. See hasEnoughWitnesses.
+//
+// Invariants, which model_test.go checks by an exhaustive search:
+//  1. At most one leader is elected in a term.
+//  2. A leader has every entry that is ever committed in an earlier term.
+//  3. No majority acknowledges a leader after a later one has committed an entry.
 package election
 
 import (
@@ -29,6 +38,13 @@ type Vote struct {
 	CandidateID uint64
 }
 
+// LocalState is what the rules need to know of the replica at the time of a call.
+type LocalState struct {
+	Descriptor    *pb.Descriptor
+	Vote          Vote
+	IsStoreProved bool
+}
+
 // Machine is the election state of one run of one replica. It is not safe for concurrent use.
 type Machine struct {
 	replicaID   uint64
@@ -42,7 +58,7 @@ type Machine struct {
 
 // NewMachine returns a polling machine. nonce must differ from that of every other run of a replica.
 func NewMachine(replicaID, nonce uint64, descriptor *pb.Descriptor) *Machine {
-	return &Machine{replicaID: replicaID, nonce: nonce, poll: &termPoll{descriptor: descriptor}}
+	return &Machine{replicaID: replicaID, nonce: nonce, poll: &termPoll{descriptor: descriptor, witnesses: witnessSet{}}}
 }
 
 // Nonce distinguishes this run of the replica from all earlier ones.

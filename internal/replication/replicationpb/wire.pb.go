@@ -26,18 +26,19 @@ type MessageKind int32
 const (
 	// A raftpb.Message. Beyond Raft's use of the fields: a heartbeat carries, in index and log_term,
 	// an entry that the recipient has acknowledged; a response carries the sender's commit index.
+	// A vote request carries the nonce of the candidate's run, and the response repeats it.
 	MessageKind_KIND_RAFT MessageKind = 0
 	// Asks the leader, if the recipient is the leader, for a heartbeat.
 	MessageKind_KIND_PROBE MessageKind = 1
-	// From a recovering replica: nonce, and its descriptor's generation in index.
+	// From a recovering replica: nonce, proof_level, and its descriptor's generation in index.
 	MessageKind_KIND_TERM_REQUEST MessageKind = 2
-	// nonce, term, and group_descriptor if it is newer than the requester's.
+	// nonce, term, proof_level, and group_descriptor if it is newer than the requester's.
 	MessageKind_KIND_TERM_RESPONSE MessageKind = 3
 	// Asks the leader to commit a Confirmation of nonce.
 	MessageKind_KIND_CONFIRMATION_REQUEST MessageKind = 4
-	// From a candidate with a bare majority: term, nonce.
+	// From a candidate with a majority of votes: term, nonce.
 	MessageKind_KIND_VOTE_CHECK_REQUEST MessageKind = 5
-	// The sender is confirmed and has voted for the candidate in term; nonce.
+	// The sender still holds its vote for the candidate in term; nonce, proof_level.
 	MessageKind_KIND_VOTE_CHECK_RESPONSE MessageKind = 6
 	// The sender's log lacks an entry that it acknowledged to the leader of term.
 	MessageKind_KIND_LOG_REGRESSED MessageKind = 7
@@ -53,7 +54,7 @@ const (
 	MessageKind_KIND_RESIGNATION MessageKind = 12
 	// Asks for the result of the check with the ID in nonce again.
 	MessageKind_KIND_CHECKSUM_REMINDER MessageKind = 13
-	// From an unverified replica: nonce, and its applied position in index and log_term.
+	// From an unverified replica: nonce, proof_level, and its applied position in index and log_term.
 	MessageKind_KIND_HISTORY_REQUEST MessageKind = 14
 	// nonce, and in history the position of the sender's log that is nearest to the requested one.
 	MessageKind_KIND_HISTORY_RESPONSE MessageKind = 15
@@ -132,6 +133,58 @@ func (x MessageKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use MessageKind.Descriptor instead.
 func (MessageKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{0}
+}
+
+// The evidence that a replica has forgotten nothing, in ascending order of strength.
+type ProofLevel int32
+
+const (
+	ProofLevel_PROOF_LEVEL_NONE ProofLevel = 0
+	// Evidence outside the replica's store shows that the store is current.
+	ProofLevel_PROOF_LEVEL_STORE ProofLevel = 1
+	// The replica has applied an entry that was proposed after its start, or was attested.
+	ProofLevel_PROOF_LEVEL_CONFIRMED ProofLevel = 2
+)
+
+// Enum value maps for ProofLevel.
+var (
+	ProofLevel_name = map[int32]string{
+		0: "PROOF_LEVEL_NONE",
+		1: "PROOF_LEVEL_STORE",
+		2: "PROOF_LEVEL_CONFIRMED",
+	}
+	ProofLevel_value = map[string]int32{
+		"PROOF_LEVEL_NONE":      0,
+		"PROOF_LEVEL_STORE":     1,
+		"PROOF_LEVEL_CONFIRMED": 2,
+	}
+)
+
+func (x ProofLevel) Enum() *ProofLevel {
+	p := new(ProofLevel)
+	*p = x
+	return p
+}
+
+func (x ProofLevel) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProofLevel) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_replication_replicationpb_wire_proto_enumTypes[1].Descriptor()
+}
+
+func (ProofLevel) Type() protoreflect.EnumType {
+	return &file_internal_replication_replicationpb_wire_proto_enumTypes[1]
+}
+
+func (x ProofLevel) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProofLevel.Descriptor instead.
+func (ProofLevel) EnumDescriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_wire_proto_rawDescGZIP(), []int{1}
 }
 
 // Sender identifies one run of one store.
@@ -377,8 +430,10 @@ type Message struct {
 	Nonce           uint64       `protobuf:"fixed64,15,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	GroupDescriptor *Descriptor  `protobuf:"bytes,16,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
 	History         *LogPosition `protobuf:"bytes,17,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's.
+	ProofLevel    ProofLevel `protobuf:"varint,18,opt,name=proof_level,json=proofLevel,proto3,enum=tristore.replication.ProofLevel" json:"proof_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -528,6 +583,13 @@ func (x *Message) GetHistory() *LogPosition {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Message) GetProofLevel() ProofLevel {
+	if x != nil {
+		return x.ProofLevel
+	}
+	return ProofLevel_PROOF_LEVEL_NONE
 }
 
 type BootstrapRequest struct {
@@ -837,7 +899,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12/\n" +
 	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x122\n" +
 	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
-	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\"\xf6\x04\n" +
+	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\"\xb9\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -857,7 +919,9 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x10replicated_index\x18\x0e \x01(\x04R\x0freplicatedIndex\x12\x14\n" +
 	"\x05nonce\x18\x0f \x01(\x06R\x05nonce\x12K\n" +
 	"\x10group_descriptor\x18\x10 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x12;\n" +
-	"\ahistory\x18\x11 \x01(\v2!.tristore.replication.LogPositionR\ahistory\"H\n" +
+	"\ahistory\x18\x11 \x01(\v2!.tristore.replication.LogPositionR\ahistory\x12A\n" +
+	"\vproof_level\x18\x12 \x01(\x0e2 .tristore.replication.ProofLevelR\n" +
+	"proofLevel\"H\n" +
 	"\x10BootstrapRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\"o\n" +
 	"\x11BootstrapResponse\x124\n" +
@@ -899,7 +963,12 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x14KIND_HISTORY_REQUEST\x10\x0e\x12\x19\n" +
 	"\x15KIND_HISTORY_RESPONSE\x10\x0f\x12\x1b\n" +
 	"\x17KIND_COMPARISON_REQUEST\x10\x10\x12\x10\n" +
-	"\fKIND_MATCHED\x10\x11BAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"\fKIND_MATCHED\x10\x11*T\n" +
+	"\n" +
+	"ProofLevel\x12\x14\n" +
+	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +
+	"\x11PROOF_LEVEL_STORE\x10\x01\x12\x19\n" +
+	"\x15PROOF_LEVEL_CONFIRMED\x10\x02BAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_wire_proto_rawDescOnce sync.Once
@@ -913,41 +982,43 @@ func file_internal_replication_replicationpb_wire_proto_rawDescGZIP() []byte {
 	return file_internal_replication_replicationpb_wire_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_replication_replicationpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_replication_replicationpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(MessageKind)(0),              // 0: tristore.replication.MessageKind
-	(*Sender)(nil),                // 1: tristore.replication.Sender
-	(*Envelope)(nil),              // 2: tristore.replication.Envelope
-	(*Liveness)(nil),              // 3: tristore.replication.Liveness
-	(*Message)(nil),               // 4: tristore.replication.Message
-	(*BootstrapRequest)(nil),      // 5: tristore.replication.BootstrapRequest
-	(*BootstrapResponse)(nil),     // 6: tristore.replication.BootstrapResponse
-	(*SnapshotOffer)(nil),         // 7: tristore.replication.SnapshotOffer
-	(*SnapshotOfferResponse)(nil), // 8: tristore.replication.SnapshotOfferResponse
-	(*SnapshotChunk)(nil),         // 9: tristore.replication.SnapshotChunk
-	(*Entry)(nil),                 // 10: tristore.replication.Entry
-	(*Descriptor)(nil),            // 11: tristore.replication.Descriptor
-	(*LogPosition)(nil),           // 12: tristore.replication.LogPosition
+	(ProofLevel)(0),               // 1: tristore.replication.ProofLevel
+	(*Sender)(nil),                // 2: tristore.replication.Sender
+	(*Envelope)(nil),              // 3: tristore.replication.Envelope
+	(*Liveness)(nil),              // 4: tristore.replication.Liveness
+	(*Message)(nil),               // 5: tristore.replication.Message
+	(*BootstrapRequest)(nil),      // 6: tristore.replication.BootstrapRequest
+	(*BootstrapResponse)(nil),     // 7: tristore.replication.BootstrapResponse
+	(*SnapshotOffer)(nil),         // 8: tristore.replication.SnapshotOffer
+	(*SnapshotOfferResponse)(nil), // 9: tristore.replication.SnapshotOfferResponse
+	(*SnapshotChunk)(nil),         // 10: tristore.replication.SnapshotChunk
+	(*Entry)(nil),                 // 11: tristore.replication.Entry
+	(*Descriptor)(nil),            // 12: tristore.replication.Descriptor
+	(*LogPosition)(nil),           // 13: tristore.replication.LogPosition
 }
 var file_internal_replication_replicationpb_wire_proto_depIdxs = []int32{
-	1,  // 0: tristore.replication.Envelope.sender:type_name -> tristore.replication.Sender
-	4,  // 1: tristore.replication.Envelope.messages:type_name -> tristore.replication.Message
-	3,  // 2: tristore.replication.Envelope.liveness:type_name -> tristore.replication.Liveness
+	2,  // 0: tristore.replication.Envelope.sender:type_name -> tristore.replication.Sender
+	5,  // 1: tristore.replication.Envelope.messages:type_name -> tristore.replication.Message
+	4,  // 2: tristore.replication.Envelope.liveness:type_name -> tristore.replication.Liveness
 	0,  // 3: tristore.replication.Message.kind:type_name -> tristore.replication.MessageKind
-	10, // 4: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
-	11, // 5: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
-	12, // 6: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
-	1,  // 7: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
-	1,  // 8: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
-	1,  // 9: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
-	11, // 10: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
-	12, // 11: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 4: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
+	12, // 5: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
+	13, // 6: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
+	1,  // 7: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
+	2,  // 8: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
+	2,  // 9: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
+	2,  // 10: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
+	12, // 11: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
+	13, // 12: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_wire_proto_init() }
@@ -962,7 +1033,7 @@ func file_internal_replication_replicationpb_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_wire_proto_rawDesc), len(file_internal_replication_replicationpb_wire_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

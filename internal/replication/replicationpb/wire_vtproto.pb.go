@@ -111,6 +111,7 @@ func (m *Message) CloneVT() *Message {
 	r.Nonce = m.Nonce
 	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
 	r.History = m.History.CloneVT()
+	r.ProofLevel = m.ProofLevel
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -397,6 +398,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.ProofLevel != that.ProofLevel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -752,6 +756,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProofLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofLevel))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -1281,6 +1292,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProofLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2227,6 +2241,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofLevel", wireType)
+			}
+			m.ProofLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProofLevel |= ProofLevel(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
