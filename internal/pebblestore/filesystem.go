@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -26,8 +25,7 @@ const (
 // failed sync is never retried. Callers check the store's failure after every commit.
 type failStopFS struct {
 	vfs.FS
-	failure     *failureLatch
-	syncMarkers syncMarkers
+	failure *failureLatch
 }
 
 // mutate runs operation unless the store has failed.
@@ -52,15 +50,8 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 			return nil, err
 		}
 	}
-	opened := &failStopFile{File: file, fs: fs, name: name, isManifest: strings.HasPrefix(fs.PathBase(name), manifestPrefix)}
-	if _, _, opened.isNewWAL = wal.ParseLogFilename(fs.PathBase(name)); opened.isNewWAL {
-		fs.mutate("mark the WAL before", name, func() error { return fs.syncMarkers.markPreviousWAL(fs.FS, opened) })
-	}
-	return opened, nil
-}
-
-func (fs *failStopFS) removeSyncMarker(name string) {
-	fs.mutate("remove the sync marker of", name, func() error { return fs.syncMarkers.unmark(fs.FS, name) })
+	_, _, isWAL := wal.ParseLogFilename(fs.PathBase(name))
+	return &failStopFile{File: file, fs: fs, name: name, isNewWAL: isWAL}, nil
 }
 
 // newEmptyFile returns a file in memory.
@@ -82,7 +73,6 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.removeSyncMarker(oldName)
 	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
 }
 
@@ -103,6 +93,10 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 			fs.failure.set(fmt.Errorf("open %s: %w", name, err))
 		}
 		return nil, err
+	}
+	if strings.HasPrefix(fs.PathBase(name), manifestPrefix) {
+		// A killed process can leave its last edit unsynced, and Pebble deletes the WALs that the edit flushed.
+		fs.mutate("sync", name, file.Sync)
 	}
 	return &failStopFile{File: file, fs: fs, name: name}, nil
 }
@@ -132,7 +126,6 @@ func (fs *failStopFS) Link(oldName, newName string) error {
 }
 
 func (fs *failStopFS) Remove(name string) error {
-	fs.removeSyncMarker(name)
 	if fs.failure.get() != nil {
 		return nil
 	}
@@ -151,12 +144,9 @@ func syncDirectory(fs vfs.FS, path string) error {
 
 type failStopFile struct {
 	vfs.File
-	fs         *failStopFS
-	name       string
-	isManifest bool
-	isNewWAL   bool
-	// Pebble writes a WAL or a MANIFEST from offset 0 without gaps, so for those these are file offsets.
-	writtenSize, syncedSize atomic.Int64
+	fs       *failStopFS
+	name     string
+	isNewWAL bool
 }
 
 func (f *failStopFile) Write(data []byte) (int, error) {
@@ -164,7 +154,6 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 		_, err := f.File.Write(data)
 		return err
 	})
-	f.writtenSize.Add(int64(len(data)))
 	return len(data), nil
 }
 
@@ -199,17 +188,7 @@ func (f *failStopFile) Sync() error     { return f.runSync(f.File.Sync) }
 func (f *failStopFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
 func (f *failStopFile) runSync(syncFile func() error) error {
-	f.fs.mutate("sync", f.name, func() error {
-		size := f.writtenSize.Load()
-		if err := syncFile(); err != nil {
-			return err
-		}
-		f.syncedSize.Store(size)
-		return nil
-	})
-	if f.isManifest {
-		f.fs.mutate("mark", f.name, func() error { return f.fs.syncMarkers.markManifest(f.fs.FS, f) })
-	}
+	f.fs.mutate("sync", f.name, syncFile)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -24,7 +25,7 @@ func openTestStore(config Config) (*testStore, error) {
 
 func (s *testStore) loadIdentity(opened *Store) error {
 	s.Store = opened
-	key := []byte{1}
+	key := []byte{MinKeyByte}
 	value, closer, err := s.database.Get(key)
 	if err == nil {
 		s.id = binary.BigEndian.Uint64(value)
@@ -33,11 +34,23 @@ func (s *testStore) loadIdentity(opened *Store) error {
 	if !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	if err := scanKeys(opened, nil, func([]byte) error { return ErrCorrupt }); err != nil {
+	if err := scanKeys(opened, key, func([]byte) error { return ErrCorrupt }); err != nil {
 		return err
 	}
 	s.id = rand.Uint64()
-	return errors.Join(s.database.Set(key, binary.BigEndian.AppendUint64(nil, s.id), pebble.Sync), s.database.Flush())
+	return s.setRow(key, binary.BigEndian.AppendUint64(nil, s.id))
+}
+
+func (s *testStore) setRow(key, value []byte) error {
+	batch := s.database.NewBatch()
+	return errors.Join(batch.Set(key, value, nil), s.Commit(batch, pebble.Sync), batch.Close())
+}
+
+// waitForTableStatistics returns when Pebble has opened every table, or the store has failed.
+func (s *testStore) waitForTableStatistics() {
+	for s.failure.get() == nil && !s.database.Metrics().Table.InitialStatsCollectionComplete {
+		runtime.Gosched()
+	}
 }
 
 func scanKeys(opened *Store, start []byte, visit func(key []byte) error) error {

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
@@ -30,9 +31,15 @@ func (s *Store) NewIngestion(sessionID uint64) *Ingestion {
 
 // BeginSpan deletes the rows from start to before end. The following rows ascend inside that span.
 func (t *Ingestion) BeginSpan(start, end []byte) {
-	span := pebble.KeyRange{Start: start, End: end}
+	if bytes.Compare(start, end) < 0 {
+		t.beginTable(pebble.KeyRange{Start: start, End: end})
+	}
+}
+
+// beginTable starts a table that deletes the old rows of span, which may be the zero value.
+func (t *Ingestion) beginTable(span pebble.KeyRange) {
 	t.closeWriter()
-	if t.err != nil || bytes.Compare(span.Start, span.End) >= 0 {
+	if t.err != nil {
 		return
 	}
 	path := t.store.joinPath(snapshotDirectory, fmt.Sprintf("%016x-%d.sst", t.sessionID, len(t.paths)))
@@ -61,19 +68,39 @@ func (t *Ingestion) Set(key, value []byte) {
 }
 
 func (t *Ingestion) closeWriter() {
-	if t.writer != nil {
-		t.err = errors.Join(t.err, t.writer.DeleteRange(t.span.Start, t.span.End), t.writer.Close())
-		t.writer = nil
+	if t.writer == nil {
+		return
 	}
+	if t.span.End != nil {
+		t.err = errors.Join(t.err, t.writer.DeleteRange(t.span.Start, t.span.End))
+	}
+	t.err = errors.Join(t.err, t.writer.Close())
+	t.writer = nil
 }
 
-// Commit replaces all spans atomically and durably.
+// Commit replaces all spans atomically and durably. An error has failed the store.
 func (t *Ingestion) Commit() error {
+	t.store.writeStall.wait(t.store.failure)
+	streamIndex, operand := t.store.ledger.beginCommit()
+	t.beginTable(pebble.KeyRange{})
+	if t.err == nil {
+		t.err = t.writer.Merge([]byte(ingestionLedgerKey), operand)
+	}
+	return t.store.endCommit(streamIndex, t.ingestTables())
+}
+
+// ingestTables begins with a flush. An ingestion bypasses the WAL, so a crash could otherwise keep it and
+// lose earlier batches, such as the deletion of an overlapping replica. Without the flush, Pebble would
+// also block all commits while it flushes the rows that the tables overlap.
+func (t *Ingestion) ingestTables() error {
 	t.closeWriter()
 	if t.err != nil {
 		return t.err
 	}
-	return t.store.ingest(t.paths)
+	if err := errors.Join(t.store.database.Flush(), t.store.Err()); err != nil {
+		return err
+	}
+	return t.store.database.Ingest(context.Background(), t.paths)
 }
 
 // Discard releases whatever was not committed.

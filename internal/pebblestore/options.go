@@ -11,7 +11,8 @@ import (
 // that builds a store offline needs them too.
 func MakeOptions(config Config) *pebble.Options {
 	options := &pebble.Options{
-		FS: config.FS,
+		FS:     config.FS,
+		Merger: ledgerMerger,
 		// Older formats cannot tell a damaged WAL from a torn one, and drop synced writes silently.
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.CacheBytes,

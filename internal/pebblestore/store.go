@@ -4,6 +4,7 @@
 // Invariants:
 //  1. An I/O error fails the store and never the process. A failed store writes nothing more.
 //  2. A corrupt database is moved aside, and the next Open starts an empty one.
+//  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
 package pebblestore
 
 import (
@@ -58,6 +59,7 @@ type Store struct {
 	hasQuarantine bool
 	isSpaceLow    atomic.Bool
 	writeStall    writeStall
+	ledger        ledger
 }
 
 // Open opens the database and calls initialize with it. If either fails with ErrCorrupt, Open moves the
@@ -91,7 +93,7 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	s := &Store{config: config, failure: newFailureLatch()}
 	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
 	s.options = s.makeOptions()
-	err := checkDatabaseFiles(config.FS, s.joinPath(databaseDirectory))
+	err := s.checkLedger()
 	if err == nil {
 		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
 	}
@@ -104,7 +106,7 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 		}
 		return nil, err
 	}
-	err = errors.Join(initialize(s), s.resetSnapshotDirectory())
+	err = s.prepareDatabase(initialize)
 	// The rows of a failed store are incomplete, so its failure overrides any verdict on them.
 	if err = cmp.Or(s.failure.get(), err); err != nil {
 		return nil, errors.Join(err, s.database.Close())
@@ -115,28 +117,40 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	return s, nil
 }
 
-// checkDatabaseFiles returns ErrCorrupt for damage that pebble.Open accepts. The store would then lack
-// rows below its applied indexes, which Raft cannot detect. See journal/store-recovery.md.
-func checkDatabaseFiles(fs vfs.FS, directory string) error {
-	description, err := pebble.Peek(directory, fs)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil // pebble.Open creates the directory.
+// checkLedger opens the database read-only. A writable one would delete the tables that an older MANIFEST
+// lacks, and its flush panics if files from before and after a rollback share sequence numbers.
+func (s *Store) checkLedger() error {
+	directory := s.joinPath(databaseDirectory)
+	if _, err := s.fs.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	options := s.options.Clone()
+	options.ReadOnly = true
+	options.DisableTableStats = true
+	database, err := pebble.Open(directory, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return s.Err()
 	}
 	if err != nil {
 		return err
 	}
-	lock, err := pebble.LockDirectory(directory, fs)
+	_, err = new(ledger).load(database)
+	return errors.Join(err, database.Close(), s.Err())
+}
+
+func (s *Store) prepareDatabase(initialize func(*Store) error) error {
+	hasIngestion, err := s.ledger.load(s.database)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	var manifest manifestSummary
-	if description.Exists {
-		if manifest, err = readManifest(fs, description.ManifestFilename); err != nil {
-			return err
-		}
+	if err := errors.Join(initialize(s), s.resetSnapshotDirectory()); err != nil || hasIngestion {
+		return err
 	}
-	return checkSyncMarkers(fs, directory, manifest)
+	// Only the MANIFEST records an ingestion, so this empty one stands for the tables that predate the ledger.
+	// Its flush also retires the first WAL of a new database, which has an older format.
+	ingestion := s.NewIngestion(0)
+	defer ingestion.Discard()
+	return ingestion.Commit()
 }
 
 // isDamage reports whether an error of pebble.Open shows a damaged or missing file. It lists the
@@ -195,11 +209,22 @@ func (s *Store) HasQuarantine() bool { return s.hasQuarantine }
 // IsSpaceLow reports that only the reserve of the store's drive is free.
 func (s *Store) IsSpaceLow() bool { return s.isSpaceLow.Load() }
 
-// Commit calls commitBatch once writes are not stalled. An error has failed the store.
-func (s *Store) Commit(commitBatch func(*pebble.WriteOptions) error, options *pebble.WriteOptions) error {
+// Commit applies batch, which the caller still must close. An error has failed the store.
+func (s *Store) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error {
 	s.writeStall.wait(s.failure)
-	if err := commitBatch(options); err != nil {
-		s.failure.set(fmt.Errorf("commit batch: %w", err))
+	streamIndex, operand := s.ledger.beginCommit()
+	err := batch.Merge([]byte(batchLedgerKey), operand, nil)
+	if err == nil {
+		err = batch.Commit(options)
+	}
+	return s.endCommit(streamIndex, err)
+}
+
+func (s *Store) endCommit(streamIndex int, err error) error {
+	if err != nil {
+		s.failure.set(fmt.Errorf("commit: %w", err))
+	} else {
+		s.ledger.endCommit(streamIndex)
 	}
 	return s.failure.get()
 }
@@ -207,17 +232,6 @@ func (s *Store) Commit(commitBatch func(*pebble.WriteOptions) error, options *pe
 // Sync makes all committed batches durable.
 func (s *Store) Sync() error {
 	return errors.Join(s.database.LogData(nil, pebble.Sync), s.failure.get())
-}
-
-// ingest durably adds the table files at paths. An ingestion bypasses the WAL, so the flush keeps it from
-// outliving earlier batches, such as the deletion of an overlapping replica. Without it, Pebble would
-// also block all commits while it flushes the rows that the tables overlap.
-func (s *Store) ingest(paths []string) error {
-	s.writeStall.wait(s.failure)
-	if err := errors.Join(s.database.Flush(), s.failure.get()); err != nil {
-		return err
-	}
-	return errors.Join(s.database.Ingest(context.Background(), paths), s.failure.get())
 }
 
 // Close closes the database. A corrupt one is moved aside, so that the next open starts empty.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -30,7 +29,7 @@ func newStoreImage(t *testing.T) *storeImage {
 		opened, err := image.open(image.disk) // Flushes and deletes the previous WAL.
 		image.requireNoError(err)
 		image.storeID = opened.id
-		image.requireNoError(opened.database.Set([]byte(key), nil, pebble.Sync), opened.Close())
+		image.requireNoError(opened.setRow([]byte(key), nil), opened.Close())
 	}
 	return image
 }
@@ -53,7 +52,7 @@ func (i *storeImage) readFile(part string) (path string, contents []byte) {
 	names, err := i.disk.List("/store/database")
 	i.requireNoError(err)
 	path = "/store/database/" + slices.Max(slices.DeleteFunc(names, func(name string) bool {
-		return !strings.Contains(name, part) || strings.HasPrefix(name, markerPrefix) || strings.HasPrefix(name, syncMarkerPrefix)
+		return !strings.Contains(name, part) || strings.HasPrefix(name, markerPrefix)
 	}))
 	file, err := i.disk.Open(path)
 	i.requireNoError(err)
@@ -78,9 +77,7 @@ func (i *storeImage) readKeys(disk vfs.FS) (storeID uint64, keys []string, err e
 	if err != nil {
 		return 0, nil, err
 	}
-	for opened.failure.get() == nil && !opened.database.Metrics().Table.InitialStatsCollectionComplete {
-		runtime.Gosched()
-	}
+	opened.waitForTableStatistics()
 	err = scanKeys(opened.Store, []byte("a"), func(key []byte) error {
 		keys = append(keys, string(key))
 		return nil
@@ -124,20 +121,8 @@ func encodeRecords(t *testing.T, sizes ...int) []byte {
 	return encoded.Bytes()
 }
 
-func TestDamagedChunkIsFoundAfterEveryBlockPadding(t *testing.T) {
-	for paddingSize := range 2 * chunkHeaderSize {
-		manifest := encodeRecords(t, manifestBlockSize-chunkHeaderSize-paddingSize, 2*manifestBlockSize, 100)
-		if offset, found := findDamagedChunk(manifest); found {
-			t.Errorf("padding of %d bytes: found damage at offset %d of an intact MANIFEST", paddingSize, offset)
-		}
-		manifest[len(manifest)-1] ^= 2
-		if offset, found := findDamagedChunk(manifest); !found || offset != len(manifest)-100-chunkHeaderSize {
-			t.Errorf("padding of %d bytes: found %t at offset %d, expected the last chunk", paddingSize, found, offset)
-		}
-	}
-}
-
 func TestStoreSurvivesInterruptedAppendToManifest(t *testing.T) {
+	const sectorSize = 512 // The smallest unit that a power loss can leave unwritten.
 	image := newStoreImage(t)
 	path, contents := image.readFile("MANIFEST-")
 	complete := append(slices.Clone(contents), encodeRecords(t, 3*sectorSize)...)

@@ -115,14 +115,6 @@ func (b *Batch) closeIterator() {
 	}
 }
 
-// commit applies the batch and releases it.
-func (b *Batch) commit(options *pebble.WriteOptions) error {
-	if b.writeError == nil {
-		b.writeError = b.writes.Commit(options)
-	}
-	return errors.Join(b.writeError, b.writes.Close())
-}
-
 // setMessage writes the encoding of message straight into the batch.
 func (b *Batch) setMessage(key []byte, message sizedMessage) {
 	operation := b.writes.SetDeferred(len(key), message.SizeVT())

@@ -27,7 +27,7 @@ func TestLookupsUseFiltersOnlyIfTheyFitInTheCache(t *testing.T) {
 			for i := range rowCount {
 				rows.Set(makeKey(2*i), nil)
 			}
-			if err := errors.Join(rows.commit(pebble.NoSync), database.Compact(t.Context(), makeKey(0), makeKey(2*rowCount), false)); err != nil {
+			if err := errors.Join(rows.writes.Commit(pebble.NoSync), database.Compact(t.Context(), makeKey(0), makeKey(2*rowCount), false)); err != nil {
 				t.Fatal(err)
 			}
 			budget, readBytes := &filterBudget{cacheBytes: test.cacheBytes}, uint64(0)

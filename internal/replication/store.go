@@ -72,7 +72,7 @@ func (s *store) loadIdentity() error {
 // writeIdentity requires an empty database. If the marker of the MANIFEST is lost, Pebble creates a
 // new database and replays the old WAL into it.
 func (s *store) writeIdentity(key []byte, identity *pb.StoreIdentity) error {
-	err := scanSpan(s.newIterator, Span{}, func(rowKey, _ []byte) error {
+	err := scanSpan(s.newIterator, Span{Start: []byte{pebblestore.MinKeyByte}}, func(rowKey, _ []byte) error {
 		return fmt.Errorf("%w: it has key %x but no identity", ErrCorrupt, rowKey)
 	})
 	if err != nil {
@@ -80,10 +80,7 @@ func (s *store) writeIdentity(key []byte, identity *pb.StoreIdentity) error {
 	}
 	batch := newBatch(s.database, nil)
 	batch.setMessage(key, identity)
-	if err := s.commit(batch, pebble.Sync); err != nil {
-		return err
-	}
-	return s.database.Flush() // The first WAL predates the format upgrade; the flush retires it.
+	return s.commit(batch, pebble.Sync)
 }
 
 func (s *store) readMessage(key []byte, message interface{ UnmarshalVT([]byte) error }) error {
@@ -100,7 +97,12 @@ func (s *store) newIterator(span Span) (*pebble.Iterator, error) {
 
 // commit applies and releases batch. An error has failed the store.
 func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
-	return s.Commit(batch.commit, options)
+	defer batch.writes.Close()
+	if batch.writeError != nil {
+		s.Fail(fmt.Errorf("build batch: %w", batch.writeError))
+		return s.Err()
+	}
+	return s.Commit(batch.writes, options)
 }
 
 // newRandomID returns a nonzero ID that no other process, earlier or later, is expected to draw.

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -56,14 +55,16 @@ func writeRow(opened *testStore, index int, method writeMethod) error {
 	if err := errors.Join(batch.Set(key, nil, nil), batch.Set(sharedKey, slices.Repeat([]byte{1}, valueSize), nil)); err != nil {
 		return err
 	}
-	return opened.Commit(batch.Commit, &pebble.WriteOptions{Sync: method != writeUnsynced})
+	return opened.Commit(batch, &pebble.WriteOptions{Sync: method != writeUnsynced})
 }
+
+var errMissingRow = errors.New("a row is missing")
 
 // countRows fails if a row is missing before the last one.
 func countRows(opened *testStore) (rowCount int, err error) {
 	err = scanKeys(opened.Store, makeRowKey(0), func(key []byte) error {
 		if expected := makeRowKey(rowCount); !slices.Equal(key, expected) {
-			return fmt.Errorf("found row %s, expected %s", key, expected)
+			return fmt.Errorf("%w: found row %s, expected %s", errMissingRow, key, expected)
 		}
 		rowCount++
 		return nil
@@ -333,24 +334,4 @@ func TestLossOfNewestWALLeavesNoMissingRowBeforeIngestion(t *testing.T) {
 	image.requireNoError(writeRow(opened, 0, writeSynced), writeRow(opened, 1, ingestDirectly), opened.Close())
 	newestWAL, _ := image.readFile(".log")
 	image.requireNoMissingRow("emptied", image.cloneWithFile(newestWAL, nil))
-}
-
-// A release without sync markers ignores them, and can leave those of files that it has deleted.
-func TestStoreIgnoresAndRemovesMarkersOfObsoleteFiles(t *testing.T) {
-	image := newStoreImage(t)
-	for _, fileName := range []string{"MANIFEST-000001", "MANIFEST-999999", "000002.log"} {
-		image.disk = image.cloneWithFile(path.Join(testDatabasePath, makeSyncMarkerName(fileName, 1<<20)), nil).(*vfs.MemFS)
-		image.requireNoError(syncDirectory(image.disk, testDatabasePath))
-	}
-	opened, err := image.open(image.disk)
-	image.requireNoError(err)
-	for index := range 100 {
-		image.requireNoError(writeRow(opened, index, writeSynced), opened.database.Flush())
-	}
-	image.requireNoError(opened.Close())
-	markers := image.listFiles(syncMarkerPrefix + "*")
-	hasStaleMarker := slices.ContainsFunc(markers, func(name string) bool { return strings.HasSuffix(name, fmt.Sprint(".", 1<<20)) })
-	if opened.id != image.storeID || hasStaleMarker || len(markers) > len(image.listFiles("*.log"))+len(image.listFiles("MANIFEST-*")) {
-		t.Errorf("store %x has markers %q, expected store %x with at most one for each file", opened.id, markers, image.storeID)
-	}
 }
