@@ -53,7 +53,7 @@ func printRanges(output io.Writer, ranges []adminapi.Range) {
 	rows := newTable(output, "RANGE", "CELL", "LEADER", "SIZE", "OFFERED/S", "WRITES/S", "READS/S", "FIRST KEY", "CANNOT SPLIT")
 	for _, entry := range ranges {
 		rows.addRow(entry.ID, entry.Cell, cmp.Or(entry.Leader, "-"), formatBytes(entry.SizeBytes), int(entry.OfferedWritesPerSecond),
-			int(entry.AdmittedWritesPerSecond), int(entry.ReadsPerSecond), formatBoundary(&entry.Start), entry.SplitObstacle)
+			int(entry.AdmittedWritesPerSecond), int(entry.ReadsPerSecond), formatBoundary(&entry.Start), entry.SplitBlockedReason)
 	}
 	rows.flush()
 }

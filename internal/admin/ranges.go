@@ -60,7 +60,7 @@ func describeRange(m *cluster.Map, status *indexpb.RangeStatus) adminapi.Range {
 		Cell: status.CellId, Leader: m.Nodes[route.GetLeaderNodeId()].GetName(), Replicas: health.ListNodeNames(m, route.GetNodeIds()),
 		SizeBytes: status.SizeBytes, OfferedWritesPerSecond: status.OfferedWritesPerSecond,
 		AdmittedWritesPerSecond: status.AdmittedWritesPerSecond, ReadsPerSecond: status.ReadsPerSecond,
-		SplitObstacle: status.SplitObstacle, Splits: []adminapi.Split{}, State: adminapi.RangeServing,
+		SplitBlockedReason: status.SplitObstacle, Splits: []adminapi.Split{}, State: adminapi.RangeServing,
 	}
 	if len(route.GetEndKey()) > 0 {
 		described.End = new(health.DescribeBoundary(m, route.EndKey))

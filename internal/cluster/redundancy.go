@@ -21,8 +21,8 @@ func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
 }
 
-// FindDarkSites reports, for each site, whether more than half of its nodes are down.
-func (m *Map) FindDarkSites() [SiteCount]bool {
+// FindUnavailableSites reports, for each site, whether more than half of its nodes are down.
+func (m *Map) FindUnavailableSites() [SiteCount]bool {
 	var downExcess [SiteCount]int
 	for _, node := range m.Nodes {
 		switch {

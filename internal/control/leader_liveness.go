@@ -131,7 +131,7 @@ func (l *liveness) findMinimumEpoch(limit uint64, lease time.Duration) uint64 {
 
 // observe returns the observation of m, without summaries and wall time.
 func (l *liveness) observe(m *cluster.Map) *schedule.Observation {
-	darkSites := m.FindDarkSites()
+	unavailableSites := m.FindUnavailableSites()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
@@ -139,8 +139,8 @@ func (l *liveness) observe(m *cluster.Map) *schedule.Observation {
 	observation := &schedule.Observation{
 		Map: m, Nodes: make(map[uint32]schedule.NodeObservation, len(m.Nodes)), TermDuration: now.Sub(l.termStart),
 	}
-	for site, isDark := range darkSites {
-		if isDark {
+	for site, isUnavailable := range unavailableSites {
+		if isUnavailable {
 			l.lastDark[site] = now
 		}
 		observation.SinceDark[site] = now.Sub(l.lastDark[site])

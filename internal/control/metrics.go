@@ -59,9 +59,9 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 			}
 		}
 	}
-	for site, isDark := range m.FindDarkSites() {
+	for site, isUnavailable := range m.FindUnavailableSites() {
 		name, darkValue := m.Header.Sites[site].Name, 0.0
-		if isDark {
+		if isUnavailable {
 			darkValue = 1
 		}
 		s.nodesDown.WithLabelValues(name).Set(downCounts[site])

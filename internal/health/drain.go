@@ -59,7 +59,7 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 	if response.SlotCount > 0 && s.Settings().MaxConcurrentMoves == 0 {
 		obstacles["max_concurrent_moves is 0"] = true
 	}
-	if darkSites := s.FindDarkSites(); slices.Contains(darkSites[:], true) {
+	if unavailableSites := s.FindUnavailableSites(); slices.Contains(unavailableSites[:], true) {
 		obstacles["a site is dark"] = true
 	}
 	if len(drained.Nodes) > 0 && len(s.IndexSurvey.FindUnservedSpans()) > 0 {

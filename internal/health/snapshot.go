@@ -99,7 +99,7 @@ func (s *Snapshot) findKnownUnavailableSites() [cluster.SiteCount]bool {
 	if s.Status == nil {
 		return [cluster.SiteCount]bool{}
 	}
-	return s.FindDarkSites()
+	return s.FindUnavailableSites()
 }
 
 // listControlVoters returns the actual voters, or the desired ones if control did not answer.

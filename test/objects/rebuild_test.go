@@ -19,7 +19,7 @@ func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 		f.waitUntilCollected()
 		f.Kill(f.ListSite(darkSite)...)
 		f.WaitUntil(func() error {
-			if !f.Node(0).Control.Map().FindDarkSites()[darkSite] {
+			if !f.Node(0).Control.Map().FindUnavailableSites()[darkSite] {
 				return errors.New("the site is not dark")
 			}
 			return nil

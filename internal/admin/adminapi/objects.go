@@ -31,9 +31,9 @@ type Range struct {
 	OfferedWritesPerSecond  float64   `json:"offered_writes_per_second"`
 	AdmittedWritesPerSecond float64   `json:"admitted_writes_per_second"`
 	ReadsPerSecond          float64   `json:"reads_per_second"`
-	// SplitObstacle is why a range that needs a split has not split.
-	SplitObstacle string  `json:"split_obstacle,omitempty"`
-	Splits        []Split `json:"splits"`
+	// SplitBlockedReason is why a range that needs a split has not split.
+	SplitBlockedReason string  `json:"split_obstacle,omitempty"`
+	Splits             []Split `json:"splits"`
 }
 
 // Boundary is a position in the index, which is ordered by bucket ID and then by key.

@@ -68,7 +68,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			loads[report.Id] = &driveLoad{slow: report.Slow, fill: 1 - float64(report.AvailableBytes)/float64(max(1, report.CapacityBytes))}
 		}
 	}
-	darkSites := o.Map.FindDarkSites()
+	unavailableSites := o.Map.FindUnavailableSites()
 	for _, group := range listByID(o.Map.Groups) {
 		summary := o.Summaries[group.Id]
 		candidate := &writableGroup{id: group.Id, slotBytes: float64(cluster.CountSlotBlocks(summary)*drive.BlockSize) * 100 / float64(getSizePercent(group))}
@@ -82,7 +82,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			allocator.openSlotCount += openExtentCount
 			candidate.drives = append(candidate.drives, load)
 			candidate.fill += load.fill / float64(len(group.DriveIds))
-			if (load.slow || !online.Contains(slot)) && !darkSites[erasure.SlotSite(slot)] {
+			if (load.slow || !online.Contains(slot)) && !unavailableSites[erasure.SlotSite(slot)] {
 				candidate.impairedSlots++
 			}
 		}

@@ -43,8 +43,8 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 			changed = append(changed, next)
 		}
 	}
-	darkSites := o.Map.FindDarkSites()
-	if len(changed) > 0 || slices.Contains(darkSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+	unavailableSites := o.Map.FindUnavailableSites()
+	if len(changed) > 0 || slices.Contains(unavailableSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
 	layout := BuildLayout(o.Map, o.Summaries, func(uint32) bool { return true }, random)

@@ -31,19 +31,19 @@ type activeRange struct {
 	isSplitting    atomic.Bool
 	isPresplitting atomic.Bool
 
-	mutex          sync.Mutex
-	tokens         float64
-	lastRefill     time.Time
-	writeDetector  splitpolicy.Detector
-	readDetector   splitpolicy.Detector
-	offeredCount   int // Since the last measurement.
-	admittedCount  int
-	readCount      int
-	lastKey        []byte
-	rates          rangeRates
-	obstacle       string    // Of the last split by size, or the error of the last split.
-	obstacleExpiry time.Time // Zero if obstacle does not expire.
-	requestCount   float64
+	mutex               sync.Mutex
+	tokens              float64
+	lastRefill          time.Time
+	writeDetector       splitpolicy.Detector
+	readDetector        splitpolicy.Detector
+	offeredCount        int // Since the last measurement.
+	admittedCount       int
+	readCount           int
+	lastKey             []byte
+	rates               rangeRates
+	splitBlockedReason  string    // Of the last split by size, or the error of the last split.
+	blockedReasonExpiry time.Time // Zero if splitBlockedReason does not expire.
+	requestCount        float64
 
 	// These belong to the maintenance goroutine.
 	cellID        uint32
@@ -155,33 +155,33 @@ func (r *activeRange) measureRates(elapsed time.Duration) rangeRates {
 }
 
 // describe returns the last measured rates, and the reason why the range cannot split.
-func (r *activeRange) describe() (rates rangeRates, obstacle string) {
+func (r *activeRange) describe() (rates rangeRates, splitBlockedReason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if obstacle := r.writeDetector.Obstacle(); obstacle != "" && r.rates.admitted > 0 {
-		return r.rates, obstacle
+	if splitBlockedReason := r.writeDetector.SplitBlockedReason(); splitBlockedReason != "" && r.rates.admitted > 0 {
+		return r.rates, splitBlockedReason
 	}
-	if obstacle := r.readDetector.Obstacle(); obstacle != "" && r.rates.reads > 0 {
-		return r.rates, obstacle
+	if splitBlockedReason := r.readDetector.SplitBlockedReason(); splitBlockedReason != "" && r.rates.reads > 0 {
+		return r.rates, splitBlockedReason
 	}
-	if !r.obstacleExpiry.IsZero() && time.Now().After(r.obstacleExpiry) {
+	if !r.blockedReasonExpiry.IsZero() && time.Now().After(r.blockedReasonExpiry) {
 		return r.rates, ""
 	}
-	return r.rates, r.obstacle
+	return r.rates, r.splitBlockedReason
 }
 
-func (r *activeRange) setObstacle(obstacle string) {
+func (r *activeRange) setSplitBlockedReason(splitBlockedReason string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.obstacle, r.obstacleExpiry = obstacle, time.Time{}
+	r.splitBlockedReason, r.blockedReasonExpiry = splitBlockedReason, time.Time{}
 }
 
-// setSplitError reports err as the obstacle for splitErrorRetention. No later split clears it if
+// setSplitError reports err as the splitBlockedReason for splitErrorRetention. No later split clears it if
 // the load that called for the split has ended.
 func (r *activeRange) setSplitError(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.obstacle, r.obstacleExpiry = err.Error(), time.Now().Add(splitErrorRetention)
+	r.splitBlockedReason, r.blockedReasonExpiry = err.Error(), time.Now().Add(splitErrorRetention)
 }
 
 // resetDetectors discards the samples from before a split.

@@ -50,20 +50,20 @@ func TestLowSpaceRefusesOnlyPutsWhoseOutcomeIsKnown(t *testing.T) {
 func TestErrorOfASplitThatIsNotRetriedExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, active := &Server{ctx: t.Context(), config: Config{Logger: slog.New(slog.DiscardHandler)}}, &activeRange{}
-		requireObstacleAfter := func(delay time.Duration, expected string) {
+		requireSplitBlockedReasonAfter := func(delay time.Duration, expected string) {
 			t.Helper()
 			time.Sleep(delay)
 			if _, actual := active.describe(); actual != expected {
-				t.Fatalf("obstacle is %q after %v, expected %q", actual, delay, expected)
+				t.Fatalf("splitBlockedReason is %q after %v, expected %q", actual, delay, expected)
 			}
 		}
 		for range 3 {
 			server.noteSplitError(active, errors.New("descriptor changed"))
-			requireObstacleAfter(2*sizeCheckTicks*tickInterval, "descriptor changed")
+			requireSplitBlockedReasonAfter(2*sizeCheckTicks*tickInterval, "descriptor changed")
 		}
-		requireObstacleAfter(splitErrorRetention, "")
-		active.setObstacle(obstacleIndivisibleSize)
-		requireObstacleAfter(2*splitErrorRetention, obstacleIndivisibleSize)
+		requireSplitBlockedReasonAfter(splitErrorRetention, "")
+		active.setSplitBlockedReason(blockedByIndivisibleSize)
+		requireSplitBlockedReasonAfter(2*splitErrorRetention, blockedByIndivisibleSize)
 	})
 }
 

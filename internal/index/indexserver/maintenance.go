@@ -95,7 +95,7 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 		if active.ledTickCount++; active.ledTickCount >= balanceTicks {
 			ranges = append(ranges, measuredRange{status.Descriptor, rates})
 		}
-		if _, obstacle := active.describe(); obstacle != "" {
+		if _, splitBlockedReason := active.describe(); splitBlockedReason != "" {
 			obstructedCount++
 		}
 

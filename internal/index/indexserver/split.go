@@ -18,7 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-const obstacleIndivisibleSize = "the range exceeds range_max_bytes, but has too few objects to divide"
+const blockedByIndivisibleSize = "the range exceeds range_max_bytes, but has too few objects to divide"
 
 var errSplitInProgress = fmt.Errorf("another split is in progress: %w", replication.ErrOverloaded)
 
@@ -103,7 +103,7 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 	}
 	s.config.FaultHook.Reach(PointSplitAfterCommit)
 	active.resetDetectors()
-	active.setObstacle("")
+	active.setSplitBlockedReason("")
 	s.metrics.splits.WithLabelValues(request.reason.String()).Inc()
 	s.config.Logger.Info("index range split", "range", descriptor.GroupId, "reason", request.reason.String(), "range_count", len(children)+1,
 		"offered_writes_per_second", int(request.rates.offered), "reads_per_second", int(request.rates.reads), "first_key", indexkey.Format(keys[0]))
@@ -148,7 +148,7 @@ func (s *Server) splitBySize(ctx context.Context, active *activeRange, descripto
 		return err
 	}
 	if len(keys) == 0 {
-		active.setObstacle(obstacleIndivisibleSize)
+		active.setSplitBlockedReason(blockedByIndivisibleSize)
 		return nil
 	}
 	rates, _ := active.describe()

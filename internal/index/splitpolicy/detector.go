@@ -40,14 +40,14 @@ const (
 	driftWindowCount  = 10
 	maxStableDistance = 0.25
 	indivisibleShare  = 0.9
-	// obstacleRetention keeps an obstacle through the short lulls of a bursty load.
-	obstacleRetention = 3 * time.Second
+	// blockedReasonRetention keeps a splitBlockedReason through the short lulls of a bursty load.
+	blockedReasonRetention = 3 * time.Second
 )
 
 // Reasons for which a hot range does not split.
 const (
-	ObstacleMonotonicKeys = "keys are strictly increasing or decreasing, so one child would take all of the load"
-	ObstacleSingleKey     = "one key takes nearly all of the load"
+	BlockedByMonotonicKeys = "keys are strictly increasing or decreasing, so one child would take all of the load"
+	BlockedBySingleKey     = "one key takes nearly all of the load"
 )
 
 // Plan is a split by load.
@@ -71,19 +71,19 @@ type Detector struct {
 	keyCount    int
 	reservoir   [][]byte
 
-	hotWindowCount int
-	lastHotTime    time.Time
-	lastCount      int // The operations and the duration of the last hot window.
-	lastDuration   time.Duration
-	hotDuration    time.Duration
-	pool           sample // Of the latest hot windows that have the same distribution.
-	previous       sample // Of the last hot window.
-	baseline       sample // Of the first hot window since the last verdict on drift.
-	obstacle       string
+	hotWindowCount     int
+	lastHotTime        time.Time
+	lastCount          int // The operations and the duration of the last hot window.
+	lastDuration       time.Duration
+	hotDuration        time.Duration
+	pool               sample // Of the latest hot windows that have the same distribution.
+	previous           sample // Of the last hot window.
+	baseline           sample // Of the first hot window since the last verdict on drift.
+	splitBlockedReason string
 }
 
-// Obstacle returns the reason why the range stays hot, or an empty string.
-func (d *Detector) Obstacle() string { return d.obstacle }
+// SplitBlockedReason returns the reason why the range stays hot, or an empty string.
+func (d *Detector) SplitBlockedReason() string { return d.splitBlockedReason }
 
 // RecordKey counts an operation that is offered for the first time. It copies key.
 func (d *Detector) RecordKey(key []byte) {
@@ -106,10 +106,10 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	}
 	rate := float64(d.keyCount) / elapsed.Seconds()
 	if rate <= hotUtilization*capacity {
-		if now.Sub(d.lastHotTime) > obstacleRetention {
-			d.obstacle = ""
+		if now.Sub(d.lastHotTime) > blockedReasonRetention {
+			d.splitBlockedReason = ""
 		}
-		*d = Detector{windowStart: now, reservoir: d.reservoir[:0], obstacle: d.obstacle, lastHotTime: d.lastHotTime}
+		*d = Detector{windowStart: now, reservoir: d.reservoir[:0], splitBlockedReason: d.splitBlockedReason, lastHotTime: d.lastHotTime}
 		return nil
 	}
 	// One window can hold a burst too few or too many, so a plan uses the last two.
@@ -145,14 +145,14 @@ func (d *Detector) addHotWindow(current sample) (isStable bool) {
 		return false
 	}
 	if current.measureMedianShare() >= indivisibleShare {
-		d.obstacle = ObstacleSingleKey
+		d.splitBlockedReason = BlockedBySingleKey
 		return false
 	}
 	// Two samples of one distribution are closer than this with probability 0.99.
 	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(previous)))
 	// Delays reorder increasing keys, so that adjacent windows can look alike by chance. Once keys
 	// are known to increase, only judgeDrift can allow a split.
-	if d.obstacle == ObstacleMonotonicKeys || current.measureDistance(previous) > max(maxStableDistance, min(samplingError, 0.5)) {
+	if d.splitBlockedReason == BlockedByMonotonicKeys || current.measureDistance(previous) > max(maxStableDistance, min(samplingError, 0.5)) {
 		return false
 	}
 	d.pool = slices.Concat(pool, current)
@@ -169,7 +169,7 @@ func (d *Detector) judgeDrift(current sample) bool {
 	baseline := d.baseline
 	d.baseline = current
 	if current.measureShareOutside(baseline) >= indivisibleShare {
-		d.obstacle = ObstacleMonotonicKeys
+		d.splitBlockedReason = BlockedByMonotonicKeys
 		return false
 	}
 	return true

@@ -88,16 +88,16 @@ func TestIndivisibleLoadDoesNotSplit(t *testing.T) {
 		nextKey  keySource
 		expected string
 	}{
-		"increasing": {func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", elapsed) }, ObstacleMonotonicKeys},
-		"decreasing": {func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", time.Hour-elapsed) }, ObstacleMonotonicKeys},
+		"increasing": {func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", elapsed) }, BlockedByMonotonicKeys},
+		"decreasing": {func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", time.Hour-elapsed) }, BlockedByMonotonicKeys},
 		"increasing, reordered by up to 200 ms": {func(elapsed time.Duration) []byte {
 			return fmt.Appendf(nil, "%020d", elapsed+time.Duration(random.Int64N(int64(200*time.Millisecond))))
-		}, ObstacleMonotonicKeys},
-		"one key": {func(time.Duration) []byte { return []byte("key") }, ObstacleSingleKey},
+		}, BlockedByMonotonicKeys},
+		"one key": {func(time.Duration) []byte { return []byte("key") }, BlockedBySingleKey},
 	} {
 		var detector Detector
-		if plan, elapsed := offerLoad(&detector, test.nextKey, 10_000, 5*time.Second); plan != nil || detector.Obstacle() != test.expected {
-			t.Errorf("%s: plan after %v is %v with obstacle %q, expected %q", name, elapsed, plan, detector.Obstacle(), test.expected)
+		if plan, elapsed := offerLoad(&detector, test.nextKey, 10_000, 5*time.Second); plan != nil || detector.SplitBlockedReason() != test.expected {
+			t.Errorf("%s: plan after %v is %v with splitBlockedReason %q, expected %q", name, elapsed, plan, detector.SplitBlockedReason(), test.expected)
 		}
 	}
 }
