@@ -35,7 +35,8 @@ func (s *Snapshot) CheckStop(targets Targets) []string {
 		stopped.State = clusterpb.Drive_FAILED
 		change.Drives = append(change.Drives, stopped)
 	}
-	reasons := s.withChange(&change).listAvailabilityRisks()
+	after := s.withChange(&change)
+	reasons := sortUnique(append(after.listAvailabilityRisks(), after.listAssignedVoterRisks(targets)...))
 	if len(reasons) > 0 && len(maintenanceNames) > 0 {
 		reasons = append(reasons, "nodes in maintenance count as stopped: "+strings.Join(maintenanceNames, ", "))
 	}
@@ -84,18 +85,43 @@ func (s *Snapshot) listAvailabilityRisks() []string {
 		}
 		for _, set := range surveyed.listServingSets() {
 			if liveCount := s.countLiveVoters(set); liveCount <= quorumSize {
-				reasons = append(reasons, fmt.Sprintf("%s would have %d live voters, expected at least %d", surveyed.formatSet(set), liveCount, quorumSize+1))
+				reasons = append(reasons, formatVoterShortage(surveyed.formatSet(set), liveCount))
 			}
 		}
 	}
 	if !slices.ContainsFunc(s.listSortedNodes(), isLiveGateway) {
 		reasons = append(reasons, "no gateway would run")
 	}
-	return sortUnique(reasons)
+	return reasons
+}
+
+// listAssignedVoterRisks checks the voter sets that the map assigns to the targets, because a group can
+// complete its move to such a set between the approval and the stop.
+func (s *Snapshot) listAssignedVoterRisks(targets Targets) []string {
+	nodeIDsByName := map[string][]uint32{"control": s.Header.ControlNodes}
+	for _, cell := range s.Cells {
+		nodeIDsByName[formatCell(cell.Id)] = cell.NodeIds
+	}
+	var reasons []string
+	for name, nodeIDs := range nodeIDsByName {
+		liveCount := len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !isInService(s.Nodes[nodeID]) }))
+		if liveCount <= quorumSize && slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return targets.Nodes[nodeID] != nil }) {
+			reasons = append(reasons, formatVoterShortage(name, liveCount))
+		}
+	}
+	return reasons
+}
+
+func formatVoterShortage(name string, liveCount int) string {
+	return fmt.Sprintf("%s would have %d live voters, expected at least %d", name, liveCount, quorumSize+1)
+}
+
+func isInService(node *clusterpb.Node) bool {
+	return !node.Down && node.State != clusterpb.Node_REMOVED
 }
 
 func isLiveGateway(node *clusterpb.Node) bool {
-	return node.Roles.GetGateway() && !node.Down && node.State != clusterpb.Node_REMOVED
+	return node.Roles.GetGateway() && isInService(node)
 }
 
 // findProvedSlots returns the online slots of group whose contents its summary describes. A slot

@@ -25,6 +25,9 @@ func TestCheckStop(t *testing.T) {
 			m.members[1].IsCaughtUp = false
 			m.members = append(m.members, &replicationpb.MemberReport{NodeId: 11, StoreId: 11, Role: replicationpb.Role_ROLE_INCOMING_VOTER, IsCaughtUp: true})
 		}, site, fiveVoters},
+		{"a cell to which ranges may move", func(m *model) {
+			m.Cells = map[uint32]*clusterpb.Cell{2: {Id: 2, NodeIds: []uint32{7, 8, 9, 10, 11, 12, 13, 14, 15}}}
+		}, []uint32{12, 13, 14, 15}, "index cell 2 would have 5 live voters"},
 		{"a lost range", func(m *model) { m.ranges = m.ranges[1:] }, []uint32{15}, "no serving leader"},
 		{"an earlier maintenance", func(m *model) { m.Nodes[2].MaintenanceUntilMs = m.Now.UnixMilli() + 1 }, site, "count as stopped: node2"},
 		{"an expired maintenance", func(m *model) { m.Nodes[2].MaintenanceUntilMs = m.Now.UnixMilli() }, site, ""},

@@ -30,10 +30,12 @@ func (s *Snapshot) listTiers() []tier {
 // formatSet returns the name under which findings and refusals aggregate set.
 func (t tier) formatSet(set replicaSet) string {
 	if t.name == "index" {
-		return fmt.Sprintf("index cell %d", set.cellID)
+		return formatCell(set.cellID)
 	}
 	return t.name
 }
+
+func formatCell(cellID uint32) string { return fmt.Sprint("index cell ", cellID) }
 
 // countVoters returns the number of voters whose index satisfies isSelected. A joint configuration
 // needs a quorum in both of its halves, so the lower count applies.

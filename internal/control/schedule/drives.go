@@ -90,7 +90,7 @@ func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.
 		isReported = isReported || isWorking(report) && report.Id == drive.Id
 	}
 	switch {
-	case drive.State == clusterpb.Drive_DRAINING && p.countSlots(drive.Id) == 0:
+	case drive.State == clusterpb.Drive_DRAINING && !p.mayHoldNeededShards(drive.Id):
 		p.setState(drive, clusterpb.Drive_REMOVED)
 	case isReported || areReportsPending || p.changed[drive.Id] != nil:
 	case drive.State != clusterpb.Drive_FAILED:
@@ -124,6 +124,19 @@ func (p *drivePlanner) setState(drive *clusterpb.Drive, state clusterpb.Drive_St
 	next := drive.CloneVT()
 	next.State = state
 	p.changed[drive.Id] = next
+}
+
+// mayHoldNeededShards reports whether the drive has a slot, or is the former drive of one that is not rebuilt.
+func (p *drivePlanner) mayHoldNeededShards(driveID uint64) bool {
+	if p.countSlots(driveID) > 0 {
+		return true
+	}
+	for _, group := range p.Map.Groups {
+		if slices.ContainsFunc(group.FormerDrives, func(former *clusterpb.FormerDrive) bool { return former.DriveId == driveID }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *drivePlanner) countSlots(driveID uint64) int {

@@ -235,6 +235,21 @@ func TestFormerDriveIsRecordedWhileAnExtentLacksItsSlot(t *testing.T) {
 	}
 }
 
+func TestDrainingFormerDriveIsKeptUntilItsSlotIsRebuilt(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.addNodes(1, 1, testDriveBytes)
+	drive := m.Map.Drives[m.Nodes[13].Heartbeat.Drives[0].Id]
+	drive.State = clusterpb.Drive_DRAINING
+	m.Map.Groups[1].FormerDrives = []*clusterpb.FormerDrive{{DriveId: drive.Id}}
+	if changed := PlanDrives(m.Observation); len(changed) != 0 {
+		t.Errorf("before the rebuild, the plan is %v", changed)
+	}
+	m.Map.Groups[1].FormerDrives = nil
+	if changed := PlanDrives(m.Observation); len(changed) != 1 || changed[0].State != clusterpb.Drive_REMOVED {
+		t.Errorf("after the rebuild, the plan is %v", changed)
+	}
+}
+
 // Drives that fail to mount after a restart still hold their shards.
 func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
