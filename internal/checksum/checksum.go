@@ -1,4 +1,4 @@
-// Package checksum implements the five S3 object checksum algorithms and the
+// Package checksum implements the S3 object checksum algorithms and the
 // two ways in which a multipart object's checksum derives from its parts.
 //
 // The numeric values of Algorithm and Type are stored in index records and
@@ -6,15 +6,19 @@
 package checksum
 
 import (
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"fmt"
 	"hash"
 	"hash/crc32"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 )
 
 // Algorithm identifies a checksum function.
@@ -28,11 +32,46 @@ const (
 	CRC64NVME Algorithm = 3
 	SHA1      Algorithm = 4
 	SHA256    Algorithm = 5
+	SHA512    Algorithm = 6
+	MD5       Algorithm = 7
+	XXHash64  Algorithm = 8
+	XXHash3   Algorithm = 9
+	XXHash128 Algorithm = 10
 )
 
+type definition struct {
+	name    string
+	size    int
+	newHash func() hash.Hash
+}
+
+var definitions = [...]definition{
+	None:      {"NONE", 0, func() hash.Hash { return nil }},
+	CRC32:     {"CRC32", crc32.Size, func() hash.Hash { return crc32.NewIEEE() }},
+	CRC32C:    {"CRC32C", crc32.Size, func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }},
+	CRC64NVME: {"CRC64NVME", crc64nvme.Size, func() hash.Hash { return crc64nvme.New() }},
+	SHA1:      {"SHA1", sha1.Size, sha1.New},
+	SHA256:    {"SHA256", sha256.Size, sha256.New},
+	SHA512:    {"SHA512", sha512.Size, sha512.New},
+	MD5:       {"MD5", md5.Size, md5.New},
+	XXHash64:  {"XXHASH64", 8, func() hash.Hash { return xxhash.New() }},
+	XXHash3:   {"XXHASH3", 8, func() hash.Hash { return xxh3.New() }},
+	XXHash128: {"XXHASH128", 16, func() hash.Hash { return xxh3.New128() }},
+}
+
+func (a Algorithm) getDefinition() definition {
+	if int(a) >= len(definitions) {
+		return definition{name: fmt.Sprintf("Algorithm(%d)", uint8(a)), newHash: definitions[None].newHash}
+	}
+	return definitions[a]
+}
+
 // Algorithms returns every algorithm except None.
-func Algorithms() [5]Algorithm {
-	return [5]Algorithm{CRC32, CRC32C, CRC64NVME, SHA1, SHA256}
+func Algorithms() (algorithms [len(definitions) - 1]Algorithm) {
+	for index := range algorithms {
+		algorithms[index] = Algorithm(index + 1)
+	}
+	return algorithms
 }
 
 // ParseAlgorithm returns the algorithm with the given S3 name, in any letter case.
@@ -46,56 +85,14 @@ func ParseAlgorithm(name string) (Algorithm, bool) {
 }
 
 // String returns the S3 name of the algorithm.
-func (a Algorithm) String() string {
-	switch a {
-	case None:
-		return "NONE"
-	case CRC32:
-		return "CRC32"
-	case CRC32C:
-		return "CRC32C"
-	case CRC64NVME:
-		return "CRC64NVME"
-	case SHA1:
-		return "SHA1"
-	case SHA256:
-		return "SHA256"
-	}
-	return fmt.Sprintf("Algorithm(%d)", uint8(a))
-}
+func (a Algorithm) String() string { return a.getDefinition().name }
 
 // New returns a hash whose Sum is the big-endian digest that S3 encodes in
 // base64. It returns nil for None.
-func (a Algorithm) New() hash.Hash {
-	switch a {
-	case CRC32:
-		return crc32.NewIEEE()
-	case CRC32C:
-		return crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	case CRC64NVME:
-		return crc64nvme.New()
-	case SHA1:
-		return sha1.New()
-	case SHA256:
-		return sha256.New()
-	}
-	return nil
-}
+func (a Algorithm) New() hash.Hash { return a.getDefinition().newHash() }
 
 // Size returns the digest length in bytes, or 0 for None.
-func (a Algorithm) Size() int {
-	switch a {
-	case CRC32, CRC32C:
-		return crc32.Size
-	case CRC64NVME:
-		return crc64nvme.Size
-	case SHA1:
-		return sha1.Size
-	case SHA256:
-		return sha256.Size
-	}
-	return 0
-}
+func (a Algorithm) Size() int { return a.getDefinition().size }
 
 // Supports reports whether a multipart object can have a checksum of this
 // algorithm and checksumType.
@@ -105,7 +102,7 @@ func (a Algorithm) Supports(checksumType Type) bool {
 		return checksumType == FullObject || checksumType == Composite
 	case CRC64NVME:
 		return checksumType == FullObject
-	case SHA1, SHA256:
+	case SHA1, SHA256, SHA512, MD5, XXHash64, XXHash3, XXHash128:
 		return checksumType == Composite
 	}
 	return false

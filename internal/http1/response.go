@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 )
@@ -25,6 +24,8 @@ type response struct {
 
 	hasStatus        bool
 	closesConnection bool
+	// isChunked is set if the handler chose Transfer-Encoding: chunked. Each Write is then sent at once.
+	isChunked bool
 	// remainingBytes is the part of the body that the handler has yet to write.
 	remainingBytes int64
 	storage        *buffer.Buffer
@@ -51,6 +52,7 @@ func (r *response) WriteHeader(status int) {
 	c := r.connection
 	r.hasStatus = true
 	r.closesConnection = c.request.Close || c.isClosing.Load() || !c.body.canDiscard()
+	r.isChunked = r.header["Transfer-Encoding"] != nil
 	lengths := r.header["Content-Length"]
 	allowsBody := status != http.StatusNoContent && status != http.StatusNotModified
 	if len(lengths) > 0 && allowsBody && c.request.Method != http.MethodHead {
@@ -64,7 +66,7 @@ func (r *response) WriteHeader(status int) {
 	head := strconv.AppendInt(append(r.storage.Bytes[:0], "HTTP/1.1 "...), int64(status), 10)
 	head = append(append(append(head, ' '), http.StatusText(status)...), "\r\n"...)
 	head = append(head, r.getDateLine()...)
-	if len(lengths) == 0 && allowsBody {
+	if len(lengths) == 0 && allowsBody && !r.isChunked {
 		head = append(head, "Content-Length: 0\r\n"...)
 	}
 	if r.closesConnection {
@@ -88,7 +90,7 @@ func appendSingleLine(output []byte, text string) []byte {
 }
 
 func (r *response) getDateLine() []byte {
-	if now := time.Now(); now.Unix() != r.dateSeconds {
+	if now := r.connection.options.Now(); now.Unix() != r.dateSeconds {
 		r.dateSeconds = now.Unix()
 		r.dateLine = append(now.UTC().AppendFormat(append(r.dateLine[:0], "Date: "...), http.TimeFormat), "\r\n"...)
 	}
@@ -101,6 +103,10 @@ func (r *response) Write(data []byte) (int, error) {
 	switch {
 	case r.err != nil:
 	case r.connection.request.Method == http.MethodHead:
+	case len(data) == 0:
+	case r.isChunked:
+		r.err = r.connection.stream.write(fmt.Appendf(r.pending, "%x\r\n%s\r\n", len(data), data), nil)
+		r.pending = r.pending[:0]
 	case int64(len(data)) > r.remainingBytes:
 		r.err = http.ErrContentLength
 	case len(data) < directWriteBytes && len(data) <= cap(r.pending)-len(r.pending):
@@ -122,6 +128,9 @@ func (r *response) finish() error {
 	r.WriteHeader(http.StatusOK)
 	if r.err == nil && r.remainingBytes != 0 {
 		r.err = fmt.Errorf("the handler left %d bytes of its Content-Length unwritten", r.remainingBytes)
+	}
+	if r.isChunked {
+		r.pending = append(r.pending, "0\r\n\r\n"...)
 	}
 	if r.err == nil {
 		r.err = r.connection.stream.write(r.pending, nil)

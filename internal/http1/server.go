@@ -3,8 +3,8 @@
 // limits slow clients by rate, and treats Expect as S3 clients require. journal/http-server.md
 // has the measurements.
 //
-// A handler must set Content-Length before it writes a body, and must not use the request, its
-// header or its body after it returns; strings taken from them stay valid. A request's context
+// A handler must set Content-Length, or Transfer-Encoding: chunked, before it writes a body. It must not use the
+// request, its header or its body after it returns; strings taken from them stay valid. A request's context
 // ends when the server closes, not when the client disconnects.
 //
 // Invariants:
@@ -32,13 +32,15 @@ const (
 	acceptRetryDelay       = 50 * time.Millisecond
 )
 
-// Options configures a Server. Every field except TLS is required.
+// Options configures a Server. Every field except TLS and Now is required.
 type Options struct {
 	Handler http.Handler
 	// WriteRefusal sends the response to a request that does not reach Handler.
 	WriteRefusal func(writer http.ResponseWriter, refusal *Refusal)
 	TLS          *tls.Config
 	Logger       *slog.Logger
+	// Now is the clock of the Date header. The default is time.Now.
+	Now func() time.Time
 
 	MaxConnections int
 	// MaxHeadBytes bounds the request line and the headers together.
@@ -84,6 +86,9 @@ type Server struct {
 
 // NewServer returns a server that does nothing until Serve is called.
 func NewServer(options Options) *Server {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	if options.TLS != nil {
 		options.TLS = options.TLS.Clone()
 		options.TLS.NextProtos = []string{"http/1.1"}

@@ -340,3 +340,16 @@ func FuzzRequestAgreesWithNetHTTP(f *testing.F) {
 		}, input)
 	})
 }
+
+func TestChunkedResponseSendsEachWrite(t *testing.T) {
+	socket := serveScript(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Transfer-Encoding", "chunked")
+		for _, text := range []string{"first", "", " second"} {
+			_, _ = io.WriteString(writer, text)
+		}
+	}, nextRequest+nextRequest)
+	const expected = "200 first second|200 first second"
+	if actual := summarizeResponses(&socket.output); actual != expected || socket.writeCount != 6 {
+		t.Errorf("responses %q in %d writes, expected %q in 6", actual, socket.writeCount, expected)
+	}
+}

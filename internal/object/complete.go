@@ -32,7 +32,7 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 	case !bytes.Equal(current.row.UploadId, parseUploadID(uploadID)) || current.ETag != computeCompletionETag(completion.Parts):
 		return Info{}, ErrNoSuchUpload
 	}
-	return current.Info, nil
+	return current.Info, completion.checkRow(current.row)
 }
 
 func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
@@ -71,7 +71,7 @@ func selectParts(stored []*indexpb.Part, listed []Part) ([]*indexpb.Part, error)
 			stored = stored[1:]
 		}
 		if len(stored) == 0 || int(stored[0].Number) != part.Number || formatETag(stored[0].Etag, 0) != part.ETag ||
-			(len(part.Checksum.Digest) > 0 && !bytes.Equal(part.Checksum.Digest, stored[0].Checksum)) {
+			!matchesChecksum(part.Checksum, stored[0].ChecksumAlgorithm, stored[0].Checksum) {
 			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, part.Number)
 		}
 		selected[i], stored = stored[0], stored[1:]
@@ -110,18 +110,30 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 	if row.Size > MaxObjectSize {
 		return nil, fmt.Errorf("%w: size %d, limit %d", ErrTooLarge, row.Size, int64(MaxObjectSize))
 	}
-	if completion.Size >= 0 && completion.Size != int64(row.Size) {
-		return nil, fmt.Errorf("%w: size %d, expected %d", ErrSizeMismatch, row.Size, completion.Size)
-	}
 	value, err := checksum.Combine(checksum.Algorithm(upload.ChecksumAlgorithm), checksum.Type(upload.ChecksumType), partChecksums)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidPart, err)
 	}
 	row.Checksum = value.Digest
-	if expected := completion.Checksum.Digest; len(expected) > 0 && !bytes.Equal(expected, value.Digest) {
-		return nil, fmt.Errorf("%w: checksum %x, expected %x", ErrBadChecksum, value.Digest, expected)
+	return row, completion.checkRow(row)
+}
+
+// checkRow compares the size and checksum that the client declared with those of the completed object.
+func (c *Completion) checkRow(row *indexpb.Object) error {
+	switch {
+	case c.Size >= 0 && c.Size != int64(row.Size):
+		return fmt.Errorf("%w: size %d, expected %d", ErrSizeMismatch, row.Size, c.Size)
+	case c.HasChecksumType && c.Checksum.Type != checksum.Type(row.ChecksumType):
+		return fmt.Errorf("%w: checksum type %s, expected %s", ErrBadChecksum, checksum.Type(row.ChecksumType), c.Checksum.Type)
+	case !matchesChecksum(c.Checksum, row.ChecksumAlgorithm, row.Checksum):
+		return fmt.Errorf("%w: checksum %x, expected %s %x", ErrBadChecksum, row.Checksum, c.Checksum.Algorithm, c.Checksum.Digest)
 	}
-	return row, nil
+	return nil
+}
+
+// matchesChecksum reports whether expected has no digest, or has this algorithm and digest.
+func matchesChecksum(expected checksum.Value, algorithm uint32, digest []byte) bool {
+	return len(expected.Digest) == 0 || uint32(expected.Algorithm) == algorithm && bytes.Equal(expected.Digest, digest)
 }
 
 // computeCompletionETag returns the ETag of an object with the listed parts, or "" if one is malformed.

@@ -21,6 +21,7 @@ func (s *Store) List(ctx context.Context, query ListQuery) (ListPage, error) {
 				page.Entries[i].Size = int64(entry.Size)
 				page.Entries[i].ETag = formatETag(entry.ETag[:], entry.PartCount)
 				page.Entries[i].Modified = time.UnixMilli(entry.ModifiedMs)
+				page.Entries[i].Checksum = decodeChecksum(entry.ChecksumAlgorithm, entry.ChecksumType, nil)
 			}
 		}
 		return err
@@ -39,6 +40,7 @@ func (s *Store) ListUploads(ctx context.Context, query ListQuery) (ListPage, err
 			if listed.Upload != nil {
 				entry.UploadID = hex.EncodeToString(listed.Upload.UploadId)
 				entry.Modified = time.UnixMilli(listed.Upload.InitiatedMs)
+				entry.Checksum = decodeChecksum(listed.Upload.ChecksumAlgorithm, listed.Upload.ChecksumType, nil)
 			}
 			page.Entries = append(page.Entries, entry)
 		}

@@ -120,6 +120,8 @@ type ListEntry struct {
 	UploadID       string
 	// Modified is the initiation time for an upload.
 	Modified time.Time
+	// Checksum has no digest.
+	Checksum checksum.Value
 }
 
 // ListPage holds entries in key order. The last entry is the cursor of the next page.
@@ -143,6 +145,8 @@ type Completion struct {
 	Conditions Conditions
 	// Checksum is the expected checksum of the object, if its digest is not empty.
 	Checksum checksum.Value
+	// HasChecksumType means that the upload must have the type of Checksum.
+	HasChecksumType bool
 	// Size is the expected object size, or -1.
 	Size int64
 }

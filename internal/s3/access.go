@@ -53,13 +53,30 @@ func (r *request) admit() error {
 		return err
 	}
 	r.moveQueryToHeaders()
-	if owner := r.getHeader("X-Amz-Expected-Bucket-Owner"); owner != "" && owner != r.accessKey.Owner {
-		return errAccessDenied.withMessage("The bucket's owner is not %.64q.", owner)
-	}
-	if err := validateVersionID(r.query.Get("versionId")); err != nil {
+	return r.checkRequest(r.http.Header)
+}
+
+// checkRequest validates the query and header of an authorized request, and sets r.conditions.
+func (r *request) checkRequest(header http.Header) error {
+	if err := r.checkParameters(); err != nil {
 		return err
 	}
-	return rejectUnsupportedHeaders(r.http.Header)
+	if err := r.checkHeaders(header); err != nil {
+		return err
+	}
+	r.conditions = parseConditions(header)
+	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionRead) {
+		return errConditionOutOfScope
+	}
+	return r.checkExpectedOwner(header.Get("X-Amz-Expected-Bucket-Owner"))
+}
+
+// checkExpectedOwner compares owner, unless it is empty, with the owner of every bucket that the request can reach.
+func (r *request) checkExpectedOwner(owner string) error {
+	if owner != "" && owner != r.accessKey.Owner {
+		return errAccessDenied.withMessage("The bucket's owner is not %.64q.", owner)
+	}
+	return nil
 }
 
 // checkAccess sets r.accessKey and r.bucket if verifySignature accepts the secret of the
@@ -130,50 +147,4 @@ func allowsAnyKey(accessKey *clusterpb.AccessKey, bucketName string, permissions
 func coversBucket(scope *clusterpb.Scope, bucketName string, permissions permission) bool {
 	return (scope.Bucket == "" || scope.Bucket == bucketName) &&
 		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0)
-}
-
-// moveQueryToHeaders turns the x-amz-* parameters of a verified query back into the headers
-// that a presigner moved there. Parameters of the signature have no meaning as headers.
-func (r *request) moveQueryToHeaders() {
-	for _, parameter := range r.query {
-		if !hasPrefixFold(parameter.Name, "x-amz-") {
-			continue
-		}
-		name := http.CanonicalHeaderKey(parameter.Name)
-		if _, exists := r.http.Header[name]; !exists && !isEmptyBodyChecksum(name, parameter.Value) {
-			r.http.Header[name] = []string{parameter.Value}
-		}
-	}
-}
-
-// rejectUnsupportedHeaders refuses headers whose feature a client would otherwise assume to be in effect.
-func rejectUnsupportedHeaders(header http.Header) error {
-	for name, values := range header {
-		feature, isAmzHeader := strings.CutPrefix(name, "X-Amz-")
-		if !isAmzHeader || values[0] == "" {
-			continue
-		}
-		value := values[0]
-		var isUnsupported bool
-		switch feature {
-		case "Acl":
-			// These grant nothing here. Every request requires a signature of the bucket's owner.
-			isUnsupported = value != "private" && value != "public-read" && !strings.HasPrefix(value, "bucket-owner-")
-		case "Storage-Class":
-			if value != storageClass {
-				return errInvalidStorageClass.withMessage("The storage class is %.64q; only %s is supported.", value, storageClass)
-			}
-		case "Bucket-Object-Lock-Enabled":
-			isUnsupported = !strings.EqualFold(value, "false")
-		case "Tagging", "Write-Offset-Bytes", "Rename-Source", "If-Match-Size", "If-Match-Last-Modified-Time", "If-Match-Initiated-Time":
-			isUnsupported = true
-		default:
-			isUnsupported = strings.HasPrefix(feature, "Server-Side-Encryption") || strings.HasPrefix(feature, "Copy-Source-Server-Side-") ||
-				strings.HasPrefix(feature, "Object-Lock-") || strings.HasPrefix(feature, "Grant-")
-		}
-		if isUnsupported {
-			return errNotImplemented.withMessage("The header %s is not supported with this value.", strings.ToLower(name))
-		}
-	}
-	return nil
 }

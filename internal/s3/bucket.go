@@ -72,7 +72,7 @@ func (r *request) validateBucketConfiguration(document []byte) error {
 	}
 	return visitXMLChildren(document, "CreateBucketConfiguration", func(name string, decode func(any) error) error {
 		if name != "LocationConstraint" {
-			return nil
+			return errNotImplemented.withMessage("The element %.64q of CreateBucketConfiguration is not supported.", name)
 		}
 		var location string
 		if err := decode(&location); err != nil {
@@ -110,7 +110,9 @@ func (r *request) deleteBucket() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
-	if err := r.store.DeleteBucket(r.ctx, r.bucket.Id); err != nil {
+	err := r.store.DeleteBucket(r.ctx, r.bucket.Id)
+	r.logDeletion("", err)
+	if err != nil {
 		return err
 	}
 	return r.writeEmpty(http.StatusNoContent)

@@ -30,6 +30,9 @@ func parseChecksumRequest(header http.Header, required checksum.Algorithm) (chec
 		case values[0] == "":
 			continue
 		case name == "X-Amz-Sdk-Checksum-Algorithm" || name == "X-Amz-Checksum-Algorithm":
+			if declaredName != "" && !strings.EqualFold(declaredName, values[0]) {
+				return result, errInvalidRequest.withMessage("The request names more than one checksum algorithm.")
+			}
 			declaredName = values[0]
 			continue
 		case name == "X-Amz-Trailer":
@@ -115,6 +118,13 @@ func (d *xmlDocument) addPartChecksum(value checksum.Value) {
 func (d *xmlDocument) addObjectChecksum(value checksum.Value, partCount int) {
 	if len(value.Digest) > 0 {
 		d.addText("Checksum"+value.Algorithm.String(), formatChecksum(value, partCount))
+		d.addText("ChecksumType", value.Type.String())
+	}
+}
+
+func (d *xmlDocument) addChecksumAlgorithm(value checksum.Value) {
+	if value.Algorithm != checksum.None {
+		d.addText("ChecksumAlgorithm", value.Algorithm.String())
 		d.addText("ChecksumType", value.Type.String())
 	}
 }

@@ -9,23 +9,27 @@ import (
 	"github.com/tristore/tristore/internal/object"
 )
 
-// readConditions are the preconditions of RFC 9110, section 13.1.
-type readConditions struct {
+// preconditions are the preconditions of RFC 9110, section 13.1.
+type preconditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
 }
 
-func (r *request) getReadConditions() readConditions {
-	return readConditions{r.getHeader("If-Match"), r.getHeader("If-None-Match"),
-		r.getHeader("If-Modified-Since"), r.getHeader("If-Unmodified-Since")}
+func parseConditions(header http.Header) preconditions {
+	return preconditions{header.Get("If-Match"), header.Get("If-None-Match"), header.Get("If-Modified-Since"), header.Get("If-Unmodified-Since")}
 }
 
-func (r *request) getCopySourceConditions() readConditions {
-	return readConditions{r.getHeader("X-Amz-Copy-Source-If-Match"), r.getHeader("X-Amz-Copy-Source-If-None-Match"),
+// revealsObject reports whether the outcome of a write depends on more than the object's existence.
+func (c preconditions) revealsObject() bool {
+	return c.ifMatch != "" && c.ifMatch != "*" || c.ifNoneMatch != "" && c.ifNoneMatch != "*" || c.ifUnmodifiedSince != ""
+}
+
+func (r *request) getCopySourceConditions() preconditions {
+	return preconditions{r.getHeader("X-Amz-Copy-Source-If-Match"), r.getHeader("X-Amz-Copy-Source-If-None-Match"),
 		r.getHeader("X-Amz-Copy-Source-If-Modified-Since"), r.getHeader("X-Amz-Copy-Source-If-Unmodified-Since")}
 }
 
 // evaluate returns 200, 304 or 412. An ETag condition takes precedence over its date counterpart.
-func (c readConditions) evaluate(info *object.Info) int {
+func (c preconditions) evaluate(info *object.Info) int {
 	if c.ifMatch != "" {
 		if !matchesETag(c.ifMatch, info.ETag) {
 			return http.StatusPreconditionFailed
@@ -71,30 +75,41 @@ func matchesIfRange(ifRange string, info *object.Info) bool {
 	return ifRange == "" || unquoteETag(ifRange) == info.ETag
 }
 
-// writeConditionally calls write with the conditions of If-Match and If-None-Match.
+// evaluateForWrite evaluates the preconditions on current, and returns the conditions under which
+// that result still holds at the commit.
+func (c preconditions) evaluateForWrite(current *object.Object) (object.Conditions, error) {
+	switch {
+	case c.evaluate(&current.Info) != http.StatusOK:
+		return object.Conditions{}, errPreconditionFailed
+	case c.ifUnmodifiedSince != "":
+		return object.Conditions{IfCurrent: current}, nil
+	}
+	return object.Conditions{IfMatch: current.ETag}, nil
+}
+
+// writeConditionally calls write with the request's preconditions.
 //
 // The index evaluates "absent" and one ETag atomically. Any other condition is evaluated on the
-// current version, and the write then requires that version's ETag, or its absence.
+// current version, and the write then requires that version, or its absence.
 func (r *request) writeConditionally(write func(object.Conditions) error) error {
-	ifMatch, ifNoneMatch := r.getHeader("If-Match"), r.getHeader("If-None-Match")
-	switch etag := unquoteETag(ifMatch); {
-	case ifMatch == "" && (ifNoneMatch == "" || ifNoneMatch == "*"):
-		return write(object.Conditions{IfAbsent: ifNoneMatch == "*"})
-	case ifNoneMatch == "" && etag != "" && !strings.Contains(etag, ","):
+	switch etag := unquoteETag(r.conditions.ifMatch); {
+	case r.conditions == preconditions{}:
+		return write(object.Conditions{})
+	case r.conditions == preconditions{ifNoneMatch: "*"}:
+		return write(object.Conditions{IfAbsent: true})
+	case r.conditions.ifNoneMatch == "" && etag != "" && !strings.Contains(etag, ","):
 		return write(object.Conditions{IfMatch: etag})
 	}
 	conditions := object.Conditions{IfAbsent: true}
 	current, err := r.store.Get(r.ctx, r.address())
-	switch {
-	case errors.Is(err, object.ErrNoSuchKey) && ifMatch == "":
-	case err != nil:
-		return err
-	case readConditions{ifMatch: ifMatch, ifNoneMatch: ifNoneMatch}.evaluate(&current.Info) != http.StatusOK:
-		return errPreconditionFailed
-	default:
-		conditions = object.Conditions{IfMatch: current.ETag}
+	if err == nil {
+		conditions, err = r.conditions.evaluateForWrite(current)
 	}
-	if err = write(conditions); errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNoSuchKey) {
+	if err != nil && (!errors.Is(err, object.ErrNoSuchKey) || r.conditions.ifMatch != "") {
+		return err
+	}
+	err = write(conditions)
+	if errors.Is(err, object.ErrPreconditionFailed) || errors.Is(err, object.ErrNoSuchKey) {
 		return errConditionalConflict
 	}
 	return err

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -12,41 +13,13 @@ import (
 	"github.com/tristore/tristore/internal/object"
 )
 
+// maxCopyAttempts bounds the repetitions of a copy whose source is replaced while it runs.
+const maxCopyAttempts = 3
+
 func (r *request) copyObject() error {
-	directive := cmp.Or(r.getHeader("X-Amz-Metadata-Directive"), "COPY")
-	if directive != "COPY" && directive != "REPLACE" {
-		return errInvalidArgument.withMessage("x-amz-metadata-directive is %.32q, expected COPY or REPLACE.", directive)
-	}
-	requested, err := parseChecksumRequest(r.http.Header, checksum.None)
-	if err != nil {
-		return err
-	}
-	source, sourceAddress, err := r.getCopySource()
-	if err != nil {
-		return err
-	}
-	metadata := source.Metadata
-	if directive == "REPLACE" {
-		if metadata, err = parseMetadata(r.http.Header); err != nil {
-			return err
-		}
-	}
-	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)
-	var info object.Info
-	switch keepsBytes := sourceAddress == r.address() && algorithm == source.Checksum.Algorithm; {
-	case keepsBytes && directive == "COPY":
-		return errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata or its checksum algorithm.")
-	case keepsBytes:
-		conditions := readConditions{ifMatch: r.getHeader("If-Match"), ifNoneMatch: r.getHeader("If-None-Match")}
-		if conditions.evaluate(&source.Info) != http.StatusOK {
-			return errPreconditionFailed
-		}
-		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata, object.Conditions{})
-	default:
-		err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
-			info, err = r.storeObject(content, metadata)
-			return err
-		})
+	info, err := r.attemptCopy()
+	for attemptCount := 1; attemptCount < maxCopyAttempts && errors.Is(err, object.ErrConflict); attemptCount++ {
+		info, err = r.attemptCopy()
 	}
 	if err != nil {
 		return err
@@ -56,6 +29,68 @@ func (r *request) copyObject() error {
 	document.addETag(info.ETag)
 	document.addObjectChecksum(info.Checksum, len(info.Parts))
 	return r.writeXML(http.StatusOK, document)
+}
+
+// attemptCopy copies the current version of the source. A copy onto the same key commits only if
+// that version is still current, and otherwise returns object.ErrConflict: it would undo a later write.
+func (r *request) attemptCopy() (info object.Info, err error) {
+	requested, err := parseChecksumRequest(r.http.Header, checksum.None)
+	if err != nil {
+		return info, err
+	}
+	source, sourceAddress, err := r.getCopySource()
+	if err != nil {
+		return info, err
+	}
+	metadata, err := r.selectCopyMetadata(source)
+	if err != nil {
+		return info, err
+	}
+	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)
+	if sourceAddress == r.address() {
+		return r.copyOntoSource(source, metadata, algorithm)
+	}
+	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
+		info, err = r.storeObject(content, metadata)
+		return err
+	})
+	return info, err
+}
+
+func (r *request) replacesMetadata() bool {
+	return strings.EqualFold(r.getHeader("X-Amz-Metadata-Directive"), "REPLACE")
+}
+
+func (r *request) selectCopyMetadata(source *object.Object) (object.Metadata, error) {
+	switch {
+	case r.replacesMetadata():
+		return parseMetadata(r.http.Header)
+	case r.getHeader("X-Amz-Website-Redirect-Location") != "":
+		return object.Metadata{}, errNotImplemented.withMessage("x-amz-website-redirect-location requires x-amz-metadata-directive: REPLACE.")
+	}
+	return source.Metadata, nil
+}
+
+func (r *request) copyOntoSource(source *object.Object, metadata object.Metadata, algorithm checksum.Algorithm) (info object.Info, err error) {
+	keepsBytes := algorithm == source.Checksum.Algorithm
+	if keepsBytes && !r.replacesMetadata() {
+		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata or its checksum algorithm.")
+	}
+	conditions, err := r.conditions.evaluateForWrite(source)
+	if err != nil {
+		return info, err
+	}
+	if keepsBytes {
+		return r.store.ReplaceMetadata(r.ctx, source, metadata, conditions)
+	}
+	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
+		info, err = r.store.Put(r.ctx, r.address(), content, metadata, object.Conditions{IfCurrent: source})
+		return err
+	})
+	if errors.Is(err, object.ErrPreconditionFailed) {
+		return info, object.ErrConflict
+	}
+	return info, err
 }
 
 func (r *request) copyPart() error {
@@ -88,6 +123,9 @@ func (r *request) copyPart() error {
 
 // getCopySource authorizes x-amz-copy-source, and returns that object if its conditions hold.
 func (r *request) getCopySource() (source *object.Object, address object.Address, err error) {
+	if r.http.ContentLength > 0 {
+		return nil, address, errInvalidRequest.withMessage("A request with x-amz-copy-source cannot have a body.")
+	}
 	bucketName, key, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
 	if err != nil {
 		return nil, address, err
@@ -102,6 +140,9 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	}
 	if !allowsPrefix(r.accessKey, bucketName, key, permissionRead) {
 		return nil, address, errOutOfScope
+	}
+	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
+		return nil, address, err
 	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
 		return nil, address, err
@@ -131,18 +172,27 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	}
 	reader := r.store.OpenRange(r.ctx, source, selected.offset, selected.length)
 	defer reader.Close()
-	body := &copyBody{Reader: reader, algorithm: algorithm, hash: algorithm.New()}
+	body := &copyBody{request: r, source: reader, algorithm: algorithm, hash: algorithm.New()}
 	if body.hash != nil {
-		body.Reader = io.TeeReader(reader, body.hash)
+		body.source = io.TeeReader(reader, body.hash)
 	}
 	return write(object.Content{Body: body, Size: selected.length})
 }
 
 // copyBody is an object.Body of bytes that were verified when they were read from storage.
 type copyBody struct {
-	io.Reader
+	request   *request
+	source    io.Reader
 	algorithm checksum.Algorithm
 	hash      hash.Hash
+}
+
+// Read implements io.Reader. It fails once the client has disconnected, which ends the copy.
+func (b *copyBody) Read(output []byte) (int, error) {
+	if err := b.request.sendKeepalive(); err != nil {
+		return 0, err
+	}
+	return b.source.Read(output)
 }
 
 // Finish implements object.Body.

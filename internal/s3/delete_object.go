@@ -12,22 +12,25 @@ import (
 
 func (r *request) deleteObject() error {
 	err := r.writeConditionally(func(conditions object.Conditions) error {
-		return r.store.Delete(r.ctx, r.address(), conditions)
+		return r.deleteKey(r.key, conditions)
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, object.ErrNoSuchKey) {
 		return err
 	}
 	return r.writeEmpty(http.StatusNoContent)
 }
 
+func (r *request) deleteKey(key string, conditions object.Conditions) error {
+	err := r.store.Delete(r.ctx, object.Address{BucketID: r.bucket.Id, Key: key}, conditions)
+	r.logDeletion(key, err)
+	return err
+}
+
 // deleteEntry is one Object element of DeleteObjects, and its outcome.
 type deleteEntry struct {
-	Key       string
-	VersionID string `xml:"VersionId"`
-	ETag      string
-	// Size and LastModifiedTime are conditions that are not supported.
-	Size, LastModifiedTime string
-	err                    error
+	key    string
+	fields xmlFields
+	err    error
 }
 
 func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, err error) {
@@ -40,8 +43,9 @@ func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, e
 		case len(entries) == maxDeleteKeys:
 			return errMalformedXML.withMessage("The request has more than %d objects.", maxDeleteKeys)
 		}
-		entries = append(entries, deleteEntry{})
-		return decode(&entries[len(entries)-1])
+		fields, err := decodeXMLFields(decode, "Key", "VersionId", "ETag", "Size", "LastModifiedTime")
+		entries = append(entries, deleteEntry{key: fields["Key"], fields: fields})
+		return err
 	})
 	if err == nil && len(entries) == 0 {
 		err = errMalformedXML.withMessage("The request has no Object element.")
@@ -69,6 +73,7 @@ func (r *request) deleteObjects() error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
+		r.deleteEntries = entries
 		document := newXMLDocument("DeleteResult", len(body))
 		for index := range entries {
 			if entry := &entries[index]; entry.err != nil || !isQuiet {
@@ -80,16 +85,21 @@ func (r *request) deleteObjects() error {
 }
 
 func (r *request) deleteEntry(entry *deleteEntry) error {
-	if err := cmp.Or(validateKey(entry.Key), validateVersionID(entry.VersionID)); err != nil {
+	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields["VersionId"])); err != nil {
 		return err
 	}
-	if entry.Size != "" || entry.LastModifiedTime != "" {
+	etag := unquoteETag(entry.fields["ETag"])
+	switch {
+	case entry.fields.has("Size") || entry.fields.has("LastModifiedTime"):
 		return errNotImplemented.withMessage("The conditions Size and LastModifiedTime are not supported.")
-	}
-	if !allowsPrefix(r.accessKey, r.bucketName, entry.Key, permissionWrite) {
+	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite):
 		return errOutOfScope
+	case preconditions{ifMatch: etag}.revealsObject() && !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionRead):
+		return errConditionOutOfScope
+	case etag == "" && entry.fields.has("ETag"):
+		return errPreconditionFailed
 	}
-	return r.store.Delete(r.ctx, object.Address{BucketID: r.bucket.Id, Key: entry.Key}, object.Conditions{IfMatch: unquoteETag(entry.ETag)})
+	return r.deleteKey(entry.key, object.Conditions{IfMatch: etag})
 }
 
 func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {
@@ -98,8 +108,8 @@ func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {
 		name = "Error"
 	}
 	d.open(name)
-	d.addText("Key", entry.Key)
-	d.addOptionalText("VersionId", entry.VersionID)
+	d.addText("Key", entry.key)
+	d.addOptionalText("VersionId", entry.fields["VersionId"])
 	if entry.err != nil {
 		response := translateError(entry.err)
 		d.addText("Code", response.code)

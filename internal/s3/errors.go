@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/http1"
@@ -29,6 +30,7 @@ func (e *apiError) withMessage(format string, arguments ...any) *apiError {
 var (
 	errAccessDenied           = &apiError{403, "AccessDenied", "Access denied."}
 	errOutOfScope             = &apiError{403, "AccessDenied", "No scope of the access key permits this request."}
+	errConditionOutOfScope    = &apiError{403, "AccessDenied", "A condition on an ETag or a date requires a scope that can read the key."}
 	errCORSForbidden          = &apiError{403, "AccessForbidden", "No CORS rule of the bucket permits this origin, method and set of headers."}
 	errMalformedAuthorization = &apiError{400, "AuthorizationHeaderMalformed", ""}
 	errMalformedPresignedURL  = &apiError{400, "AuthorizationQueryParametersError", ""}
@@ -61,6 +63,7 @@ var (
 	errFormFieldsTooLarge     = &apiError{400, "MaxPostPreDataLengthExceededError", ""}
 	errMetadataTooLarge       = &apiError{400, "MetadataTooLarge", ""}
 	errMethodNotAllowed       = &apiError{405, "MethodNotAllowed", "The method is not allowed on this resource."}
+	errMissingContentLength   = &apiError{411, "MissingContentLength", "The request requires Content-Length or Transfer-Encoding: chunked."}
 	errNoSuchBucket           = &apiError{404, "NoSuchBucket", "The bucket does not exist."}
 	errNoSuchCORS             = &apiError{404, "NoSuchCORSConfiguration", "The bucket has no CORS configuration."}
 	errNoSuchKey              = &apiError{404, "NoSuchKey", "The key does not exist."}
@@ -164,7 +167,8 @@ func translateRefusal(refusal *http1.Refusal) *apiError {
 	return response.withMessage("%s", refusal.Message)
 }
 
-func (r *request) writeError(response *apiError) {
+func (r *request) writeError(err error) {
+	response := translateError(err)
 	if response.status == http.StatusServiceUnavailable {
 		r.setHeader("Retry-After", "1")
 	}
@@ -173,6 +177,11 @@ func (r *request) writeError(response *apiError) {
 	document.addText("Message", response.message)
 	document.addOptionalText("BucketName", r.bucketName)
 	document.addOptionalText("Key", r.key)
+	if skew, isSkew := errors.AsType[*sigv4.ClockSkewError](err); isSkew {
+		document.addText("RequestTime", skew.RequestTime.Format(sigv4.TimeFormat))
+		document.addText("ServerTime", skew.ServerTime.Format(time.RFC3339))
+		document.addInteger("MaxAllowedSkewMilliseconds", sigv4.MaxClockSkew.Milliseconds())
+	}
 	document.addText("RequestId", r.id)
 	// A failure to send an error has no recipient; the HTTP server closes the connection.
 	_ = r.writeXML(response.status, document)

@@ -26,13 +26,11 @@ func (r *request) postObject() error {
 	if err != nil {
 		return err
 	}
-	header := make(http.Header, len(fields))
-	for name, value := range fields {
-		header.Set(name, value)
+	header, err := r.buildFormHeader(fields)
+	if err != nil {
+		return err
 	}
-	header.Set("X-Amz-Acl", fields["acl"])
-	header.Set("X-Amz-Tagging", fields["tagging"])
-	if err := rejectUnsupportedHeaders(header); err != nil {
+	if err := r.checkRequest(header); err != nil {
 		return err
 	}
 	metadata, err := parseMetadata(header)
@@ -54,6 +52,28 @@ func (r *request) postObject() error {
 		return err
 	}
 	return r.writeFormResponse(fields, &info)
+}
+
+// buildFormHeader returns the fields as the headers of an equivalent PUT. Of the request's own
+// headers, which no signature covers, only preconditions apply.
+func (r *request) buildFormHeader(fields map[string]string) (http.Header, error) {
+	header := make(http.Header, len(fields))
+	for name, value := range fields {
+		if name == "acl" || name == "tagging" {
+			name = "x-amz-" + name
+		}
+		header.Add(name, value)
+	}
+	r.moveQueryToHeaders()
+	for name, values := range r.http.Header {
+		switch {
+		case strings.HasPrefix(name, "If-") || name == "Content-Range":
+			header[name] = append(header[name], values...)
+		case !isNeutralHeader(name):
+			return nil, errInvalidArgument.withMessage("In a POST form, %.64s must be a field.", strings.ToLower(name))
+		}
+	}
+	return header, nil
 }
 
 // readForm returns the fields before the file, by lower-case name, and the unread file.

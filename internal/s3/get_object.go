@@ -71,7 +71,7 @@ func (r *request) getConditionally(get func(context.Context, object.Address) (*o
 	if current, err = get(r.ctx, r.address()); err != nil {
 		return nil, false, err
 	}
-	switch r.getReadConditions().evaluate(&current.Info) {
+	switch r.conditions.evaluate(&current.Info) {
 	case http.StatusPreconditionFailed:
 		return nil, false, errPreconditionFailed
 	case http.StatusNotModified:

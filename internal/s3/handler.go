@@ -61,16 +61,15 @@ func newHandler(options Options) *handler {
 
 // ServeHTTP implements http.Handler.
 func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	startTime := time.Now()
 	r := newRequest(h, writer, httpRequest)
 	h.metrics.activeRequests.Inc()
 	defer h.metrics.activeRequests.Dec()
 	err := r.execute()
-	isAborted := err != nil && r.status != 0
+	isAborted := err != nil && r.status != 0 && (!r.hasSentKeepalive() || errors.Is(err, errClientWrite))
 	if err != nil && !isAborted {
-		r.writeError(translateError(err))
+		r.writeError(err)
 	}
-	r.record(err, isAborted, time.Since(startTime))
+	r.record(err, isAborted, time.Since(r.startTime))
 	if isAborted {
 		panic(http.ErrAbortHandler)
 	}
@@ -139,7 +138,7 @@ func (r *request) checkWithFreshMap(check func() error) error {
 func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	r.metrics.observeRequest(r, isAborted, duration)
 	if r.recorder.IsActive() {
-		r.addTraceRecord(err, duration)
+		r.addTraceRecords(err, duration)
 	}
 	level := slog.LevelDebug
 	if r.status == http.StatusInternalServerError || isAborted && !errors.Is(err, errClientWrite) {
@@ -152,14 +151,41 @@ func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	}
 }
 
-func (r *request) addTraceRecord(err error, duration time.Duration) {
+// addTraceRecords traces the request, and DeleteObjects once for each of its keys.
+func (r *request) addTraceRecords(err error, duration time.Duration) {
+	if r.deleteEntries == nil {
+		r.recorder.Add(r.buildTraceRecord(r.key, err, duration))
+	}
+	for index := range r.deleteEntries {
+		entry := &r.deleteEntries[index]
+		record := r.buildTraceRecord(entry.key, entry.err, duration)
+		record.ReceivedBytes /= int64(len(r.deleteEntries))
+		record.SentBytes /= int64(len(r.deleteEntries))
+		r.recorder.Add(record)
+	}
+}
+
+func (r *request) buildTraceRecord(key string, err error, duration time.Duration) *tracepb.Record {
 	record := &tracepb.Record{
 		EndTimeNs: r.now().UnixNano(), DurationNs: int64(duration), RequestId: r.id, Operation: r.operation.name,
-		Bucket: r.bucketName, Key: r.key, AccessKeyId: r.authorization.AccessKeyID, Client: r.http.RemoteAddr,
+		Bucket: r.bucketName, Key: key, AccessKeyId: r.authorization.AccessKeyID, Client: r.http.RemoteAddr,
 		Status: uint32(r.status), ReceivedBytes: r.payload.readBytes, SentBytes: r.sentBytes,
 	}
 	if err != nil {
 		record.Error = err.Error()
 	}
-	r.recorder.Add(record)
+	return record
+}
+
+// logDeletion logs the deletion of key, or of the bucket if key is empty, unless err shows that it had no effect.
+func (r *request) logDeletion(key string, err error) {
+	outcome := "deleted"
+	if err != nil {
+		if translateError(err).status != http.StatusInternalServerError {
+			return
+		}
+		outcome = "unknown"
+	}
+	r.logger.Info("S3 deletion", "request_id", r.id, "operation", r.operation.name, "bucket", r.bucketName, "key", key,
+		"access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr, "outcome", outcome)
 }

@@ -28,6 +28,10 @@ const (
 	transferStallTimeout      = 30 * time.Second
 	minTransferBytesPerSecond = 2 << 10
 
+	// A copy that has run for keepaliveDelay sends white space every keepaliveInterval.
+	keepaliveDelay    = 5 * time.Second
+	keepaliveInterval = time.Second
+
 	// controlTimeout bounds a request's wait for the control group.
 	controlTimeout = 10 * time.Second
 )

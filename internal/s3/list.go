@@ -11,7 +11,7 @@ import (
 )
 
 // listEntryBytes estimates the size of a listing entry without its key.
-const listEntryBytes = 288
+const listEntryBytes = 384
 
 // listing is one page of any of the four key listings, and its response in progress.
 type listing struct {
@@ -25,9 +25,6 @@ type listing struct {
 func (r *request) startListing(root, limitParameter string, query object.ListQuery,
 	list func(context.Context, object.ListQuery) (object.ListPage, error)) (l listing, err error) {
 	encoding := r.query.Get("encoding-type")
-	if encoding != "" && encoding != "url" {
-		return l, errInvalidArgument.withMessage("encoding-type is %.32q, expected url.", encoding)
-	}
 	query.BucketID, query.Prefix, query.Delimiter = r.bucket.Id, r.query.Get("prefix"), r.query.Get("delimiter")
 	if query.Limit, err = parsePageLimit(limitParameter, r.query.Get(limitParameter)); err != nil {
 		return l, err
@@ -85,6 +82,7 @@ func (l *listing) addEntries(name string, addFields func(*object.ListEntry)) {
 func (l *listing) addObjectFields(entry *object.ListEntry, owner string) {
 	l.addTime("LastModified", entry.Modified)
 	l.addETag(entry.ETag)
+	l.addChecksumAlgorithm(entry.Checksum)
 	l.addInteger("Size", entry.Size)
 	l.bytes = append(l.bytes, "<StorageClass>"+storageClass+"</StorageClass>"...)
 	if owner != "" {
@@ -148,9 +146,6 @@ func (r *request) listObjectsV2() error {
 // listObjectVersions lists each object as the single version "null".
 func (r *request) listObjectVersions() error {
 	versionMarker := r.query.Get("version-id-marker")
-	if err := validateVersionID(versionMarker); err != nil {
-		return err
-	}
 	l, err := r.startObjectListing("ListVersionsResult", r.query.Get("key-marker"))
 	if err != nil {
 		return err
@@ -191,6 +186,7 @@ func (r *request) listUploads() error {
 	l.addEntries("Upload", func(entry *object.ListEntry) {
 		l.addText("UploadId", entry.UploadID)
 		l.addTime("Initiated", entry.Modified)
+		l.addChecksumAlgorithm(entry.Checksum)
 		l.addUploadOwnership(r.bucket.Owner)
 	})
 	return r.writeXML(http.StatusOK, l.xmlDocument)

@@ -3,7 +3,6 @@ package s3
 import (
 	"net/http"
 
-	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -30,10 +29,7 @@ func (r *request) listParts() error {
 	document := r.newUploadDocument("ListPartsResult", len(parts)*partElementBytes)
 	document.addText("UploadId", uploadID)
 	document.addUploadOwnership(r.bucket.Owner)
-	if upload.Checksum.Algorithm != checksum.None {
-		document.addText("ChecksumAlgorithm", upload.Checksum.Algorithm.String())
-		document.addText("ChecksumType", upload.Checksum.Type.String())
-	}
+	document.addChecksumAlgorithm(upload.Checksum)
 	document.addPartPage(page, parts, isTruncated)
 	return r.writeXML(http.StatusOK, document)
 }

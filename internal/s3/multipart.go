@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/object"
@@ -75,11 +76,7 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	expected, err := parseChecksumRequest(r.http.Header, algorithm)
-	if err != nil {
-		return err
-	}
-	content, err := r.openBody(expected)
+	content, err := r.openObjectBody(algorithm)
 	if err != nil {
 		return err
 	}
@@ -112,6 +109,7 @@ func (r *request) completeUpload() (err error) {
 	if err != nil {
 		return err
 	}
+	completion.Checksum.Type, completion.HasChecksumType = checksum.ParseType(r.getHeader("X-Amz-Checksum-Type"))
 	var info object.Info
 	err = r.readXML(maxXMLBytes, checksumRequest{}, func(body []byte) (err error) {
 		if completion.Parts, err = parseCompletedParts(body); err != nil {
@@ -136,29 +134,41 @@ func (r *request) completeUpload() (err error) {
 // buildURL returns the URL of path on the host of the request.
 func (r *request) buildURL(path string) string {
 	scheme := "http://"
-	if r.http.TLS != nil {
+	if r.http.TLS != nil || hasPrefixFold(r.getHeader("X-Forwarded-Proto"), "https") {
 		scheme = "https://"
 	}
 	return scheme + r.http.Host + string(sigv4.AppendEscapedPath(nil, path))
 }
 
-// completedPart is a Part element of CompleteMultipartUpload.
-type completedPart struct {
-	PartNumber                                                                     int
-	ETag                                                                           string
-	ChecksumCRC32, ChecksumCRC32C, ChecksumCRC64NVME, ChecksumSHA1, ChecksumSHA256 string
-}
-
-func (c *completedPart) convert() (object.Part, error) {
-	part := object.Part{Number: c.PartNumber, ETag: unquoteETag(c.ETag)}
-	if part.Number < 1 || part.Number > object.MaxPartCount {
-		return part, errInvalidPart.withMessage("PartNumber is %d, expected 1 to %d.", part.Number, object.MaxPartCount)
+// partFieldNames are the children of a Part element of CompleteMultipartUpload.
+var partFieldNames = func() []string {
+	names := []string{"PartNumber", "ETag"}
+	for _, algorithm := range checksum.Algorithms() {
+		names = append(names, "Checksum"+algorithm.String())
 	}
-	// The order is that of checksum.Algorithms.
-	for index, encoded := range [...]string{c.ChecksumCRC32, c.ChecksumCRC32C, c.ChecksumCRC64NVME, c.ChecksumSHA1, c.ChecksumSHA256} {
-		if encoded != "" {
-			var err error
-			part.Checksum, err = decodeChecksum(checksum.Algorithms()[index], encoded)
+	return names
+}()
+
+func parseCompletedPart(decode func(any) error) (object.Part, error) {
+	fields, err := decodeXMLFields(decode, partFieldNames...)
+	if err != nil {
+		return object.Part{}, err
+	}
+	part := object.Part{ETag: unquoteETag(fields["ETag"])}
+	part.Number, err = strconv.Atoi(strings.TrimSpace(fields["PartNumber"]))
+	if err != nil || part.Number < 1 || part.Number > object.MaxPartCount {
+		return part, errInvalidPart.withMessage("PartNumber is %.32q, expected 1 to %d.", fields["PartNumber"], object.MaxPartCount)
+	}
+	for name, encoded := range fields {
+		algorithm, isChecksum := checksum.ParseAlgorithm(strings.TrimPrefix(name, "Checksum"))
+		if !isChecksum || encoded == "" {
+			continue
+		}
+		if part.Checksum.Algorithm != checksum.None {
+			return part, errInvalidPart.withMessage("Part %d has more than one checksum.", part.Number)
+		}
+		part.Checksum, err = decodeChecksum(algorithm, encoded)
+		if err != nil {
 			return part, err
 		}
 	}
@@ -169,14 +179,10 @@ func (c *completedPart) convert() (object.Part, error) {
 // a part again with other bytes may list both attempts in sequence; the last one counts.
 func parseCompletedParts(document []byte) (parts []object.Part, err error) {
 	err = visitXMLChildren(document, "CompleteMultipartUpload", func(name string, decode func(any) error) error {
-		if name != "Part" {
+		if !strings.EqualFold(name, "Part") {
 			return nil
 		}
-		var element completedPart
-		if err := decode(&element); err != nil {
-			return err
-		}
-		part, err := element.convert()
+		part, err := parseCompletedPart(decode)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/object"
@@ -59,6 +62,9 @@ func (r *request) openBody(expected checksumRequest) (object.Content, error) {
 		}
 		p.signedHash = sha256.New()
 	}
+	if p.chunked == nil && r.declaresChunkFraming() {
+		return content, errInvalidRequest.withMessage("An aws-chunked body requires a streaming mode in x-amz-content-sha256.")
+	}
 	if expected.isInTrailer && p.chunked == nil {
 		return content, errMalformedTrailer.withMessage("x-amz-trailer requires a streaming mode in x-amz-content-sha256.")
 	}
@@ -67,6 +73,28 @@ func (r *request) openBody(expected checksumRequest) (object.Content, error) {
 	}
 	content.Size = p.declaredBytes
 	return content, nil
+}
+
+// declaresChunkFraming reports whether a header other than the signed payload hash says that the body is aws-chunked.
+func (r *request) declaresChunkFraming() bool {
+	if length := r.getHeader("X-Amz-Decoded-Content-Length"); length != "" && length != r.getHeader("Content-Length") {
+		return true
+	}
+	return r.http.ContentLength != 0 && (strings.HasPrefix(r.getHeader("X-Amz-Content-Sha256"), "STREAMING-") ||
+		httpguts.HeaderValuesContainsToken(r.http.Header["Content-Encoding"], "aws-chunked"))
+}
+
+// openObjectBody is openBody for the content of an object or a part. requiredAlgorithm is as in parseChecksumRequest.
+func (r *request) openObjectBody(requiredAlgorithm checksum.Algorithm) (object.Content, error) {
+	// HTTP gives such a request an empty body, whatever the client sends after the headers.
+	if r.http.ContentLength == 0 && r.getHeader("Content-Length") == "" {
+		return object.Content{}, errMissingContentLength
+	}
+	expected, err := parseChecksumRequest(r.http.Header, requiredAlgorithm)
+	if err != nil {
+		return object.Content{}, err
+	}
+	return r.openBody(expected)
 }
 
 // openPayload prepares r.payload from source, whose length is not declared.

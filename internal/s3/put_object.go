@@ -12,11 +12,10 @@ func (r *request) putObject() error {
 	if err != nil {
 		return err
 	}
-	expected, err := parseChecksumRequest(r.http.Header, checksum.None)
-	if err != nil {
-		return err
+	if checksumType, _ := checksum.ParseType(r.getHeader("X-Amz-Checksum-Type")); checksumType != checksum.FullObject {
+		return errInvalidRequest.withMessage("Only a multipart upload can have the checksum type %s.", checksumType)
 	}
-	content, err := r.openBody(expected)
+	content, err := r.openObjectBody(checksum.None)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -21,9 +22,10 @@ var errClientWrite = errors.New("write to client")
 // request is the state of one S3 request.
 type request struct {
 	*handler
-	ctx  context.Context
-	http *http.Request
-	id   string
+	ctx       context.Context
+	http      *http.Request
+	id        string
+	startTime time.Time
 
 	// Set by route.
 	bucketName, key string
@@ -36,14 +38,19 @@ type request struct {
 	authorization sigv4.Authorization
 	accessKey     *clusterpb.AccessKey
 	bucket        *clusterpb.Bucket
+	conditions    preconditions
 
 	payload      payload
 	isBodyOpened bool
+	// deleteEntries holds the outcomes of DeleteObjects, for the trace.
+	deleteEntries []deleteEntry
 
 	writer http.ResponseWriter
 	// status is zero until the response headers are final.
 	status    int
 	sentBytes int64
+	// keepaliveTime is zero until sendKeepalive has sent the status.
+	keepaliveTime time.Time
 	// headerValues backs the one-element slices of the response headers.
 	headerValues     [10]string
 	headerValueCount int
@@ -54,7 +61,7 @@ func newRequest(h *handler, writer http.ResponseWriter, httpRequest *http.Reques
 	binary.BigEndian.PutUint64(number[:], h.lastRequestID.Add(1))
 	var text [16]byte
 	hex.Encode(text[:], number[:])
-	return &request{handler: h, ctx: httpRequest.Context(), http: httpRequest, writer: writer, id: string(text[:]),
+	return &request{handler: h, ctx: httpRequest.Context(), http: httpRequest, writer: writer, id: string(text[:]), startTime: time.Now(),
 		clusterMap: h.source.Map(), operation: operation{name: "Unknown"}}
 }
 

@@ -3,6 +3,7 @@ package s3
 import (
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -37,27 +38,42 @@ func (r *request) route() error {
 		r.operation = operation{"Preflight", (*request).answerPreflight, targetUnauthenticated, 0}
 		return nil
 	}
-	subresource := findSubresource(r.http.Method, r.query)
-	var selected operation
-	switch {
-	case r.bucketName == "":
-		if r.http.Method != http.MethodGet || subresource != "" {
-			return errMethodNotAllowed
-		}
-		selected = operation{"ListBuckets", (*request).listBuckets, targetService, 0}
-	case r.key == "":
-		selected = r.selectBucketOperation(subresource)
-	default:
-		selected = r.selectObjectOperation(subresource)
+	// The parameters of this signature would count as sub-resources.
+	if r.query.Has("AWSAccessKeyId") {
+		return sigv4.ErrVersion2
 	}
-	switch {
+	subresource := findSubresource(r.http.Method, r.query)
+	switch selected := r.selectOperation(routeKey{r.http.Method, subresource}); {
 	case selected.handle != nil:
 		r.operation = selected
 		return nil
-	case subresource != "":
+	case subresource != "" && r.bucketName != "":
 		return errNotImplemented.withMessage("%s with the sub-resource %.64q is not supported.", r.http.Method, subresource)
 	}
+	r.setHeader("Allow", strings.Join(r.listAllowedMethods(), ", "))
 	return errMethodNotAllowed
+}
+
+// selectOperation returns the zero operation if the request's resource has none for route.
+func (r *request) selectOperation(route routeKey) operation {
+	switch {
+	case r.key != "":
+		return r.selectObjectOperation(route)
+	case r.bucketName != "":
+		return r.selectBucketOperation(route)
+	case route == routeKey{http.MethodGet, ""}:
+		return operation{"ListBuckets", (*request).listBuckets, targetService, 0}
+	}
+	return operation{}
+}
+
+func (r *request) listAllowedMethods() (methods []string) {
+	for _, method := range [...]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if r.selectOperation(routeKey{method, findSubresource(method, r.query)}).handle != nil {
+			methods = append(methods, method)
+		}
+	}
+	return append(methods, http.MethodOptions)
 }
 
 // parseAddress splits a request into bucket and key. The path is never normalized.
@@ -106,27 +122,26 @@ func validateVersionID(versionID string) error {
 // findSubresource returns the names of the query's sub-resources, joined by "&". Any unknown
 // parameter is one, except that a read may carry unknown parameters that have a value.
 func findSubresource(method string, query sigv4.Query) string {
-	isRead := method == http.MethodGet || method == http.MethodHead
+	isRead := isReadMethod(method)
 	var names []string
 	for _, parameter := range query {
-		switch name := parameter.Name; name {
-		case "x-id", "versionId", "partNumber", "uploadId":
-		case "list-type", "prefix", "delimiter", "marker", "start-after", "continuation-token", "encoding-type", "fetch-owner",
-			"key-marker", "version-id-marker", "upload-id-marker", "part-number-marker", "bucket-region",
-			"max-keys", "max-uploads", "max-parts", "max-buckets":
-			if !isRead {
-				names = append(names, name)
-			}
-		case "attributes", "cors", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy":
+		name := parameter.Name
+		rule, hasRule := parameterRules[name]
+		switch {
+		case name == "x-id" || rule.errEmpty != nil || sigv4.IsHoistedHeader(name):
+		case !isRead || slices.Contains(readSubresources, name):
 			names = append(names, name)
-		default:
-			if !hasPrefixFold(name, "x-amz-") && (!isRead || parameter.Value == "" && !strings.HasPrefix(name, "response-")) {
-				names = append(names, name)
-			}
+		case !hasRule && parameter.Value == "" && !strings.HasPrefix(name, "response-"):
+			names = append(names, name)
 		}
 	}
 	return strings.Join(names, "&")
 }
+
+// readSubresources are sub-resources even if they have a value.
+var readSubresources = []string{"attributes", "cors", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy"}
+
+func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
 func hasPrefixFold(name, prefix string) bool {
 	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
@@ -134,11 +149,11 @@ func hasPrefixFold(name, prefix string) bool {
 
 type routeKey struct{ method, subresource string }
 
-func (r *request) selectBucketOperation(subresource string) operation {
+func (r *request) selectBucketOperation(route routeKey) operation {
 	if r.query.Has("uploadId") || r.query.Has("partNumber") {
 		return operation{}
 	}
-	switch (routeKey{r.http.Method, subresource}) {
+	switch route {
 	case routeKey{http.MethodGet, ""}:
 		if r.query.Get("list-type") == "2" {
 			return operation{"ListObjectsV2", (*request).listObjectsV2, targetPrefix, permissionRead}
@@ -172,11 +187,11 @@ func (r *request) selectBucketOperation(subresource string) operation {
 	return operation{}
 }
 
-func (r *request) selectObjectOperation(subresource string) operation {
+func (r *request) selectObjectOperation(route routeKey) operation {
 	if r.query.Has("uploadId") {
-		return r.selectUploadOperation(subresource)
+		return r.selectUploadOperation(route)
 	}
-	switch (routeKey{r.http.Method, subresource}) {
+	switch route {
 	case routeKey{http.MethodGet, ""}:
 		return operation{"GetObject", (*request).getObject, targetKey, permissionRead}
 	case routeKey{http.MethodHead, ""}:
@@ -189,7 +204,7 @@ func (r *request) selectObjectOperation(subresource string) operation {
 	if r.query.Has("partNumber") {
 		return operation{}
 	}
-	switch (routeKey{r.http.Method, subresource}) {
+	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
 			return operation{"CopyObject", (*request).copyObject, targetKey, permissionWrite}
@@ -203,8 +218,8 @@ func (r *request) selectObjectOperation(subresource string) operation {
 	return operation{}
 }
 
-func (r *request) selectUploadOperation(subresource string) operation {
-	switch (routeKey{r.http.Method, subresource}) {
+func (r *request) selectUploadOperation(route routeKey) operation {
+	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
 			return operation{"UploadPartCopy", (*request).copyPart, targetKey, permissionWrite}

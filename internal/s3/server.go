@@ -4,8 +4,8 @@
 //  1. Every request except a CORS preflight is authenticated with SigV4, and reaches only
 //     buckets of the access key's owner, within the key's scopes.
 //  2. A body is committed only after its length, signatures and checksums were verified.
-//  3. A sub-resource or header that asks for an unsupported feature is refused, and never
-//     runs as a plain object operation.
+//  3. A sub-resource, header, parameter or field that changes the meaning of a request is
+//     honored or refused, also if it is empty or repeated (headerRules, parameterRules).
 //  4. A refusal that depends on the cached cluster map is confirmed against a refreshed map.
 //  5. A response that fails after its headers were sent aborts the connection.
 package s3
@@ -41,7 +41,7 @@ type Options struct {
 	MaxConnections int
 	// Recorder, if set, receives the completed requests while it is active.
 	Recorder *trace.Recorder
-	// Now is the wall clock for signature expiry. The default is time.Now.
+	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -58,6 +58,7 @@ func NewServer(options Options) *Server {
 		WriteRefusal:      h.writeRefusal,
 		TLS:               options.TLS,
 		Logger:            h.logger,
+		Now:               h.now,
 		MaxConnections:    cmp.Or(options.MaxConnections, defaultMaxConnections),
 		MaxHeadBytes:      maxRequestHeadBytes,
 		HeadTimeout:       requestHeadTimeout,

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tristore/tristore/internal/checksum"
 )
@@ -94,6 +95,40 @@ func visitXMLChildren(document []byte, root string, visit func(name string, deco
 			}
 		}
 	}
+}
+
+// xmlFields holds the text of an element's children, by name.
+type xmlFields map[string]string
+
+func (f xmlFields) has(name string) bool {
+	_, isPresent := f[name]
+	return isPresent
+}
+
+// decodeXMLFields decodes an element whose children have the given names, each at most once.
+func decodeXMLFields(decode func(target any) error, names ...string) (xmlFields, error) {
+	var element struct {
+		Children fieldCollector `xml:",any"`
+	}
+	element.Children = fieldCollector{names: names, fields: xmlFields{}}
+	return element.Children.fields, decode(&element)
+}
+
+type fieldCollector struct {
+	names  []string
+	fields xmlFields
+}
+
+// UnmarshalXML implements xml.Unmarshaler for one child.
+func (c *fieldCollector) UnmarshalXML(decoder *xml.Decoder, child xml.StartElement) error {
+	name := child.Name.Local
+	if !slices.Contains(c.names, name) || c.fields.has(name) {
+		return fmt.Errorf("the element %.64q is unknown or repeated", name)
+	}
+	var text string
+	err := decoder.DecodeElement(&text, &child)
+	c.fields[name] = text
+	return err
 }
 
 // depthLimiter enforces maxXMLDepth. xml.Decoder.Skip has no limit, and holds memory for each open element.

@@ -142,6 +142,11 @@ func (r *request) writeXML(status int, document *xmlDocument) error {
 }
 
 func (r *request) writeXMLBytes(status int, document []byte) error {
+	if r.hasSentKeepalive() {
+		r.status = status // For the metrics and the log; the client has received 200.
+		_, err := r.writeBody(document[len(xmlDeclaration):])
+		return err
+	}
 	r.setHeader("Content-Type", "application/xml")
 	r.setHeader("Content-Length", strconv.Itoa(len(document)))
 	r.writeStatus(status)

@@ -16,7 +16,7 @@ import (
 // test; select the installed ones with -run.
 func getProgramTests() map[string]clientTest {
 	return map[string]clientTest{
-		"aws-cli": testAWSCLI, "boto3": testBoto3, "javascript": testJavaScript,
+		"aws-cli": testAWSCLI, "boto3": testBoto3, "javascript": testJavaScript, "javascript-presigning": testJavaScriptPresigning,
 		"rclone": testRclone, "restic": testRestic, "s3cmd": testS3cmd, "s5cmd": testS5cmd,
 	}
 }
@@ -96,6 +96,10 @@ func testJavaScript(t *testing.T, cluster *fixture.Cluster) {
 	w := newWorkspace(t, cluster)
 	w.run("node", getScriptPath(t, "javascript_client.mjs"))
 	w.expectLibrary("restored")
+}
+
+func testJavaScriptPresigning(t *testing.T, cluster *fixture.Cluster) {
+	newWorkspace(t, cluster).run("node", getScriptPath(t, "javascript_presigning.mjs"))
 }
 
 func testRclone(t *testing.T, cluster *fixture.Cluster) {

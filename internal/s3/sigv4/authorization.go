@@ -34,6 +34,15 @@ var (
 	ErrSignatureMismatch = errors.New("the signature does not match; check the secret key and the signing method")
 )
 
+// ClockSkewError is ErrClockSkew with both times, in UTC.
+type ClockSkewError struct{ RequestTime, ServerTime time.Time }
+
+func (e *ClockSkewError) Error() string {
+	return fmt.Sprintf("%v: request %s, server %s", ErrClockSkew, e.RequestTime.Format(TimeFormat), e.ServerTime.Format(TimeFormat))
+}
+
+func (e *ClockSkewError) Unwrap() error { return ErrClockSkew }
+
 // Authorization is a parsed signature that is not yet verified.
 type Authorization struct {
 	AccessKeyID string
@@ -114,7 +123,7 @@ func parseHeader(request *http.Request, header string, now time.Time) (Authoriza
 		return Authorization{}, fmt.Errorf("%w: %w", ErrMalformedHeader, err)
 	}
 	if now.Sub(signingTime).Abs() > MaxClockSkew {
-		return Authorization{}, fmt.Errorf("%w: request %s, server %s", ErrClockSkew, timestamp, now.UTC().Format(TimeFormat))
+		return Authorization{}, &ClockSkewError{RequestTime: signingTime.UTC(), ServerTime: now.UTC()}
 	}
 	return authorization, nil
 }

@@ -40,6 +40,8 @@ type canonicalRequest struct {
 	payloadHash   string
 	// escapedPath, if set, replaces the canonical encoding of the request's path.
 	escapedPath string
+	// foldsTabs treats a tab in a header value as a space.
+	foldsTabs bool
 }
 
 func (c *canonicalRequest) appendTo(output []byte) []byte {
@@ -53,7 +55,7 @@ func (c *canonicalRequest) appendTo(output []byte) []byte {
 	output = append(output, '\n')
 	for name := range strings.SplitSeq(c.signedHeaders, ";") {
 		output = append(append(output, name...), ':')
-		output = append(appendHeaderValue(output, c.request, name), '\n')
+		output = append(c.appendHeaderValue(output, name), '\n')
 	}
 	output = append(append(output, '\n'), c.signedHeaders...)
 	return append(append(output, '\n'), c.payloadHash...)
@@ -90,13 +92,21 @@ func escapeComponent(text string) string {
 }
 
 // appendHeaderValue appends the canonical value of the header lowerName.
-func appendHeaderValue(output []byte, request *http.Request, lowerName string) []byte {
+func (c *canonicalRequest) appendHeaderValue(output []byte, lowerName string) []byte {
 	if lowerName == "host" {
-		return append(output, cmp.Or(request.Host, request.URL.Host)...)
+		return append(output, cmp.Or(c.request.Host, c.request.URL.Host)...)
 	}
-	for index, value := range getHeaderValues(request.Header, lowerName) {
+	values := getHeaderValues(c.request.Header, lowerName)
+	if values == nil {
+		// The JavaScript SDK v2 signs a header whose value it puts only into the query.
+		values = []string{c.query.getHoistedHeader(lowerName)}
+	}
+	for index, value := range values {
 		if index > 0 {
 			output = append(output, ',')
+		}
+		if c.foldsTabs {
+			value = strings.ReplaceAll(value, "\t", " ")
 		}
 		output = appendTrimmed(output, value)
 	}

@@ -58,3 +58,21 @@ func (q Query) Has(name string) bool {
 	_, present := q.Lookup(name)
 	return present
 }
+
+// IsHoistedHeader reports whether a parameter is a header that a presigner moved into the query.
+// All SDKs can move x-amz-* headers; the JavaScript SDK v2 also moves three standard ones.
+func IsHoistedHeader(name string) bool {
+	const prefix = "x-amz-"
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) ||
+		strings.EqualFold(name, "Content-Type") || strings.EqualFold(name, "Content-MD5") || strings.EqualFold(name, "Cache-Control")
+}
+
+// getHoistedHeader returns the value that the query has for the header name, or "".
+func (q Query) getHoistedHeader(name string) string {
+	for _, parameter := range q {
+		if len(parameter.Name) == len(name) && strings.EqualFold(parameter.Name, name) && IsHoistedHeader(name) {
+			return parameter.Value
+		}
+	}
+	return ""
+}

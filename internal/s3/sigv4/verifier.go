@@ -26,12 +26,22 @@ func (v *Verifier) Verify(authorization *Authorization, request *http.Request, q
 		canonical := canonicalRequest{request: request, query: query,
 			signedHeaders: authorization.signedHeaders, payloadHash: authorization.PayloadHash}
 		var storage [canonicalRequestCapacity]byte
-		if key.signRequest(authorization.timestamp, canonical.appendTo(storage[:0])).equal(authorization.signature) {
-			return true
+		matches := func() bool {
+			return key.signRequest(authorization.timestamp, canonical.appendTo(storage[:0])).equal(authorization.signature)
 		}
-		// Some clients sign the path as they send it. Both encodings decode to the same key.
-		canonical.escapedPath = request.URL.EscapedPath()
-		return key.signRequest(authorization.timestamp, canonical.appendTo(storage[:0])).equal(authorization.signature)
+		// The specification folds only spaces, as the Go SDK does. botocore and the JavaScript SDKs fold tabs too.
+		for _, canonical.foldsTabs = range [...]bool{false, true} {
+			canonical.escapedPath = ""
+			if matches() {
+				return true
+			}
+			// Some clients sign the path as they send it. Both encodings decode to the same key.
+			canonical.escapedPath = request.URL.EscapedPath()
+			if matches() {
+				return true
+			}
+		}
+		return false
 	})
 }
 

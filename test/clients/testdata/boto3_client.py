@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import urllib.error
 import urllib.request
 
 import boto3
@@ -31,6 +32,16 @@ urllib.request.urlopen(urllib.request.Request(url, data=b"content", method="PUT"
 parts = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]} for part in client.list_parts(**upload)["Parts"]]
 client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 assert client.get_object(Bucket=BUCKET, Key="resumed")["Body"].read() == b"content"
+
+client.put_object(Bucket=BUCKET, Key="spaced", Body=b"content", Metadata={"note": "a \t b"}, ChecksumAlgorithm="SHA512")
+assert client.head_object(Bucket=BUCKET, Key="spaced")["Metadata"] == {"note": "a \t b"}
+version_2_presigner = boto3.client("s3", endpoint_url=endpoint_url, region_name="us-east-1")
+try:
+    urllib.request.urlopen(urllib.request.Request(
+        version_2_presigner.generate_presigned_url("put_object", Params={"Bucket": BUCKET, "Key": "refused"}), method="PUT"))
+    raise AssertionError("a URL with Signature Version 2 was accepted")
+except urllib.error.HTTPError as error:
+    assert error.code == 400 and b"s3v4" in error.read()
 
 bucket.objects.all().delete()
 bucket.delete()
