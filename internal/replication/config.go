@@ -24,6 +24,8 @@ type Config struct {
 	// FirstMethod is the first of the 100 rpc method numbers that the host may use.
 	FirstMethod uint16
 	Application Application
+	// DriveWitness, if set, remembers the store's sync counter outside Directory.
+	DriveWitness DriveWitness
 
 	// OnReplicaChange, if set, is called when a local replica is loaded or created, and when its
 	// descriptor, leader or state machine changes. Calls are serial and must not block; those for

@@ -1,5 +1,285 @@
 package replication
 
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/replication/election"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// ErrRolledBack is the failure of a store that is older than a witness remembers it. It wraps
+// ErrCorrupt, so the store is moved aside, and the next Open starts an empty one.
+var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
+
+// evidence is the state of the protocol by which a restarted store proves that it was not rolled back.
+// Except for its atomic and constant fields, it belongs to the event loop. See journal/rollback-evidence.md.
+//
+// Every log sync increments the store's sync counter in the same batch, and an idle store syncs once a
+// second. Witnesses, which are the store's peers and the node's data drives, remember the last value
+// that was durable. Each run counts in a row of its own, so a restored store cannot reach a witnessed
+// counter by running again, and a witness keeps a counter of an earlier run until the store releases it.
+//
+// A restarted store compares the witnessed counters with its rows, with one of three results:
+//
+//   - Rolled back: it lacks a witnessed counter. It is moved aside if its groups can elect leaders
+//     without it. Otherwise it stays, unproved, so that no set of restored copies can empty a group.
+//   - Proved: enough witnesses agree; see hasWitnessMajority. A peer that the store had recorded as
+//     absent is no witness, because it would agree with any copy that was taken during its absence.
+//   - Unproved: neither. Elections then assume that the store has forgotten entries.
+//
+// A store that is not proved becomes current once all its replicas are confirmed. Until then it only
+// adds to its durable record of absent peers and of a rollback, so a restart cannot prove it.
+type evidence struct {
+	runNumber uint64
+	// syncCount is the last count of this run that is durable. Only the log writer changes it.
+	syncCount atomic.Uint64
+	isProved  atomic.Bool
+
+	state *pb.EvidenceState
+	// earlierRuns holds the last counter of each earlier run, by run number.
+	earlierRuns map[uint64]*pb.SyncCounter
+	// comparisons holds the result for each peer that has reported in this run, by store ID.
+	comparisons map[uint64]counterComparison
+	// hasCheckedDrives is set once the counters of Config.DriveWitness were compared.
+	hasCheckedDrives bool
+	// isFullyConfirmed is set once the store has had replicas that were all confirmed.
+	isFullyConfirmed bool
+	// pendingFailure is the reason to move the store aside as soon as that is safe.
+	pendingFailure error
+
+	witnessState
+}
+
+type counterComparison int
+
+const (
+	counterUnknown counterComparison = iota
+	counterAgrees
+	counterContradicts
+	// counterContradictsAfterService means that the store has served since the rollback.
+	counterContradictsAfterService
+)
+
 // IsStoreProved reports whether evidence from outside the store's directory, or an operator, has shown
 // that the store was not rolled back before this run.
-func (h *Host) IsStoreProved() bool { return true }
+func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
+
+func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
+
+func makeEvidenceKey(kind byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixStore, kind}, id)
+}
+
+// startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
+func (h *Host) startRun() error {
+	e := &h.evidence
+	e.state = &pb.EvidenceState{}
+	e.earlierRuns = map[uint64]*pb.SyncCounter{}
+	e.comparisons = map[uint64]counterComparison{}
+	e.witnessState = newWitnessState()
+	err := h.store.readMessage([]byte{prefixStore, kindEvidenceState}, e.state)
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	if err := errors.Join(h.loadCounters(kindOwnCounter, e.earlierRuns), h.loadCounters(kindPeerCounter, e.peerCounters)); err != nil {
+		return err
+	}
+	e.runNumber = uint64(len(e.earlierRuns)) + 1
+	e.hasCheckedDrives = h.config.DriveWitness == nil
+	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
+	e.isProved.Store(isNewStore)
+	return h.commitWithCounter(newBatch(h.store.database, nil))
+}
+
+func (h *Host) hasAnyReplicaState() bool {
+	return len(h.directory.ordered) > 0 || len(h.tombstones) > 0
+}
+
+func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
+	prefix := []byte{prefixStore, kind}
+	return scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+		counter := &pb.SyncCounter{}
+		counters[binary.BigEndian.Uint64(key[len(prefix):])] = counter
+		return counter.UnmarshalVT(value)
+	})
+}
+
+// makeSyncCounter returns the store's durable counter. It may be called from any goroutine.
+func (h *Host) makeSyncCounter() *pb.SyncCounter {
+	return &pb.SyncCounter{
+		StoreId: h.store.id, RunNumber: h.evidence.runNumber, Incarnation: h.identity.Incarnation, SyncCount: h.evidence.syncCount.Load(),
+	}
+}
+
+// commitWithCounter syncs batch together with the next sync counter.
+func (h *Host) commitWithCounter(batch *Batch) error {
+	counter := h.makeSyncCounter()
+	counter.SyncCount++
+	batch.setMessage(makeEvidenceKey(kindOwnCounter, counter.RunNumber), counter)
+	if err := h.store.commit(batch, pebble.Sync); err != nil {
+		return err
+	}
+	h.evidence.syncCount.Store(counter.SyncCount)
+	return nil
+}
+
+// compareCounter checks the counter that witnessName remembers, which may be nil, and records a rollback.
+func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
+	e := &h.evidence
+	if witnessed.GetStoreId() != h.store.id || witnessed.Incarnation == h.identity.Incarnation {
+		return counterAgrees
+	}
+	own := e.earlierRuns[witnessed.RunNumber]
+	isKnownRun := own.GetIncarnation() == witnessed.Incarnation
+	if isKnownRun && witnessed.SyncCount <= own.GetSyncCount() {
+		return counterAgrees
+	}
+	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
+	if !e.state.IsRolledBack {
+		h.config.Logger.Error("store is older than a witness remembers it", "error", cause)
+	}
+	h.recordConfirmations()
+	e.isProved.Store(false)
+	e.isFullyConfirmed = false
+	e.state.IsRolledBack = true
+	e.needsSync = true
+
+	runAfterRollback := min(witnessed.RunNumber, e.runNumber)
+	if isKnownRun {
+		runAfterRollback++
+	}
+	if e.state.LastServingRunNumber >= runAfterRollback {
+		return counterContradictsAfterService
+	}
+	e.pendingFailure = cause
+	return counterContradicts
+}
+
+// evaluateEvidence proves the store, or fails it with ErrRolledBack, if the evidence suffices.
+func (h *Host) evaluateEvidence() {
+	e := &h.evidence
+	switch {
+	case e.pendingFailure != nil:
+		h.recordConfirmations()
+		if e.state.LastServingRunNumber == e.runNumber {
+			e.pendingFailure = nil // a leader has refilled a replica, which may now hold new commits
+		} else if !slices.ContainsFunc(h.directory.ordered, (*replica).isRequiredByGroup) {
+			failStoreOnError(e.pendingFailure)
+		}
+	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
+		e.isProved.Store(slices.ContainsFunc(h.directory.ordered, (*replica).hasWitnessMajority))
+	}
+}
+
+// hasWitnessMajority reports whether the voters of r prove the store. The counter covers all groups, so
+// the voters of any one suffice. Those that agree, with the store itself, must be a majority of the
+// voters that were not recorded as absent, and must include one in another site: stores that were
+// restored together agree with each other.
+func (r *replica) hasWitnessMajority() bool {
+	e := &r.host.evidence
+	ownSite := r.descriptor.FindReplica(r.id).GetSite()
+	var voterCount, presentCount, agreeingCount int
+	hasRemoteWitness := false
+	for _, member := range r.descriptor.Replicas {
+		if !election.IsIncomingVoter(member) {
+			continue
+		}
+		voterCount++
+		if slices.Contains(e.state.AbsentNodeIds, member.NodeId) {
+			continue
+		}
+		presentCount++
+		if member.ReplicaId == r.id || e.comparisons[member.StoreId] == counterAgrees {
+			agreeingCount++
+			hasRemoteWitness = hasRemoteWitness || member.Site != ownSite
+		}
+	}
+	presentCount = max(presentCount, voterCount/2+1)
+	return agreeingCount == voterCount || (hasRemoteWitness && agreeingCount > presentCount/2)
+}
+
+// isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are
+// live and current are too few to elect a leader without an attestation.
+func (r *replica) isRequiredByGroup() bool {
+	h := r.host
+	for _, isVoter := range []func(*pb.Replica) bool{election.IsIncomingVoter, election.IsOutgoingVoter} {
+		var voterCount, currentCount int
+		for _, member := range r.descriptor.Replicas {
+			if !isVoter(member) {
+				continue
+			}
+			voterCount++
+			if member.NodeId != h.nodeID && h.isMemberLive(member) && h.peers[member.NodeId].isCurrent {
+				currentCount++
+			}
+		}
+		if currentCount <= voterCount/2+1 {
+			return true
+		}
+	}
+	return r.isContradicted()
+}
+
+// recordConfirmations notes that the store serves in this run, and that it has caught up.
+func (h *Host) recordConfirmations() {
+	e := &h.evidence
+	if e.isFullyConfirmed {
+		return
+	}
+	confirmedCount := 0
+	for _, r := range h.directory.ordered {
+		if r.election.IsConfirmed() {
+			confirmedCount++
+		}
+	}
+	if confirmedCount == 0 {
+		return
+	}
+	e.isFullyConfirmed = confirmedCount == len(h.directory.ordered)
+	isRolledBack := e.state.IsRolledBack && !e.isFullyConfirmed
+	if e.state.LastServingRunNumber != e.runNumber || e.state.IsRolledBack != isRolledBack {
+		e.state.LastServingRunNumber = e.runNumber
+		e.state.IsRolledBack = isRolledBack
+		e.needsSync = true
+	}
+}
+
+// attestEvidence proves the store on an operator's word, unless a witness has contradicted it.
+func (h *Host) attestEvidence() error {
+	if h.evidence.state.IsRolledBack {
+		return fmt.Errorf("the %s store of node %d is older than a witness remembers it, and may lack acknowledged writes", h.config.Name, h.nodeID)
+	}
+	h.evidence.isProved.Store(true)
+	return nil
+}
+
+// AcceptDataLoss records an operator's decision to continue with this store's history, although the store
+// was rolled back or its replicas were contradicted. AttestStore then no longer refuses.
+func (h *Host) AcceptDataLoss() error {
+	_, err := callOnLoop(h, func() (struct{}, error) {
+		h.evidence.state.IsRolledBack = false
+		h.evidence.pendingFailure = nil
+		h.evidence.needsSync = true
+		for _, r := range h.directory.ordered {
+			if r.isContradicted() {
+				r.clearContradiction()
+			}
+		}
+		h.hasContradictedReplica.Store(false)
+		return struct{}{}, nil
+	})
+	return err
+}
+
+func (h *Host) tickEvidence() {
+	h.evaluateEvidence()
+	h.recordConfirmations()
+	h.recordAbsentPeers()
+	h.submitEvidence()
+}

@@ -51,12 +51,14 @@ type Host struct {
 	stopped       chan struct{}
 	closeError    error
 
-	inbox           inbox
-	logQueue        *workQueue[logWrite]
-	applyQueues     []*workQueue[*applyTask]
-	directory       replicaDirectory
-	peerStatuses    atomic.Pointer[[]PeerStatus]
-	livenessPayload atomic.Pointer[[]byte]
+	inbox                  inbox
+	logQueue               *workQueue[logWrite]
+	applyQueues            []*workQueue[*applyTask]
+	directory              replicaDirectory
+	peerStatuses           atomic.Pointer[[]PeerStatus]
+	livenessPayload        atomic.Pointer[[]byte]
+	evidence               evidence
+	hasContradictedReplica atomic.Bool
 
 	loopState
 }
@@ -80,7 +82,10 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID()}
-	if err := h.loadReplicas(); err != nil {
+	if err = h.loadReplicas(); err == nil {
+		err = h.startRun()
+	}
+	if err != nil {
 		h.store.Fail(err)
 		return nil, errors.Join(fmt.Errorf("load replicas of store %s: %w", config.Directory, err), h.store.Close())
 	}
@@ -92,6 +97,7 @@ func Open(config Config) (*Host, error) {
 		h.goroutines.Go(func() { h.runApplyWorker(queue) })
 	}
 	h.goroutines.Go(h.runLogWriter)
+	h.goroutines.Go(h.checkDriveCounters)
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.registerHandlers()
 	go func() {

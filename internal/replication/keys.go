@@ -13,11 +13,20 @@ const (
 
 // The last byte of the keys under prefixState.
 const (
-	suffixApplied    = 'a'
-	suffixDescriptor = 'd'
-	suffixHardState  = 'h'
-	suffixTruncated  = 't'
-	suffixDiverged   = 'v'
+	suffixApplied       = 'a'
+	suffixDescriptor    = 'd'
+	suffixHardState     = 'h'
+	suffixTruncated     = 't'
+	suffixDiverged      = 'v'
+	suffixTermHistory   = 'w'
+	suffixContradiction = 'x'
+)
+
+// The second byte of the keys under prefixStore that hold evidence.
+const (
+	kindEvidenceState = 'e'
+	kindPeerCounter   = 'p'
+	kindOwnCounter    = 'r'
 )
 
 const groupPrefixLength = 9

@@ -35,7 +35,8 @@ func decodeEntry(entry *pb.Entry) *raftpb.Entry {
 const entryOverheadBytes = 64
 
 type logRecord struct {
-	term uint64
+	term       uint64
+	proposalID uint64
 	// endOffset is the total size of all entries up to this one.
 	endOffset int
 	// entry is nil once evicted from memory.
@@ -53,6 +54,8 @@ type raftLog struct {
 	records         []logRecord
 	// evictedIndex is the last entry that is not in memory.
 	evictedIndex uint64
+	// termHistory covers the truncated entries, so that the recipient of a snapshot can check its log. It may be nil.
+	termHistory *pb.TermHistory
 }
 
 func newRaftLog(s *store, groupID uint64, truncated logPosition) *raftLog {
@@ -96,6 +99,14 @@ func (l *raftLog) findTerm(index uint64) uint64 {
 	return l.getRecord(index).term
 }
 
+// findProposalID returns the proposal ID of the entry at index, or 0 if it has none or is outside the log.
+func (l *raftLog) findProposalID(index uint64) uint64 {
+	if index <= l.truncated.index || index > l.lastIndex() {
+		return 0
+	}
+	return l.getRecord(index).proposalID
+}
+
 func (l *raftLog) contains(position logPosition) bool {
 	return position.term != 0 && l.findTerm(position.index) == position.term
 }
@@ -125,7 +136,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	offset := l.getEndOffset(previousIndex)
 	for _, entry := range entries {
 		offset += len(entry.Data) + entryOverheadBytes
-		l.records = append(l.records, logRecord{term: entry.GetTerm(), endOffset: offset, entry: entry})
+		l.records = append(l.records, logRecord{term: entry.GetTerm(), proposalID: getProposalID(entry.Data), endOffset: offset, entry: entry})
 	}
 }
 
@@ -139,6 +150,7 @@ func (l *raftLog) evict(index uint64) {
 // truncate discards the entries up to index.
 func (l *raftLog) truncate(index uint64) {
 	l.evict(index)
+	l.termHistory = l.extendTermHistory(index)
 	last := *l.getRecord(index)
 	l.records = l.records[index-l.truncated.index:]
 	l.truncated, l.truncatedOffset = logPosition{index, last.term}, last.endOffset

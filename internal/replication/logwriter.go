@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 const (
@@ -18,9 +20,11 @@ const (
 	snapshotLogFactor = 8
 )
 
-// logWrite is one change to the durable Raft state of a replica.
+// logWrite is one change to the durable Raft state of a replica, or to the store's evidence.
 type logWrite struct {
-	replica *replica
+	// If evidence is set, no other field is.
+	evidence *evidenceWrite
+	replica  *replica
 	// hardState is written, and synced, unless its term is 0.
 	hardState hardState
 	entries   []*raftpb.Entry
@@ -28,6 +32,8 @@ type logWrite struct {
 	deleteAfter, deleteThrough uint64
 	// truncated is written unless its index is 0.
 	truncated logPosition
+	// termHistory is written unless it is nil.
+	termHistory *pb.TermHistory
 	// responses are delivered once this write and all earlier ones are durable.
 	responses []*raftpb.Message
 }
@@ -54,7 +60,13 @@ func (h *Host) runLogWriter() {
 
 func (h *Host) commitLogWrites(writes []logWrite) error {
 	batch := newBatch(h.store.database, nil)
+	needsEvidenceSync := false
 	for i := range writes {
+		if evidence := writes[i].evidence; evidence != nil {
+			evidence.addRows(batch)
+			needsEvidenceSync = needsEvidenceSync || evidence.needsSync
+			continue
+		}
 		write, groupID := &writes[i], writes[i].replica.groupID
 		for _, entry := range write.entries {
 			batch.setMessage(makeLogKey(groupID, entry.GetIndex()), encodeEntry(entry))
@@ -65,16 +77,22 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 		if write.truncated.index != 0 {
 			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated.encode())
 		}
+		if write.termHistory != nil {
+			batch.setMessage(makeStateKey(groupID, suffixTermHistory), write.termHistory)
+		}
 		if write.needsSync() {
 			batch.setMessage(makeStateKey(groupID, suffixHardState), write.hardState.encode())
 		}
 	}
 	if !slices.ContainsFunc(writes, logWrite.needsSync) {
+		if needsEvidenceSync {
+			return h.commitWithCounter(batch)
+		}
 		return h.store.commit(batch, pebble.NoSync)
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
 	startTime := time.Now()
-	err := h.store.commit(batch, pebble.Sync)
+	err := h.commitWithCounter(batch)
 	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
 	h.config.FaultHook.Reach(PointLogAfterSync)
 	return err
@@ -88,6 +106,9 @@ func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
 	}
 	for i := range writes {
 		r := writes[i].replica
+		if r == nil {
+			continue
+		}
 		r.pendingWriteCount--
 		r.deliverResponses(writes[i].responses)
 		r.markDirty()
@@ -112,6 +133,11 @@ func (r *replica) trimLog() {
 		return
 	}
 	previousIndex := r.log.truncated.index
+	previousHistory := r.log.termHistory
 	r.log.truncate(index)
-	r.submitWrite(logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.truncated})
+	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.truncated}
+	if r.log.termHistory != previousHistory {
+		write.termHistory = r.log.termHistory
+	}
+	r.submitWrite(write)
 }

@@ -152,6 +152,7 @@ func (h *Host) handleTick() {
 		}
 	}
 	h.expirePeers()
+	h.tickEvidence()
 	h.detectSlowness()
 	h.expireEarlyMessages()
 	if h.tickCount%sweepIntervalTicks == 0 {

@@ -149,6 +149,8 @@ func (r *replica) handleMessage(message *pb.Message) {
 		r.handleVoteCheckResponse(message)
 	case pb.MessageKind_KIND_LOG_REGRESSED:
 		r.handleRegressedLog(message)
+	case pb.MessageKind_KIND_COMMIT_MISSING:
+		r.handleMissingCommit(message)
 	case pb.MessageKind_KIND_SNAPSHOT_REQUEST:
 		r.handleSnapshotRequest(message.FromReplicaId)
 	case pb.MessageKind_KIND_DESCRIPTOR_NOTICE:
@@ -175,6 +177,9 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 	switch messageType := raftpb.MessageType(message.RaftType); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.Term >= r.hardState.term {
+			if !r.checkLeaderMessage(message) {
+				return
+			}
 			r.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
 			if messageType == raftpb.MsgHeartbeat {
 				r.detectRegressedLog(message)
@@ -182,6 +187,9 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if isSteady && r.leader != nil {
+			if !r.checkFollowerCommit(message) {
+				return
+			}
 			r.leader.getFollower(message.FromReplicaId).commitIndex = message.Commit
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

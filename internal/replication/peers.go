@@ -49,6 +49,7 @@ type peer struct {
 	isLive      bool
 	payload     []byte
 	peerLatency
+	peerEvidence
 	declinesLeadership bool
 	lastSequence       uint64
 	returnEndTick      uint64
@@ -116,6 +117,7 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 		}
 		p.isLive, p.storeID, p.incarnation = true, sender.StoreId, sender.Incarnation
 		p.declinesLeadership, p.peerLatency = false, peerLatency{}
+		p.peerEvidence = peerEvidence{witnessedTick: h.tickCount}
 		h.queueLivenessHeartbeat(p)
 		for _, r := range h.directory.ordered {
 			r.handlePeerReturn(nodeID)
@@ -182,6 +184,7 @@ func (h *Host) sendLivenessHeartbeats() {
 func (h *Host) queueLivenessHeartbeat(p *peer) {
 	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, DeclinesLeadership: h.declinesLeadership()}
 	h.writeLatencyFields(p, p.outbox.Liveness)
+	p.outbox.Liveness.Evidence = h.makeEvidenceMessage(p)
 	if payload := h.livenessPayload.Load(); payload != nil {
 		p.outbox.Liveness.Payload = *payload
 	}
@@ -196,10 +199,12 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if liveness := envelope.Liveness; liveness != nil {
 		p.declinesLeadership, p.payload = liveness.DeclinesLeadership, liveness.Payload
 		h.readLatencyFields(p, liveness)
+		h.handleEvidence(p, liveness.Evidence)
 		if liveness.IsSubscribed {
 			p.remoteSubscriptionEnd = h.tickCount + subscriptionTicks
 		}
 	}
+	h.observeSyncCount(p, envelope.SyncCount)
 	for _, message := range envelope.Messages {
 		h.routeMessage(nodeID, message)
 	}
@@ -253,6 +258,7 @@ func (h *Host) sendEnvelopes() {
 
 func (h *Host) sendEnvelope(p *peer) {
 	p.outbox.Sequence++
+	p.outbox.SyncCount = h.evidence.syncCount.Load()
 	// An envelope that cannot be sent is lost like one that the network drops.
 	if h.logStallTicks < diskStallTicks && h.Err() == nil &&
 		h.methods.envelope.Send(h.config.Transport, p.nodeID, rpc.LaneRaft, &p.outbox, rpc.Payload{}) == nil {

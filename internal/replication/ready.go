@@ -128,6 +128,7 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			encoded.Entries[i] = encodeEntry(entry)
 		}
 		encoded.ReplicatedIndex = r.replicatedIndex
+		encoded.Nonce = r.log.findProposalID(encoded.Index)
 	case raftpb.MsgVote:
 		encoded.Nonce = r.election.Nonce()
 	case raftpb.MsgVoteResp:

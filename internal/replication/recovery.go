@@ -94,6 +94,7 @@ func (r *replica) describeAcknowledgedEntry(heartbeat *pb.Message, index uint64)
 		heartbeat.Commit = 0 // the recipient cannot verify it, and needs a snapshot anyway
 	} else {
 		heartbeat.Index = index
+		heartbeat.Nonce = r.log.findProposalID(index)
 	}
 }
 
@@ -124,9 +125,12 @@ func (r *replica) handleRegressedLog(message *pb.Message) {
 // AttestStore records an operator's assurance that this store has not been rolled back, and
 // returns the number of replicas that it confirms without the restart protocol. It restores service
 // when only a bare majority of a group survives and this store has restarted. A false assurance can
-// lose committed writes.
+// lose committed writes, so it is refused for a store that a witness has contradicted.
 func (h *Host) AttestStore() (int, error) {
 	return callOnLoop(h, func() (attestedCount int, err error) {
+		if err := h.attestEvidence(); err != nil {
+			return 0, err
+		}
 		for _, r := range h.directory.ordered {
 			if r.election.IsConfirmed() || r.isFrozen {
 				continue

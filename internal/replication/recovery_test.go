@@ -83,6 +83,7 @@ func TestCommittedEntrySurvivesSiteLossAndRollback(t *testing.T) {
 
 func TestRegressedLogIsRefilledUnderSameLeader(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(listSiteNodes(2)...) // With six other voters, the store would be replaced.
 		oldDisk := c.CopyDisk(5)
 		c.putMany("key", 5, 10)
 		c.requireConvergence(rootGroupID)
@@ -99,6 +100,7 @@ func TestRollbackToBeforeSplitRecoversChildren(t *testing.T) {
 		oldDisk := c.CopyDisk(5)
 		c.split(rootGroupID, makeChild(2, "m", 5))
 		c.put("z", "written under node 5")
+		c.Crash(listSiteNodes(2)...) // With six other voters, the store would be replaced.
 		c.ReplaceDisk(5, oldDisk)
 		c.Start(5)
 		c.requireConvergence(rootGroupID, 2)

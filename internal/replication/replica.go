@@ -26,7 +26,7 @@ const (
 //
 // It is in one of three states. Recovering: it polls its peers' terms and has no RawNode yet.
 // Running: node is set. Frozen: it has no RawNode and ignores messages, because its rows are being
-// replaced or deleted.
+// replaced or deleted, or because it is contradicted.
 type replica struct {
 	host     *Host
 	groupID  uint64
@@ -68,6 +68,10 @@ type replica struct {
 	nextRetryTick uint64
 
 	isDiverged bool
+	// contradiction, if not empty, is why the replica is frozen for good. See contradiction.go.
+	contradiction string
+	// The entries up to protectedIndex are kept as if they were known to be committed.
+	protectedIndex uint64
 
 	requestState
 	committedEntries  []*raftpb.Entry

@@ -27,13 +27,19 @@ func (h *Host) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, _ []byte) error {
+	return scanSpan(h.store.newIterator, makePrefixSpan([]byte{prefixState}), func(key, value []byte) error {
 		groupID := binary.BigEndian.Uint64(key[1:])
 		switch key[groupPrefixLength] {
 		case suffixDescriptor:
 			return h.loadReplica(groupID)
 		case suffixDiverged: // sorts after the descriptor
 			h.directory.byGroupID[groupID].isDiverged = true
+		case suffixTermHistory:
+			history := &pb.TermHistory{}
+			h.directory.byGroupID[groupID].log.termHistory = history
+			return history.UnmarshalVT(value)
+		case suffixContradiction:
+			h.directory.byGroupID[groupID].freezeAsContradicted(string(value))
 		}
 		return nil
 	})

@@ -119,7 +119,9 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 		r.learnDescriptor(descriptor)
 		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
 	case r.isFrozen:
-		return errors.New("replica is being replaced or deleted")
+		return errors.New("replica is contradicted, or is being replaced or deleted")
+	case !r.checkSnapshotOffer(session.nodeID, offer):
+		return errors.New("snapshot contradicts committed entries of the replica")
 	default:
 		return r.validateSnapshotIndex(offer.Applied.Index)
 	}
@@ -232,6 +234,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		} else if applied.index > r.log.truncated.index {
 			r.log.truncate(applied.index)
 		}
+		r.log.termHistory = session.offer.TermHistory
 		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()

@@ -69,9 +69,10 @@ func (h *Host) startQueuedSnapshots() {
 		failStoreOnError(err)
 		h.sendingSnapshotCount++
 		r.runningSnapshotCount++
+		history := r.log.extendTermHistory(r.hardState.commit)
 		h.goroutines.Go(func() {
 			defer view.Close()
-			index, err := h.sendSnapshot(view, recipient)
+			index, err := h.sendSnapshot(view, history, recipient)
 			h.inbox.postTask(func() { r.finishSnapshot(recipient, index, err) })
 		})
 	}
@@ -94,10 +95,10 @@ func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error)
 }
 
 // sendSnapshot streams view, one chunk at a time, and returns its applied index.
-func (h *Host) sendSnapshot(view *View, recipient *pb.Replica) (uint64, error) {
+func (h *Host) sendSnapshot(view *View, history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
-		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{},
+		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{}, TermHistory: history,
 	}
 	value, _, err := view.Get(makeStateKey(view.descriptor.GroupId, suffixApplied))
 	if err = errors.Join(err, offer.Applied.UnmarshalVT(value)); err != nil {

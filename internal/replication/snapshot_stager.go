@@ -76,6 +76,9 @@ func (s *snapshotStager) commit(obsoleteSpans []Span, state hardState) error {
 		s.beginNextSpan()
 	}
 	writeReplicaState(s.setMessage, descriptor, state, decodePosition(s.offer.Applied))
+	if history := s.offer.TermHistory; history != nil {
+		s.setMessage(makeStateKey(descriptor.GroupId, suffixTermHistory), history)
+	}
 	return s.commitReplacement()
 }
 

@@ -19,7 +19,7 @@ type ReplicaStatus struct {
 	// IsConfirmed is false until the replica has proved that it missed nothing while it was down.
 	IsConfirmed bool
 	// IsContradicted is set once a leader has contradicted an entry that the replica knows to be committed.
-	// The replica then keeps its rows and takes no part in its group, until an operator discards it.
+	// The replica then keeps its rows and takes no part in its group, until an operator has chosen a history.
 	IsContradicted bool
 	// IsVerified reports that the replica's rows were shown to match those of other replicas since its store
 	// was opened, and have not diverged since. Only such a replica returns results and sends snapshots.
@@ -80,7 +80,7 @@ func (r *replica) storeStatus() {
 		r.appliedIndex.Store(r.applied.index)
 	}
 	r.published.Store(&ReplicaStatus{
-		Descriptor: r.descriptor, IsLeader: r.leader != nil,
+		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
 		IsVerified: r.election.IsConfirmed() && !r.isDiverged,
 	})

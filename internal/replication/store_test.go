@@ -201,6 +201,7 @@ func TestUndetectedWALDamageIsRepairedAsRollback(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		storeID := c.Host(5).StoreID()
 		c.putMany("key", 10, 500)
+		c.Crash(listSiteNodes(2)...) // With six other voters, the store would be replaced.
 		c.Stop(5)
 		flipBit(t, c.Disk(5), ".log", 50)
 		c.Start(5)

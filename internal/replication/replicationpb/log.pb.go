@@ -202,6 +202,51 @@ func (x *LogPosition) GetHistoryDigest() uint64 {
 	return 0
 }
 
+// TermHistory lists the committed entries on both sides of the latest changes of the term, in log order.
+type TermHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*LogPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermHistory) Reset() {
+	*x = TermHistory{}
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermHistory) ProtoMessage() {}
+
+func (x *TermHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermHistory.ProtoReflect.Descriptor instead.
+func (*TermHistory) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TermHistory) GetPositions() []*LogPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Entry is a Raft entry on disk and on the wire.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +261,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +273,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +286,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -291,7 +336,7 @@ type HostCommand struct {
 
 func (x *HostCommand) Reset() {
 	*x = HostCommand{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +348,7 @@ func (x *HostCommand) String() string {
 func (*HostCommand) ProtoMessage() {}
 
 func (x *HostCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +361,7 @@ func (x *HostCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCommand.ProtoReflect.Descriptor instead.
 func (*HostCommand) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostCommand) GetExpectedGeneration() uint64 {
@@ -421,7 +466,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +478,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +491,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Split) GetChildren() []*Split_Child {
@@ -466,7 +511,7 @@ type Reconfiguration struct {
 
 func (x *Reconfiguration) Reset() {
 	*x = Reconfiguration{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +523,7 @@ func (x *Reconfiguration) String() string {
 func (*Reconfiguration) ProtoMessage() {}
 
 func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +536,7 @@ func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfiguration.ProtoReflect.Descriptor instead.
 func (*Reconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reconfiguration) GetReplicas() []*Replica {
@@ -519,7 +564,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +576,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +589,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Confirmation) GetNonces() []uint64 {
@@ -566,7 +611,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +623,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +636,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChecksumRequest) GetCheckId() uint64 {
@@ -626,7 +671,7 @@ type Split_Child struct {
 
 func (x *Split_Child) Reset() {
 	*x = Split_Child{}
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +683,7 @@ func (x *Split_Child) String() string {
 func (*Split_Child) ProtoMessage() {}
 
 func (x *Split_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +696,7 @@ func (x *Split_Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split_Child.ProtoReflect.Descriptor instead.
 func (*Split_Child) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_replication_replicationpb_log_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Split_Child) GetGroupId() uint64 {
@@ -691,7 +736,9 @@ const file_internal_replication_replicationpb_log_proto_rawDesc = "" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
-	"\x0ehistory_digest\x18\x03 \x01(\x06R\rhistoryDigest\"Y\n" +
+	"\x0ehistory_digest\x18\x03 \x01(\x06R\rhistoryDigest\"N\n" +
+	"\vTermHistory\x12?\n" +
+	"\tpositions\x18\x01 \x03(\v2!.tristore.replication.LogPositionR\tpositions\"Y\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -733,32 +780,34 @@ func file_internal_replication_replicationpb_log_proto_rawDescGZIP() []byte {
 	return file_internal_replication_replicationpb_log_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_replication_replicationpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_replication_replicationpb_log_proto_goTypes = []any{
 	(*StoreIdentity)(nil),   // 0: tristore.replication.StoreIdentity
 	(*HardState)(nil),       // 1: tristore.replication.HardState
 	(*LogPosition)(nil),     // 2: tristore.replication.LogPosition
-	(*Entry)(nil),           // 3: tristore.replication.Entry
-	(*HostCommand)(nil),     // 4: tristore.replication.HostCommand
-	(*Split)(nil),           // 5: tristore.replication.Split
-	(*Reconfiguration)(nil), // 6: tristore.replication.Reconfiguration
-	(*Confirmation)(nil),    // 7: tristore.replication.Confirmation
-	(*ChecksumRequest)(nil), // 8: tristore.replication.ChecksumRequest
-	(*Split_Child)(nil),     // 9: tristore.replication.Split.Child
-	(*Replica)(nil),         // 10: tristore.replication.Replica
+	(*TermHistory)(nil),     // 3: tristore.replication.TermHistory
+	(*Entry)(nil),           // 4: tristore.replication.Entry
+	(*HostCommand)(nil),     // 5: tristore.replication.HostCommand
+	(*Split)(nil),           // 6: tristore.replication.Split
+	(*Reconfiguration)(nil), // 7: tristore.replication.Reconfiguration
+	(*Confirmation)(nil),    // 8: tristore.replication.Confirmation
+	(*ChecksumRequest)(nil), // 9: tristore.replication.ChecksumRequest
+	(*Split_Child)(nil),     // 10: tristore.replication.Split.Child
+	(*Replica)(nil),         // 11: tristore.replication.Replica
 }
 var file_internal_replication_replicationpb_log_proto_depIdxs = []int32{
-	5,  // 0: tristore.replication.HostCommand.split:type_name -> tristore.replication.Split
-	6,  // 1: tristore.replication.HostCommand.reconfiguration:type_name -> tristore.replication.Reconfiguration
-	7,  // 2: tristore.replication.HostCommand.confirmation:type_name -> tristore.replication.Confirmation
-	8,  // 3: tristore.replication.HostCommand.checksum_request:type_name -> tristore.replication.ChecksumRequest
-	9,  // 4: tristore.replication.Split.children:type_name -> tristore.replication.Split.Child
-	10, // 5: tristore.replication.Reconfiguration.replicas:type_name -> tristore.replication.Replica
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	2,  // 0: tristore.replication.TermHistory.positions:type_name -> tristore.replication.LogPosition
+	6,  // 1: tristore.replication.HostCommand.split:type_name -> tristore.replication.Split
+	7,  // 2: tristore.replication.HostCommand.reconfiguration:type_name -> tristore.replication.Reconfiguration
+	8,  // 3: tristore.replication.HostCommand.confirmation:type_name -> tristore.replication.Confirmation
+	9,  // 4: tristore.replication.HostCommand.checksum_request:type_name -> tristore.replication.ChecksumRequest
+	10, // 5: tristore.replication.Split.children:type_name -> tristore.replication.Split.Child
+	11, // 6: tristore.replication.Reconfiguration.replicas:type_name -> tristore.replication.Replica
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_log_proto_init() }
@@ -767,7 +816,7 @@ func file_internal_replication_replicationpb_log_proto_init() {
 		return
 	}
 	file_internal_replication_replicationpb_descriptor_proto_init()
-	file_internal_replication_replicationpb_log_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_replication_replicationpb_log_proto_msgTypes[5].OneofWrappers = []any{
 		(*HostCommand_Split)(nil),
 		(*HostCommand_SetCellId)(nil),
 		(*HostCommand_Reconfiguration)(nil),
@@ -780,7 +829,7 @@ func file_internal_replication_replicationpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_log_proto_rawDesc), len(file_internal_replication_replicationpb_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,7 @@ const (
 	// A raftpb.Message. Beyond Raft's use of the fields: a heartbeat carries, in index and log_term,
 	// an entry that the recipient has acknowledged; a response carries the sender's commit index.
 	// A vote request carries the nonce of the candidate's run, and the response repeats it.
+	// An append or a heartbeat has in nonce the proposal ID of the entry at index, if it is known.
 	MessageKind_KIND_RAFT MessageKind = 0
 	// Asks the leader, if the recipient is the leader, for a heartbeat.
 	MessageKind_KIND_PROBE MessageKind = 1
@@ -62,6 +63,8 @@ const (
 	MessageKind_KIND_COMPARISON_REQUEST MessageKind = 16
 	// The recipient's rows matched the majority's.
 	MessageKind_KIND_MATCHED MessageKind = 17
+	// The log of the leader of term ends at index, before the recipient's commit index.
+	MessageKind_KIND_COMMIT_MISSING MessageKind = 18
 )
 
 // Enum value maps for MessageKind.
@@ -85,6 +88,7 @@ var (
 		15: "KIND_HISTORY_RESPONSE",
 		16: "KIND_COMPARISON_REQUEST",
 		17: "KIND_MATCHED",
+		18: "KIND_COMMIT_MISSING",
 	}
 	MessageKind_value = map[string]int32{
 		"KIND_RAFT":                 0,
@@ -105,6 +109,7 @@ var (
 		"KIND_HISTORY_RESPONSE":     15,
 		"KIND_COMPARISON_REQUEST":   16,
 		"KIND_MATCHED":              17,
+		"KIND_COMMIT_MISSING":       18,
 	}
 )
 
@@ -257,7 +262,9 @@ type Envelope struct {
 	// Present five times a second.
 	Liveness *Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	// Consecutive for one recipient, so that it notices a loss.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The durable sync count of the sender's run; see SyncCounter.
+	SyncCount     uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +327,13 @@ func (x *Envelope) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetSyncCount() uint64 {
+	if x != nil {
+		return x.SyncCount
+	}
+	return 0
+}
+
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender needs liveness heartbeats in return.
@@ -332,7 +346,8 @@ type Liveness struct {
 	// The sender's monotonic clock.
 	SendTimeNanoseconds int64 `protobuf:"varint,5,opt,name=send_time_nanoseconds,json=sendTimeNanoseconds,proto3" json:"send_time_nanoseconds,omitempty"`
 	// The recipient's last send time, plus the time for which the sender has held it.
-	EchoTimeNanoseconds int64 `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
+	EchoTimeNanoseconds int64     `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
+	Evidence            *Evidence `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -407,6 +422,13 @@ func (x *Liveness) GetEchoTimeNanoseconds() int64 {
 		return x.EchoTimeNanoseconds
 	}
 	return 0
+}
+
+func (x *Liveness) GetEvidence() *Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
 }
 
 type Message struct {
@@ -695,6 +717,7 @@ type SnapshotOffer struct {
 	ToReplicaId     uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
 	GroupDescriptor *Descriptor            `protobuf:"bytes,4,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
 	Applied         *LogPosition           `protobuf:"bytes,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	TermHistory     *TermHistory           `protobuf:"bytes,6,opt,name=term_history,json=termHistory,proto3" json:"term_history,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -760,6 +783,13 @@ func (x *SnapshotOffer) GetGroupDescriptor() *Descriptor {
 func (x *SnapshotOffer) GetApplied() *LogPosition {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *SnapshotOffer) GetTermHistory() *TermHistory {
+	if x != nil {
+		return x.TermHistory
 	}
 	return nil
 }
@@ -883,23 +913,26 @@ var File_internal_replication_replicationpb_wire_proto protoreflect.FileDescript
 
 const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a,internal/replication/replicationpb/log.proto\"p\n" +
+	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\x1a,internal/replication/replicationpb/log.proto\"p\n" +
 	"\x06Sender\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xd3\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xf2\x01\n" +
 	"\bEnvelope\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x129\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1d.tristore.replication.MessageR\bmessages\x12:\n" +
 	"\bliveness\x18\x03 \x01(\v2\x1e.tristore.replication.LivenessR\bliveness\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x93\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"sync_count\x18\x05 \x01(\x04R\tsyncCount\"\xcf\x02\n" +
 	"\bLiveness\x12#\n" +
 	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
 	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12/\n" +
 	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x122\n" +
 	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
-	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\"\xb9\x05\n" +
+	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\x12:\n" +
+	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\"\xb9\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -926,14 +959,15 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\"o\n" +
 	"\x11BootstrapResponse\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12$\n" +
-	"\x0ehas_held_group\x18\x02 \x01(\bR\fhasHeldGroup\"\x92\x02\n" +
+	"\x0ehas_held_group\x18\x02 \x01(\bR\fhasHeldGroup\"\xd8\x02\n" +
 	"\rSnapshotOffer\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\"\n" +
 	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12K\n" +
 	"\x10group_descriptor\x18\x04 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x12;\n" +
-	"\aapplied\x18\x05 \x01(\v2!.tristore.replication.LogPositionR\aapplied\":\n" +
+	"\aapplied\x18\x05 \x01(\v2!.tristore.replication.LogPositionR\aapplied\x12D\n" +
+	"\fterm_history\x18\x06 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\":\n" +
 	"\x15SnapshotOfferResponse\x12!\n" +
 	"\ris_up_to_date\x18\x01 \x01(\bR\n" +
 	"isUpToDate\"\x8a\x01\n" +
@@ -942,7 +976,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xc7\x03\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xe0\x03\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -963,7 +997,8 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x14KIND_HISTORY_REQUEST\x10\x0e\x12\x19\n" +
 	"\x15KIND_HISTORY_RESPONSE\x10\x0f\x12\x1b\n" +
 	"\x17KIND_COMPARISON_REQUEST\x10\x10\x12\x10\n" +
-	"\fKIND_MATCHED\x10\x11*T\n" +
+	"\fKIND_MATCHED\x10\x11\x12\x17\n" +
+	"\x13KIND_COMMIT_MISSING\x10\x12*T\n" +
 	"\n" +
 	"ProofLevel\x12\x14\n" +
 	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +
@@ -996,29 +1031,33 @@ var file_internal_replication_replicationpb_wire_proto_goTypes = []any{
 	(*SnapshotOffer)(nil),         // 8: tristore.replication.SnapshotOffer
 	(*SnapshotOfferResponse)(nil), // 9: tristore.replication.SnapshotOfferResponse
 	(*SnapshotChunk)(nil),         // 10: tristore.replication.SnapshotChunk
-	(*Entry)(nil),                 // 11: tristore.replication.Entry
-	(*Descriptor)(nil),            // 12: tristore.replication.Descriptor
-	(*LogPosition)(nil),           // 13: tristore.replication.LogPosition
+	(*Evidence)(nil),              // 11: tristore.replication.Evidence
+	(*Entry)(nil),                 // 12: tristore.replication.Entry
+	(*Descriptor)(nil),            // 13: tristore.replication.Descriptor
+	(*LogPosition)(nil),           // 14: tristore.replication.LogPosition
+	(*TermHistory)(nil),           // 15: tristore.replication.TermHistory
 }
 var file_internal_replication_replicationpb_wire_proto_depIdxs = []int32{
 	2,  // 0: tristore.replication.Envelope.sender:type_name -> tristore.replication.Sender
 	5,  // 1: tristore.replication.Envelope.messages:type_name -> tristore.replication.Message
 	4,  // 2: tristore.replication.Envelope.liveness:type_name -> tristore.replication.Liveness
-	0,  // 3: tristore.replication.Message.kind:type_name -> tristore.replication.MessageKind
-	11, // 4: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
-	12, // 5: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
-	13, // 6: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
-	1,  // 7: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
-	2,  // 8: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
-	2,  // 9: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
-	2,  // 10: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
-	12, // 11: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
-	13, // 12: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 3: tristore.replication.Liveness.evidence:type_name -> tristore.replication.Evidence
+	0,  // 4: tristore.replication.Message.kind:type_name -> tristore.replication.MessageKind
+	12, // 5: tristore.replication.Message.entries:type_name -> tristore.replication.Entry
+	13, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
+	14, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
+	1,  // 8: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
+	2,  // 9: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
+	2,  // 10: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
+	2,  // 11: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
+	13, // 12: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
+	14, // 13: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
+	15, // 14: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_wire_proto_init() }
@@ -1027,6 +1066,7 @@ func file_internal_replication_replicationpb_wire_proto_init() {
 		return
 	}
 	file_internal_replication_replicationpb_descriptor_proto_init()
+	file_internal_replication_replicationpb_evidence_proto_init()
 	file_internal_replication_replicationpb_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -47,6 +47,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Sender = m.Sender.CloneVT()
 	r.Liveness = m.Liveness.CloneVT()
 	r.Sequence = m.Sequence
+	r.SyncCount = m.SyncCount
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -75,6 +76,7 @@ func (m *Liveness) CloneVT() *Liveness {
 	r.LatencyNanoseconds = m.LatencyNanoseconds
 	r.SendTimeNanoseconds = m.SendTimeNanoseconds
 	r.EchoTimeNanoseconds = m.EchoTimeNanoseconds
+	r.Evidence = m.Evidence.CloneVT()
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -180,6 +182,7 @@ func (m *SnapshotOffer) CloneVT() *SnapshotOffer {
 	r.ToReplicaId = m.ToReplicaId
 	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
 	r.Applied = m.Applied.CloneVT()
+	r.TermHistory = m.TermHistory.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -285,6 +288,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.Sequence != that.Sequence {
 		return false
 	}
+	if this.SyncCount != that.SyncCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -317,6 +323,9 @@ func (this *Liveness) EqualVT(that *Liveness) bool {
 		return false
 	}
 	if this.EchoTimeNanoseconds != that.EchoTimeNanoseconds {
+		return false
+	}
+	if !this.Evidence.EqualVT(that.Evidence) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -475,6 +484,9 @@ func (this *SnapshotOffer) EqualVT(that *SnapshotOffer) bool {
 	if !this.Applied.EqualVT(that.Applied) {
 		return false
 	}
+	if !this.TermHistory.EqualVT(that.TermHistory) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -612,6 +624,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -681,6 +698,16 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Evidence != nil {
+		size, err := m.Evidence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.EchoTimeNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTimeNanoseconds))
@@ -1008,6 +1035,16 @@ func (m *SnapshotOffer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TermHistory != nil {
+		size, err := m.TermHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Applied != nil {
 		size, err := m.Applied.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1197,6 +1234,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
+	if m.SyncCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1225,6 +1265,10 @@ func (m *Liveness) SizeVT() (n int) {
 	}
 	if m.EchoTimeNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTimeNanoseconds))
+	}
+	if m.Evidence != nil {
+		l = m.Evidence.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1353,6 +1397,10 @@ func (m *SnapshotOffer) SizeVT() (n int) {
 	}
 	if m.Applied != nil {
 		l = m.Applied.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TermHistory != nil {
+		l = m.TermHistory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1638,6 +1686,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncCount", wireType)
+			}
+			m.SyncCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1820,6 +1887,42 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evidence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Evidence == nil {
+				m.Evidence = &Evidence{}
+			}
+			if err := m.Evidence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2639,6 +2742,42 @@ func (m *SnapshotOffer) UnmarshalVT(dAtA []byte) error {
 				m.Applied = &LogPosition{}
 			}
 			if err := m.Applied.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TermHistory == nil {
+				m.TermHistory = &TermHistory{}
+			}
+			if err := m.TermHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -3,6 +3,7 @@
 package replicationtest
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -222,12 +223,19 @@ func (c *Cluster) WaitForLeader(groupID uint64) (leaderNodeID uint32) {
 	return leaderNodeID
 }
 
-// WaitUntil fails the test unless condition becomes true within a minute of virtual time.
+// WaitUntil fails the test unless condition becomes true within a minute of virtual time. Meanwhile it
+// reopens the stores that were moved aside as rolled back, as a node does.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.t.Fatalf("timeout while waiting until %s", description)
+		}
+		for _, nodeID := range c.ListNodeIDs() {
+			if host := c.Host(nodeID); host != nil && errors.Is(host.Err(), replication.ErrRolledBack) {
+				c.Stop(nodeID)
+				c.Start(nodeID)
+			}
 		}
 	}
 }

@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// A replica never discards a committed entry. Every later leader has such an entry, unless stores that
+// were restored without a witness have elected it. Raft does not check that: it ignores appends below
+// its commit index, and installs any later snapshot. The replica therefore compares whatever a leader
+// reveals of its log with its own. If they differ it is contradicted: it is frozen, also after a restart,
+// and keeps its rows and log until an operator has chosen one of the two histories.
+//
+// The last entries of a log may be committed without the replica's knowledge, and would be overwritten
+// like any uncommitted suffix. So a replica protects its whole log when it learns that several voters
+// have served after a rollback, until a leader has shown that it has the last entry.
+
+// maskedRollbackCount is the number of rolled-back voters that the restart protocol tolerates undetected.
+const maskedRollbackCount = 1
+
+// HasContradictedReplica reports whether ReplicaStatus.IsContradicted is set for any replica.
+func (h *Host) HasContradictedReplica() bool { return h.hasContradictedReplica.Load() }
+
+func (r *replica) isContradicted() bool { return r.contradiction != "" }
+
+func (r *replica) hasProtectedLog() bool { return r.protectedIndex > r.hardState.commit }
+
+func (h *Host) protectLogs() {
+	for _, r := range h.directory.ordered {
+		rolledBackCount := 0
+		for _, member := range r.descriptor.Replicas {
+			if p := h.peers[member.NodeId]; p != nil && p.storeID == member.StoreId && p.hasServedAfterRollback {
+				rolledBackCount++
+			}
+		}
+		if rolledBackCount > maskedRollbackCount && !r.hasProtectedLog() {
+			r.protectedIndex = r.log.lastIndex()
+		}
+	}
+}
+
+// conflictsWith reports whether no log can hold both positions, because terms never decrease in a log.
+func (p logPosition) conflictsWith(other logPosition) bool {
+	return (p.index <= other.index && p.term > other.term) || (p.index >= other.index && p.term < other.term)
+}
+
+// checkLeaderEntry reports whether a log with the entry at position can hold all the committed entries
+// of r, and marks r as contradicted otherwise. A proposalID of 0 is unknown.
+func (r *replica) checkLeaderEntry(nodeID uint32, position logPosition, proposalID uint64) bool {
+	if position.term == 0 {
+		return true
+	}
+	keptIndex := max(r.hardState.commit, r.protectedIndex)
+	kept := logPosition{keptIndex, r.log.findTerm(keptIndex)}
+	ownTerm := r.log.findTerm(position.index)
+	hasOtherTerm := position.index <= keptIndex && ownTerm != 0 && ownTerm != position.term
+	// Restored voters can elect a second leader for a term. Its entries have other proposal IDs.
+	ownProposalID := r.log.findProposalID(position.index)
+	hasOtherProposal := ownTerm == position.term && ownProposalID != 0 && proposalID != 0 && ownProposalID != proposalID
+	if position.conflictsWith(kept) || hasOtherTerm || hasOtherProposal {
+		r.markContradicted(fmt.Sprintf("entry %d of term %d from node %d conflicts with the local log up to entry %d of term %d",
+			position.index, position.term, nodeID, kept.index, kept.term))
+		return false
+	}
+	return true
+}
+
+// checkLeaderMessage applies checkLeaderEntry to an append or a heartbeat of the current or a later term.
+func (r *replica) checkLeaderMessage(message *pb.Message) bool {
+	nodeID := r.findNodeID(message.FromReplicaId)
+	if !r.checkLeaderEntry(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce) {
+		return false
+	}
+	for _, entry := range message.Entries {
+		if entry.Index > r.log.lastIndex() {
+			break
+		}
+		if !r.checkLeaderEntry(nodeID, logPosition{entry.Index, entry.Term}, getProposalID(entry.Data)) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkSnapshotOffer applies checkLeaderEntry to the committed entries that offer names.
+func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
+	for _, position := range offer.TermHistory.GetPositions() {
+		if !r.checkLeaderEntry(nodeID, decodePosition(position), 0) {
+			return false
+		}
+	}
+	return r.checkLeaderEntry(nodeID, decodePosition(offer.Applied), 0)
+}
+
+// checkFollowerCommit reports whether the leader's log reaches the commit index of a response in its
+// term. Otherwise it tells the follower, which may have truncated all the entries that it could compare.
+func (r *replica) checkFollowerCommit(response *pb.Message) bool {
+	if response.Commit <= r.log.lastIndex() {
+		return true
+	}
+	r.send(response.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_COMMIT_MISSING, Term: r.hardState.term, Index: r.log.lastIndex()})
+	return false
+}
+
+func (r *replica) handleMissingCommit(message *pb.Message) {
+	if message.Term != r.hardState.term {
+		return // a response that waited for a log write carried the commit index of a later term
+	}
+	r.markContradicted(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
+		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.commit))
+}
+
+// markContradicted freezes the replica durably. reason is for the operator.
+func (r *replica) markContradicted(reason string) {
+	batch := newBatch(r.host.store.database, nil)
+	batch.Set(makeStateKey(r.groupID, suffixContradiction), []byte(reason))
+	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
+	r.freezeAsContradicted(reason)
+}
+
+func (r *replica) freezeAsContradicted(reason string) {
+	r.getLogger().Error("a leader contradicts committed entries; the replica keeps its rows and stops", "reason", reason)
+	r.contradiction = reason
+	r.host.hasContradictedReplica.Store(true)
+	r.freeze(nil)
+	r.publishStatus()
+}
+
+// clearContradiction lets the replica take part again. A leader of the other history marks it again.
+func (r *replica) clearContradiction() {
+	batch := newBatch(r.host.store.database, nil)
+	batch.Delete(makeStateKey(r.groupID, suffixContradiction))
+	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
+	r.contradiction = ""
+	r.unfreeze()
+}

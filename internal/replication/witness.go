@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/replication/election"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+const (
+	// evidenceIntervalTicks separate the writes of witnessed counters, and the syncs of an idle store.
+	evidenceIntervalTicks = 10
+	// witnessTimeoutTicks without an advance of its witnessed counter make a live peer absent: it does
+	// not hear this store.
+	witnessTimeoutTicks = 5 * evidenceIntervalTicks
+	// driveTimeoutTicks after the start, a data drive that has not answered is no witness, like a failed one.
+	driveTimeoutTicks = 50
+)
+
+// DriveWitness keeps a small record for each store on the node's other drives. Its methods may block.
+type DriveWitness interface {
+	// ReadRecords calls visit, concurrently, with each drive's intact record of storeID.
+	ReadRecords(storeID uint64, visit func(record []byte))
+	// WriteRecord replaces the record of storeID on at least one working drive, if there is one.
+	WriteRecord(storeID uint64, record []byte)
+}
+
+// witnessState is what a store remembers for its peers, and what it has yet to write. See evidence.
+type witnessState struct {
+	// peerCounters and unwrittenCounters are indexed by store ID. Their values are immutable.
+	peerCounters      map[uint64]*pb.SyncCounter
+	unwrittenCounters map[uint64]*pb.SyncCounter
+	// needsSync requests a synced write of the evidence at the next tick.
+	needsSync      bool
+	isWritingDrive bool
+}
+
+func newWitnessState() witnessState {
+	return witnessState{peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}}
+}
+
+// peerEvidence is what a live peer has last reported.
+type peerEvidence struct {
+	isCurrent              bool
+	hasServedAfterRollback bool
+	witnessedSyncCount     uint64
+	// witnessedTick is when witnessedSyncCount changed, or the peer became live.
+	witnessedTick uint64
+}
+
+// evidenceWrite is the part of a logWrite that holds evidence.
+type evidenceWrite struct {
+	state        *pb.EvidenceState
+	peerCounters map[uint64]*pb.SyncCounter
+	needsSync    bool
+}
+
+func (w *evidenceWrite) addRows(batch *Batch) {
+	batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
+	for storeID, counter := range w.peerCounters {
+		batch.setMessage(makeEvidenceKey(kindPeerCounter, storeID), counter)
+	}
+}
+
+func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
+	e := &h.evidence
+	comparison := e.comparisons[p.storeID]
+	return &pb.Evidence{
+		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientIncarnation: p.incarnation,
+		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
+		HasServedAfterRollback: comparison == counterContradictsAfterService,
+		IsCurrent:              e.isCurrent(),
+	}
+}
+
+func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
+	e := &h.evidence
+	p.isCurrent = message.GetIsCurrent()
+	if message.GetRecipientIncarnation() != h.identity.Incarnation {
+		return // the peer may have yet to receive the last counter of this store's previous run
+	}
+	witnessed := message.WitnessedCounter
+	if p.witnessedSyncCount != witnessed.GetSyncCount() {
+		p.witnessedSyncCount = witnessed.GetSyncCount()
+		p.witnessedTick = h.tickCount
+	}
+	switch comparison := e.comparisons[p.storeID]; {
+	case comparison == counterUnknown:
+		e.comparisons[p.storeID] = h.compareCounter(witnessed, fmt.Sprintf("node %d", p.nodeID))
+		h.evaluateEvidence()
+		h.queueLivenessHeartbeat(p)
+	case comparison == counterContradictsAfterService && witnessed.GetIncarnation() == h.identity.Incarnation:
+		e.comparisons[p.storeID] = counterContradicts // the peer has checked its logs
+	}
+
+	isNewRollback := message.HasServedAfterRollback && !p.hasServedAfterRollback
+	p.hasServedAfterRollback = message.HasServedAfterRollback
+	if isNewRollback {
+		h.protectLogs()
+	}
+	// While a log is protected the counter stays, so that a restart of this store protects the log again.
+	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.directory.ordered, (*replica).hasProtectedLog)
+	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetIncarnation() != p.incarnation {
+		h.rememberCounter(message.Counter)
+		e.needsSync = true
+	}
+}
+
+// observeSyncCount follows the count that each envelope carries, within the run that the store remembers.
+func (h *Host) observeSyncCount(p *peer, syncCount uint64) {
+	if known := h.evidence.peerCounters[p.storeID]; known.GetIncarnation() == p.incarnation && syncCount > known.GetSyncCount() {
+		h.rememberCounter(&pb.SyncCounter{StoreId: p.storeID, RunNumber: known.GetRunNumber(), Incarnation: p.incarnation, SyncCount: syncCount})
+	}
+}
+
+func (h *Host) rememberCounter(counter *pb.SyncCounter) {
+	h.evidence.peerCounters[counter.GetStoreId()] = counter
+	h.evidence.unwrittenCounters[counter.GetStoreId()] = counter
+}
+
+func (h *Host) isPeerWitnessing(p *peer) bool {
+	return p.isLive && h.tickCount-p.witnessedTick <= witnessTimeoutTicks
+}
+
+// recordAbsentPeers updates the absent peers while the store can acknowledge entries. Without a quorum
+// the record stays as it is, so a power loss during a recovery does not cost the store its witnesses.
+func (h *Host) recordAbsentPeers() {
+	e := &h.evidence
+	var lostNodeIDs, returnedNodeIDs []uint32
+	for nodeID, p := range h.peers {
+		isRecorded := slices.Contains(e.state.AbsentNodeIds, nodeID)
+		switch isWitnessing := h.isPeerWitnessing(p); {
+		case !isWitnessing && !isRecorded && h.tickCount > livenessTimeoutTicks:
+			lostNodeIDs = append(lostNodeIDs, nodeID)
+		case isWitnessing && isRecorded && e.isCurrent():
+			returnedNodeIDs = append(returnedNodeIDs, nodeID)
+		}
+	}
+	if len(lostNodeIDs)+len(returnedNodeIDs) == 0 || !slices.ContainsFunc(h.directory.ordered, (*replica).hasWitnessedQuorum) {
+		return
+	}
+	e.state.AbsentNodeIds = slices.DeleteFunc(e.state.AbsentNodeIds, func(nodeID uint32) bool { return slices.Contains(returnedNodeIDs, nodeID) })
+	e.state.AbsentNodeIds = append(e.state.AbsentNodeIds, lostNodeIDs...)
+	e.needsSync = true
+}
+
+// hasWitnessedQuorum ignores peers that are about to time out, because peers that fail together do not
+// time out in the same tick.
+func (r *replica) hasWitnessedQuorum() bool {
+	h := r.host
+	return r.node != nil && election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
+		if member.NodeId == h.nodeID {
+			return member.ReplicaId == r.id
+		}
+		return h.isMemberLive(member) && !h.isPeerSilent(member.NodeId) && h.isPeerWitnessing(h.peers[member.NodeId])
+	})
+}
+
+// submitEvidence queues the evidence for the log writer. On a busy store, the next log sync makes it durable.
+func (h *Host) submitEvidence() {
+	e := &h.evidence
+	isDue := h.tickCount%evidenceIntervalTicks == 0
+	if !isDue && !e.needsSync {
+		return
+	}
+	isIdle := h.tickCount > h.lastSyncTick+1 && h.pendingLogWriteCount == 0
+	write := &evidenceWrite{state: e.state.CloneVT(), peerCounters: e.unwrittenCounters, needsSync: e.needsSync || isIdle}
+	h.logWrites = append(h.logWrites, logWrite{evidence: write})
+	e.unwrittenCounters = map[uint64]*pb.SyncCounter{}
+	e.needsSync = false
+	if isDue {
+		h.startDriveWrite()
+	}
+}
+
+// checkDriveCounters runs on its own goroutine, because a drive may hang.
+func (h *Host) checkDriveCounters() {
+	if h.config.DriveWitness == nil {
+		return
+	}
+	h.config.DriveWitness.ReadRecords(h.store.id, func(record []byte) {
+		counter := &pb.SyncCounter{}
+		if err := counter.UnmarshalVT(record); err == nil {
+			h.inbox.postTask(func() { h.compareCounter(counter, "a data drive") })
+		}
+	})
+	h.inbox.postTask(func() {
+		h.evidence.hasCheckedDrives = true
+		h.evaluateEvidence()
+	})
+}
+
+func (h *Host) startDriveWrite() {
+	e := &h.evidence
+	if h.config.DriveWitness == nil || !e.hasCheckedDrives || e.state.IsRolledBack || e.isWritingDrive {
+		return
+	}
+	record, err := h.makeSyncCounter().MarshalVT()
+	failStoreOnError(err)
+	e.isWritingDrive = true
+	h.goroutines.Go(func() {
+		h.config.DriveWitness.WriteRecord(h.store.id, record)
+		h.inbox.postTask(func() { e.isWritingDrive = false })
+	})
+}
