@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"time"
 
@@ -102,13 +103,29 @@ func (f *adminFlags) connect() (*adminapi.Client, error) {
 			return nil, fmt.Errorf("no node in %s has an admin_address", f.configPath)
 		}
 	}
-	transport, err := cluster.S3.NewHTTPTransport()
+	for _, endpoint := range f.urls {
+		if err := checkEndpoint(endpoint); err != nil {
+			return nil, err
+		}
+	}
+	transport, err := cluster.NewAdminTransport(adminConnectTimeout)
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext, transport.TLSHandshakeTimeout = (&net.Dialer{Timeout: adminConnectTimeout}).DialContext, adminConnectTimeout
 	client.HTTP = &http.Client{Transport: transport}
 	return client, nil
+}
+
+// checkEndpoint refuses a URL at which the secret key would cross a network in clear text.
+func checkEndpoint(endpoint string) error {
+	parsed, err := url.Parse(endpoint)
+	if err == nil {
+		isLoopback := parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback()
+		if parsed.Scheme == "https" || parsed.Scheme == "http" && isLoopback {
+			return nil
+		}
+	}
+	return fmt.Errorf("--endpoint is %q, expected https://HOST:PORT; http:// is allowed only on loopback, because requests carry the secret key", endpoint)
 }
 
 // listAdminURLs alternates between the sites, so that a dark site costs one connection timeout.
@@ -116,7 +133,7 @@ func listAdminURLs(cluster *config.Cluster) []string {
 	urlsBySite := map[string][]string{}
 	for _, node := range cluster.Nodes {
 		if node.AdminAddress != "" {
-			urlsBySite[node.Site] = append(urlsBySite[node.Site], cluster.S3.Scheme()+"://"+node.AdminAddress)
+			urlsBySite[node.Site] = append(urlsBySite[node.Site], "https://"+node.AdminAddress)
 		}
 	}
 	var urls []string

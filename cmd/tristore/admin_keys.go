@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,7 +50,7 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 			if err != nil {
 				return adminapi.AccessKey{}, err
 			}
-			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{Owner: arguments[0], Admin: isAdmin, Scopes: scopes})
+			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{Owner: arguments[0], Admin: isAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0})
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
@@ -74,7 +73,7 @@ func newScopeKeyCommand(flags *adminFlags) *cobra.Command {
 			if err != nil {
 				return adminapi.AccessKey{}, err
 			}
-			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{ID: arguments[0], Scopes: scopes})
+			return adminapi.ScopeKey.Call(ctx, client, adminapi.ScopeRequest{ID: arguments[0], Scopes: scopes, Unrestricted: isUnrestricted})
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
@@ -93,9 +92,6 @@ func parseScopes(texts []string) ([]adminapi.Scope, error) {
 		access = strings.ToLower(access)
 		if bucket == "" || access != "r" && access != "w" && access != "rw" {
 			return nil, fmt.Errorf("scope %q: expected %s", text, scopeSyntax)
-		}
-		if bucket == "*" {
-			bucket = ""
 		}
 		scopes = append(scopes, adminapi.Scope{Bucket: bucket, Prefix: prefix, Read: access != "w", Write: access != "r"})
 	}
@@ -119,7 +115,7 @@ func describeRights(key adminapi.AccessKey) string {
 		} else if !scope.Read {
 			access = "w"
 		}
-		texts = append(texts, access+":"+cmp.Or(scope.Bucket, "*")+"/"+scope.Prefix)
+		texts = append(texts, access+":"+scope.Bucket+"/"+scope.Prefix)
 	}
 	return strings.Join(texts, " ")
 }

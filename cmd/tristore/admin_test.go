@@ -65,6 +65,17 @@ func TestAdminOutputAndExitStatus(t *testing.T) {
 	}
 }
 
+func TestEndpointInClearTextIsAllowedOnlyOnLoopback(t *testing.T) {
+	for endpoint, expected := range map[string]bool{
+		"https://192.0.2.1:9100": true, "http://127.0.0.1:9100": true, "http://[::1]:9100": true, "http://localhost:9100": true,
+		"http://192.0.2.1:9100": false, "HTTP://node.example:9100": false, "http://localhost.example": false, "192.0.2.1:9100": false,
+	} {
+		if err := checkEndpoint(endpoint); (err == nil) != expected {
+			t.Errorf("checkEndpoint(%q) returned %v, expected acceptance: %t", endpoint, err, expected)
+		}
+	}
+}
+
 func TestCompletionOffersNamesFromTheClusterFile(t *testing.T) {
 	t.Setenv("TRISTORE_CONFIG", "../../deploy/cluster.toml")
 	for command, expected := range map[string]string{"drain": "\nwest4:/mnt/drive3\n", "site-lost": "east\nnorth\nwest\n:", "attest": "\nwest3\nwest4\n:", "settings": "\nscrub_period=\n"} {
@@ -75,7 +86,7 @@ func TestCompletionOffersNamesFromTheClusterFile(t *testing.T) {
 }
 
 func TestParseScopes(t *testing.T) {
-	expected := []adminapi.Scope{{Bucket: "photos", Prefix: "2027/a:b", Read: true, Write: true}, {Read: true}}
+	expected := []adminapi.Scope{{Bucket: "photos", Prefix: "2027/a:b", Read: true, Write: true}, {Bucket: adminapi.AllBuckets, Read: true}}
 	if actual, err := parseScopes([]string{"RW:photos/2027/a:b", "r:*"}); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("scopes are %+v (%v), expected %+v", actual, err, expected)
 	}

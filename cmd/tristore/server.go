@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,6 +72,7 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err != nil {
 		return err
 	}
+	syscall.Umask(node.NonOwnerPermissions)
 	environment, err := node.LoadEnvironment(cluster, self, logger)
 	if err != nil {
 		return err

@@ -39,14 +39,14 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 
 func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
 	if request.ID != "" || request.Secret != "" || request.Revoked {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin and scopes", errInvalid)
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, unrestricted and scopes", errInvalid)
 	}
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
 	}
 	return s.addKey(ctx, func(*cluster.Map) (*clusterpb.AccessKey, error) {
 		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin}
-		return key, setScopes(key, request.Scopes)
+		return key, setScopes(key, request.Scopes, request.Unrestricted || request.Admin)
 	})
 }
 
@@ -87,7 +87,7 @@ func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (
 		if err != nil {
 			return nil, err
 		}
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(key, request.Scopes)
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(key, request.Scopes, request.Unrestricted)
 	})
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
 }
@@ -129,9 +129,13 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 	return key.CloneVT(), nil
 }
 
-func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope) error {
+// setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
+func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
 	if key.Admin && len(scopes) > 0 {
 		return fmt.Errorf("%w: an administrator's key takes no scopes, because it could remove them", errInvalid)
+	}
+	if isUnrestricted == (len(scopes) > 0) {
+		return fmt.Errorf(`%w: expected either "scopes" with at least one scope, or "unrestricted": true`, errInvalid)
 	}
 	if len(scopes) > maxScopesPerKey {
 		return fmt.Errorf("%w: %d scopes, expected at most %d", errInvalid, len(scopes), maxScopesPerKey)
@@ -140,6 +144,12 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope) error {
 	for index, scope := range scopes {
 		if !scope.Read && !scope.Write || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
 			return fmt.Errorf("%w: scope %d allows neither reads nor writes, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
+		}
+		switch scope.Bucket {
+		case "":
+			return fmt.Errorf(`%w: scope %d has no "bucket", expected a name or %q`, errInvalid, index+1, adminapi.AllBuckets)
+		case adminapi.AllBuckets:
+			scope.Bucket = ""
 		}
 		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
 	}
@@ -150,10 +160,10 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope) error {
 func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
-		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{},
+		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, Unrestricted: len(key.GetScopes()) == 0,
 	}
 	for _, scope := range key.GetScopes() {
-		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
+		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
 	}
 	return described
 }

@@ -53,7 +53,7 @@ func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
 	}
 	defer log.Close()
 	runCluster(t, testcluster.Options{Log: log}, func(f *fixture) {
-		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice"})
+		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Unrestricted: true})
 		expectError(f, adminapi.Drain, adminapi.DrainRequest{Targets: []string{"a\nb"}}, "is no site")
 		call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNames(0)})
 		text := readFile(f.t, log.Name())

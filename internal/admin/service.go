@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -127,13 +128,9 @@ func addRoute[Request, Response any](
 			defer cancel()
 		}
 		var request Request
-		if endpoint.Method == http.MethodPost {
-			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
-			decoder.DisallowUnknownFields()
-			if err := decoder.Decode(&request); err != nil {
-				writeResponse(w, nil, fmt.Errorf("%w: decode the body of at most %d bytes: %w", errInvalid, maxRequestBytes, err))
-				return
-			}
+		if err := decodeRequest(w, r, &request); err != nil {
+			writeResponse(w, nil, fmt.Errorf("%w: %w", errInvalid, err))
+			return
 		}
 		response, err := handler(ctx, request)
 		if endpoint.IsAudited {
@@ -143,6 +140,25 @@ func addRoute[Request, Response any](
 		}
 		writeResponse(w, response, err)
 	})
+}
+
+// decodeRequest refuses whatever it would have to ignore, because that may have been a restriction.
+func decodeRequest(w http.ResponseWriter, r *http.Request, request any) error {
+	if r.URL.RawQuery != "" {
+		return errors.New("the URL has a query, expected all parameters in the JSON body")
+	}
+	if r.Method != http.MethodPost {
+		return nil
+	}
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(request); err != nil {
+		return fmt.Errorf("decode the body of at most %d bytes: %w", maxRequestBytes, err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("the body continues after its JSON value")
+	}
+	return nil
 }
 
 func writeResponse(w http.ResponseWriter, response any, err error) {

@@ -1,12 +1,50 @@
 package config
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
+	"time"
+
+	"github.com/tristore/tristore/internal/pki"
 )
+
+// AdminHost returns the host of the node's admin address, or "" if it has none.
+func (n *Node) AdminHost() string {
+	host, _, _ := net.SplitHostPort(n.AdminAddress) // validated with the cluster file
+	return host
+}
+
+// NewAdminTransport returns a transport that requires, at the admin address of a node, that node's
+// certificate. At other addresses, or if the security directory has no ca.crt, it trusts what
+// NewHTTPTransport does.
+func (c *Cluster) NewAdminTransport(connectTimeout time.Duration) (*http.Transport, error) {
+	transport, err := c.S3.NewHTTPTransport()
+	if err != nil {
+		return nil, err
+	}
+	roots, err := pki.LoadRoots(c.SecurityDirectory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	dialer := &net.Dialer{Timeout: connectTimeout}
+	transport.DialContext = dialer.DialContext
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		tlsDialer := &tls.Dialer{NetDialer: dialer, Config: transport.TLSClientConfig}
+		for _, node := range c.Nodes {
+			if roots != nil && node.AdminAddress == address {
+				tlsDialer.Config = pki.NewAnonymousClientConfig(roots, node.ID())
+			}
+		}
+		return tlsDialer.DialContext(ctx, network, address)
+	}
+	return transport, nil
+}
 
 // NewHTTPTransport returns a transport for the S3 and admin listeners. It uses no proxy, and trusts
 // the configured certificate in addition to the system's authorities.

@@ -36,6 +36,9 @@ func (c *Cluster) RootKeyPath() string { return filepath.Join(c.SecurityDirector
 // LoadRootKey reads the root key, which the control nodes need to create the cluster.
 func (c *Cluster) LoadRootKey() (RootKey, error) {
 	contents, err := os.ReadFile(c.RootKeyPath())
+	if err == nil {
+		err = pki.ProtectSecretFile(c.RootKeyPath())
+	}
 	if err != nil {
 		return RootKey{}, fmt.Errorf("load root key: %w", err)
 	}
@@ -64,18 +67,18 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
 		}
 	}
-	issue := func(name string, nodeID uint32) {
+	issue := func(name string, nodeID uint32, hosts ...string) {
 		if err != nil {
 			return
 		}
 		var created bool
-		if created, err = authority.IssueCertificate(name, nodeID); created {
+		if created, err = authority.IssueCertificate(name, nodeID, hosts...); created {
 			issuedNames = append(issuedNames, name)
 		}
 	}
 	issue(pki.AdminName, pki.AdminNodeID)
 	for _, node := range c.Nodes {
-		issue(node.Name, node.ID())
+		issue(node.Name, node.ID(), node.AdminHost())
 	}
 	return issuedNames, err
 }

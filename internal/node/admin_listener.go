@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/subtle"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,13 +62,13 @@ func (n *Node) startAdminListener() error {
 	if err != nil {
 		return err
 	}
-	if n.tlsConfig != nil {
-		listener = tls.NewListener(listener, n.tlsConfig)
+	if credentials := n.environment.Credentials; credentials != nil {
+		listener = optionalTLSListener{listener, newAdminTLSConfig(n.tlsConfig, credentials, n.self.AdminHost())}
 	}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	server := &http.Server{
 		Handler: n.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		ConnContext: addConnToContext, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	n.serve(listener, server.Serve)
 	n.addCloser(func() { _ = server.Close() }) // fails only for a listener that is already closed
@@ -104,26 +102,12 @@ func (n *Node) newAdminHandler() http.Handler {
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	public.Handle("/", n.requireAdministrator(private))
+	guarded := n.requireAdministrator(private)
+	if n.environment.Credentials != nil {
+		guarded = requireEncryption(n.logger, guarded)
+	}
+	public.Handle("/", guarded)
 	return public
-}
-
-// requireAdministrator admits requests whose basic authentication is an administrator's access key.
-func (n *Node) requireAdministrator(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.Control.Map().Version == 0 {
-			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
-			return
-		}
-		accessKeyID, secret, _ := r.BasicAuth()
-		key := n.Control.Map().AccessKeys[accessKeyID]
-		if key == nil || !key.Admin || key.Revoked || subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1 {
-			w.Header().Set("WWW-Authenticate", `Basic realm="tristore"`)
-			http.Error(w, "basic authentication with an administrator's access key and secret key is required", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 func (n *Node) serveFaults(w http.ResponseWriter, r *http.Request) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/pki"
 )
 
 // certificateReloadInterval is the longest time for which handshakes use a replaced certificate.
@@ -35,9 +37,25 @@ func newServerTLSConfig(files config.S3, logger *slog.Logger) (*tls.Config, erro
 	return &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}, nil
 }
 
+// newAdminTLSConfig presents the certificate of s3Config, which may be nil, if that is valid for the
+// name that the client requests, and otherwise the node's own. A client that connects to an IP
+// address requests no name, so adminHost stands in for it.
+func newAdminTLSConfig(s3Config *tls.Config, credentials *pki.Credentials, adminHost string) *tls.Config {
+	selectCertificate := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if s3Config != nil {
+			certificate, err := s3Config.GetCertificate(hello)
+			if err == nil && certificate.Leaf.VerifyHostname(cmp.Or(hello.ServerName, adminHost)) == nil {
+				return certificate, nil
+			}
+		}
+		return credentials.Certificate(), nil
+	}
+	return &tls.Config{GetCertificate: selectCertificate, MinVersion: tls.VersionTLS12}
+}
+
 func (l *certificateLoader) load() error {
 	l.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(l.files.CertificateFile, l.files.KeyFile)
+	certificate, err := pki.LoadKeyPair(l.files.CertificateFile, l.files.KeyFile)
 	if err != nil {
 		return fmt.Errorf("load s3.certificate_file %s and s3.key_file %s: %w", l.files.CertificateFile, l.files.KeyFile, err)
 	}

@@ -52,6 +52,10 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 	for _, directory := range self.Drives {
 		environment.Drives = append(environment.Drives, drivefs.OS(directory))
 	}
+	// A failed index drive must not keep the node from serving its data drives.
+	if err := restrictToOwner(self.IndexDirectory); err != nil {
+		logger.Error("files in index_directory may be readable by other users", "error", err)
+	}
 	environment.Credentials, err = pki.LoadCredentials(cluster.SecurityDirectory, self.Name, self.ID())
 	if err == nil && self.HasRole(config.RoleControl) {
 		environment.RootKey, err = cluster.LoadRootKey()

@@ -14,9 +14,8 @@ type Credentials struct {
 	roots   *x509.CertPool
 }
 
-// LoadCredentials reads the files of name from a security directory, and checks that the
-// directory's authority issued them for nodeID.
-func LoadCredentials(directory, name string, nodeID uint32) (*Credentials, error) {
+// LoadRoots reads the certificate of the authority from a security directory.
+func LoadRoots(directory string) (*x509.CertPool, error) {
 	authorityPath, _ := buildPaths(directory, AuthorityName)
 	authority, err := os.ReadFile(authorityPath)
 	if err != nil {
@@ -25,6 +24,23 @@ func LoadCredentials(directory, name string, nodeID uint32) (*Credentials, error
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	return roots, nil
+}
+
+// NewAnonymousClientConfig returns a TLS configuration without a client certificate that accepts only
+// the server with the given node ID.
+func NewAnonymousClientConfig(roots *x509.CertPool, serverNodeID uint32) *tls.Config {
+	return &tls.Config{RootCAs: roots, ServerName: formatDNSName(serverNodeID)}
+}
+
+// LoadCredentials reads the files of name from a security directory, and checks that the
+// directory's authority issued them for nodeID.
+func LoadCredentials(directory, name string, nodeID uint32) (*Credentials, error) {
+	authorityPath, _ := buildPaths(directory, AuthorityName)
+	roots, err := LoadRoots(directory)
+	if err != nil {
+		return nil, err
 	}
 	keyPair, err := loadKeyPair(directory, name)
 	if err != nil {
@@ -35,6 +51,9 @@ func LoadCredentials(directory, name string, nodeID uint32) (*Credentials, error
 	}
 	return &Credentials{keyPair: keyPair, roots: roots}, nil
 }
+
+// Certificate returns the identity's certificate and key.
+func (c *Credentials) Certificate() *tls.Certificate { return &c.keyPair }
 
 // ClientConfig returns a TLS configuration that accepts only the server with the given node ID.
 func (c *Credentials) ClientConfig(serverNodeID uint32) *tls.Config {

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -55,9 +56,17 @@ func OpenAuthority(directory string) (*Authority, error) {
 }
 
 // IssueCertificate writes the certificate and key of an identity, unless the certificate exists.
-func (a *Authority) IssueCertificate(name string, nodeID uint32) (created bool, err error) {
+// The certificate is also valid for hosts, which are DNS names or IP addresses.
+func (a *Authority) IssueCertificate(name string, nodeID uint32, hosts ...string) (created bool, err error) {
 	template := newTemplate(name)
 	template.DNSNames = []string{formatDNSName(nodeID)}
+	for _, host := range hosts {
+		if address, err := netip.ParseAddr(host); err == nil {
+			template.IPAddresses = append(template.IPAddresses, address.AsSlice())
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	return ensureKeyPair(a.directory, name, template, &a.keyPair)
@@ -130,7 +139,7 @@ func buildPaths(directory, name string) (certificatePath, keyPath string) {
 }
 
 func loadKeyPair(directory, name string) (tls.Certificate, error) {
-	keyPair, err := tls.LoadX509KeyPair(buildPaths(directory, name))
+	keyPair, err := LoadKeyPair(buildPaths(directory, name))
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("load certificate and key of %s: %w", name, err)
 	}

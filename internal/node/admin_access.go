@@ -1,0 +1,71 @@
+package node
+
+import (
+	"crypto/subtle"
+	"log/slog"
+	"net/http"
+	"net/netip"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// requireEncryption refuses requests that have crossed a network in clear text. It sends no
+// challenge, so a browser does not ask for credentials.
+func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		client, _ := netip.ParseAddrPort(r.RemoteAddr) // the zero address is not loopback
+		if isEncrypted(r) || client.Addr().IsLoopback() {
+			next.ServeHTTP(w, r)
+			return
+		}
+		message := "this path requires TLS: use https://" + r.Host
+		if _, _, hasCredentials := r.BasicAuth(); hasCredentials {
+			logFailedSignIn(logger, r, "", "credentials sent in clear text")
+			message += ", and rotate the key that this request has sent in clear text"
+		}
+		http.Error(w, message, http.StatusForbidden)
+	})
+}
+
+// requireAdministrator admits requests whose basic authentication is an administrator's access key.
+func (n *Node) requireAdministrator(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.Control.Map().Version == 0 {
+			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
+			return
+		}
+		accessKeyID, secret, hasCredentials := r.BasicAuth()
+		key := n.Control.Map().AccessKeys[accessKeyID]
+		reason := findRefusalReason(key, secret)
+		if reason == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		if hasCredentials { // a browser's first request has none
+			logFailedSignIn(n.logger, r, key.GetId(), reason)
+		}
+		w.Header().Set("WWW-Authenticate", `Basic realm="tristore"`)
+		http.Error(w, "basic authentication with an administrator's access key and secret key is required", http.StatusUnauthorized)
+	})
+}
+
+// findRefusalReason returns "" if key, which may be nil, and secret authenticate an administrator.
+func findRefusalReason(key *clusterpb.AccessKey, secret string) string {
+	switch {
+	case key == nil:
+		return "unknown access key"
+	case subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1:
+		return "wrong secret key"
+	case key.Revoked:
+		return "revoked access key"
+	case !key.Admin:
+		return "not an administrator's key"
+	default:
+		return ""
+	}
+}
+
+// logFailedSignIn takes only the ID of a known key: any other user name may be a misplaced secret.
+func logFailedSignIn(logger *slog.Logger, r *http.Request, accessKeyID, reason string) {
+	logger.Warn("admin sign-in failed", "client", r.RemoteAddr, "access_key", accessKeyID, "reason", reason)
+}
