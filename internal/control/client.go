@@ -49,6 +49,7 @@ type Report struct {
 	MinimumEpoch uint64
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
+	Contradiction                controlpb.Contradiction
 }
 
 // Client is a node's connection to the control group. It implements cluster.Source,

@@ -86,6 +86,7 @@ func (c *Client) sendHeartbeat() error {
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()
 		request.Drives = report.Drives
+		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)
 		if report.MinimumEpoch != 0 {
 			request.MinimumEpoch = min(request.MinimumEpoch, report.MinimumEpoch)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -26,6 +27,10 @@ func (l *leader) runMembership(ctx context.Context) {
 		current := observation.Map.Header
 		header := current.CloneVT()
 		header.ControlNodes = schedule.PlanControlVoters(observation)
+		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) {
+			header.ContradictedNodes = nodeIDs
+			header.DeletionsSuspendedReason = reason
+		}
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)
 			header.TombstoneFloor = observation.Map.ChooseTombstoneFloor()

@@ -46,8 +46,9 @@ type ServerConfig struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
-	// MaxLogBytes is that of replication.Config.
-	MaxLogBytes int
+	// MaxLogBytes and DriveWitness are those of replication.Config.
+	MaxLogBytes  int
+	DriveWitness replication.DriveWitness
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
 	// the cluster exists. Nil Settings select the defaults.
@@ -137,6 +138,7 @@ func (s *Server) openHost() error {
 		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
+		DriveWitness:     s.config.DriveWitness,
 		Logger:           s.logger, Registerer: s.config.Registerer, FaultHook: s.config.FaultHook,
 	})
 	if err != nil {

@@ -183,7 +183,7 @@ func checkEmpty(filesystem drivefs.FS) error {
 				continue
 			}
 		}
-		if entry.Name != "lost+found" && !strings.HasPrefix(entry.Name, superblockPrefix) {
+		if entry.Name != "lost+found" && !strings.HasPrefix(entry.Name, superblockPrefix) && !strings.HasPrefix(entry.Name, witnessFilePrefix) {
 			return fmt.Errorf("directory %s has no valid superblock and contains %q; keep its contents, and mount the right drive or a new one there", filesystem.Path(), entry.Name)
 		}
 	}

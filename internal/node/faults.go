@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -52,17 +51,7 @@ func (n *Node) SetFaults(faults Faults) error {
 
 // OfferLeaderships starts to transfer every group that this node leads to its replica on nodeID.
 func (n *Node) OfferLeaderships(nodeID uint32) {
-	var hosts []*replication.Host
-	if server := n.IndexServer(); server != nil {
-		hosts = append(hosts, server.Host())
-	}
-	if server := n.ControlServer(); server != nil {
-		hosts = append(hosts, server.Host())
-	}
-	for _, host := range hosts {
-		if host == nil {
-			continue
-		}
+	for _, host := range n.listHosts() {
 		for _, status := range host.ListReplicas() {
 			if status.IsLeader {
 				host.TransferLeadership(status.Descriptor.GroupId, nodeID)

@@ -61,6 +61,7 @@ type Node struct {
 	controlStore *storeSupervisor[*control.Server]
 	writers      []*extent.Writer
 
+	storeWitness  *drive.StoreWitness
 	adminService  *admin.Service
 	traceRecorder trace.Recorder
 
@@ -81,6 +82,7 @@ func Start(cluster *config.Cluster, self *config.Node, environment Environment) 
 	if cluster.Development != nil {
 		n.faults = newFaultInjector(cluster, self, &n.environment)
 	}
+	n.storeWitness = &drive.StoreWitness{Directories: n.environment.Drives}
 	if err := n.start(); err != nil {
 		n.Close()
 		return nil, err
@@ -178,7 +180,7 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 }
 
 func (n *Node) buildReport() control.Report {
-	var report control.Report
+	report := control.Report{Contradiction: n.findContradiction()}
 	if n.driveService != nil {
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports

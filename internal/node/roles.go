@@ -53,7 +53,7 @@ func (n *Node) startControl() error {
 		server, err := control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
-			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes,
+			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
@@ -77,7 +77,7 @@ func (n *Node) startIndex() {
 		server, err := indexserver.Open(indexserver.Config{
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory),
-			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes,
+			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
@@ -99,6 +99,7 @@ func (n *Node) startStorage() {
 	n.driveService = drive.NewService(drive.Config{
 		Transport: n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
 	})
+	n.storeWitness.SetService(n.driveService)
 	dependencies := n.buildExtentDependencies("background")
 	reader := n.startReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
 	writer := n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})

@@ -70,10 +70,12 @@ func (c *Cluster) CopyDisks(index int) Disks {
 
 func (c *Cluster) copyDisksLocked(index int) Disks {
 	current := c.machines[index].disks
-	copied := Disks{Index: current.Index.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})}
+	var copied Disks
 	for _, drive := range current.Drives {
 		copied.Drives = append(copied.Drives, drive.CrashClone())
 	}
+	// The node runs meanwhile. The index is last, because no power loss leaves it older than its witness files.
+	copied.Index = current.Index.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
 	return copied
 }
 

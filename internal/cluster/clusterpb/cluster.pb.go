@@ -399,8 +399,10 @@ type Header struct {
 	// While it is not empty, no extent is quarantined and no shard file is deleted: a replica holds a
 	// committed entry that its leader lacks, so the index or this map may have lost references.
 	DeletionsSuspendedReason string `protobuf:"bytes,11,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The nodes that deletions_suspended_reason names.
+	ContradictedNodes []uint32 `protobuf:"varint,12,rep,packed,name=contradicted_nodes,json=contradictedNodes,proto3" json:"contradicted_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -508,6 +510,13 @@ func (x *Header) GetDeletionsSuspendedReason() string {
 		return x.DeletionsSuspendedReason
 	}
 	return ""
+}
+
+func (x *Header) GetContradictedNodes() []uint32 {
+	if x != nil {
+		return x.ContradictedNodes
+	}
+	return nil
 }
 
 type Site struct {
@@ -2273,7 +2282,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\a \x03(\v2\x16.tristore.cluster.CellR\x05cells\x122\n" +
 	"\abuckets\x18\b \x03(\v2\x18.tristore.cluster.BucketR\abuckets\x12<\n" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
-	"accessKeys\"\xe4\x03\n" +
+	"accessKeys\"\x93\x04\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -2287,7 +2296,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12scrub_requested_ms\x18\t \x01(\x03R\x10scrubRequestedMs\x12'\n" +
 	"\x0ftombstone_floor\x18\n" +
 	" \x01(\x04R\x0etombstoneFloor\x12<\n" +
-	"\x1adeletions_suspended_reason\x18\v \x01(\tR\x18deletionsSuspendedReason\"\x1a\n" +
+	"\x1adeletions_suspended_reason\x18\v \x01(\tR\x18deletionsSuspendedReason\x12-\n" +
+	"\x12contradicted_nodes\x18\f \x03(\rR\x11contradictedNodes\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
 	"\bSettings\x12*\n" +

@@ -22,6 +22,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Contradiction states whether a node holds a replica whose committed entries a leader has contradicted.
+type Contradiction int32
+
+const (
+	Contradiction_CONTRADICTION_UNKNOWN Contradiction = 0 // A store is not open.
+	Contradiction_CONTRADICTION_NONE    Contradiction = 1
+	Contradiction_CONTRADICTION_FOUND   Contradiction = 2
+)
+
+// Enum value maps for Contradiction.
+var (
+	Contradiction_name = map[int32]string{
+		0: "CONTRADICTION_UNKNOWN",
+		1: "CONTRADICTION_NONE",
+		2: "CONTRADICTION_FOUND",
+	}
+	Contradiction_value = map[string]int32{
+		"CONTRADICTION_UNKNOWN": 0,
+		"CONTRADICTION_NONE":    1,
+		"CONTRADICTION_FOUND":   2,
+	}
+)
+
+func (x Contradiction) Enum() *Contradiction {
+	p := new(Contradiction)
+	*p = x
+	return p
+}
+
+func (x Contradiction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Contradiction) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_control_controlpb_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Contradiction) Type() protoreflect.EnumType {
+	return &file_internal_control_controlpb_control_proto_enumTypes[0]
+}
+
+func (x Contradiction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Contradiction.Descriptor instead.
+func (Contradiction) EnumDescriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{0}
+}
+
 type Result_Code int32
 
 const (
@@ -70,11 +120,11 @@ func (x Result_Code) String() string {
 }
 
 func (Result_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_control_controlpb_control_proto_enumTypes[0].Descriptor()
+	return file_internal_control_controlpb_control_proto_enumTypes[1].Descriptor()
 }
 
 func (Result_Code) Type() protoreflect.EnumType {
-	return &file_internal_control_controlpb_control_proto_enumTypes[0]
+	return &file_internal_control_controlpb_control_proto_enumTypes[1]
 }
 
 func (x Result_Code) Number() protoreflect.EnumNumber {
@@ -734,6 +784,7 @@ type HeartbeatRequest struct {
 	ControlFailure string                   `protobuf:"bytes,8,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
 	WallTimeNs     int64                    `protobuf:"fixed64,9,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`           // The sender's wall clock.
 	ClusterTimeNs  int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
+	Contradiction  Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -836,6 +887,13 @@ func (x *HeartbeatRequest) GetClusterTimeNs() int64 {
 		return x.ClusterTimeNs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetContradiction() Contradiction {
+	if x != nil {
+		return x.Contradiction
+	}
+	return Contradiction_CONTRADICTION_UNKNOWN
 }
 
 type MapRequest struct {
@@ -1408,7 +1466,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x8f\x03\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xd6\x03\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1423,7 +1481,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\fwall_time_ns\x18\t \x01(\x10R\n" +
 	"wallTimeNs\x12&\n" +
 	"\x0fcluster_time_ns\x18\n" +
-	" \x01(\x10R\rclusterTimeNs\"N\n" +
+	" \x01(\x10R\rclusterTimeNs\x12E\n" +
+	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
@@ -1476,7 +1535,11 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\x03R\tsilenceMs\x12I\n" +
 	"\x0elast_heartbeat\x18\x03 \x01(\v2\".tristore.control.HeartbeatRequestR\rlastHeartbeat\x12&\n" +
-	"\x0fclock_offset_ms\x18\x04 \x01(\x03R\rclockOffsetMsB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
+	"\x0fclock_offset_ms\x18\x04 \x01(\x03R\rclockOffsetMs*[\n" +
+	"\rContradiction\x12\x19\n" +
+	"\x15CONTRADICTION_UNKNOWN\x10\x00\x12\x16\n" +
+	"\x12CONTRADICTION_NONE\x10\x01\x12\x17\n" +
+	"\x13CONTRADICTION_FOUND\x10\x02B9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (
 	file_internal_control_controlpb_control_proto_rawDescOnce sync.Once
@@ -1490,56 +1553,58 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
-	(Result_Code)(0),               // 0: tristore.control.Result.Code
-	(*Command)(nil),                // 1: tristore.control.Command
-	(*Allocation)(nil),             // 2: tristore.control.Allocation
-	(*Hints)(nil),                  // 3: tristore.control.Hints
-	(*Damage)(nil),                 // 4: tristore.control.Damage
-	(*Result)(nil),                 // 5: tristore.control.Result
-	(*Counters)(nil),               // 6: tristore.control.Counters
-	(*NodeAddress)(nil),            // 7: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),     // 8: tristore.control.FindLeaderResponse
-	(*HeartbeatRequest)(nil),       // 9: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),             // 10: tristore.control.MapRequest
-	(*MapResponse)(nil),            // 11: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),         // 12: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),        // 13: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),          // 14: tristore.control.StatusRequest
-	(*Status)(nil),                 // 15: tristore.control.Status
-	(*NodeStatus)(nil),             // 16: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),    // 17: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),       // 18: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),  // 19: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),         // 20: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),  // 21: tristore.cluster.DriveReport
-	(*clusterpb.GroupSummary)(nil), // 22: tristore.cluster.GroupSummary
+	(Contradiction)(0),             // 0: tristore.control.Contradiction
+	(Result_Code)(0),               // 1: tristore.control.Result.Code
+	(*Command)(nil),                // 2: tristore.control.Command
+	(*Allocation)(nil),             // 3: tristore.control.Allocation
+	(*Hints)(nil),                  // 4: tristore.control.Hints
+	(*Damage)(nil),                 // 5: tristore.control.Damage
+	(*Result)(nil),                 // 6: tristore.control.Result
+	(*Counters)(nil),               // 7: tristore.control.Counters
+	(*NodeAddress)(nil),            // 8: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),     // 9: tristore.control.FindLeaderResponse
+	(*HeartbeatRequest)(nil),       // 10: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),             // 11: tristore.control.MapRequest
+	(*MapResponse)(nil),            // 12: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),         // 13: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),        // 14: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),          // 15: tristore.control.StatusRequest
+	(*Status)(nil),                 // 16: tristore.control.Status
+	(*NodeStatus)(nil),             // 17: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),    // 18: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),       // 19: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),  // 20: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),         // 21: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),  // 22: tristore.cluster.DriveReport
+	(*clusterpb.GroupSummary)(nil), // 23: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	17, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
-	2,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	18, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	18, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	3,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	19, // 5: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	4,  // 6: tristore.control.Hints.damage:type_name -> tristore.control.Damage
-	0,  // 7: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	18, // 8: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	7,  // 9: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	20, // 10: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	21, // 11: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	7,  // 12: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	18, // 13: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	22, // 14: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	16, // 15: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	9,  // 16: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
+	19, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	19, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	4,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	20, // 5: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	5,  // 6: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	1,  // 7: tristore.control.Result.code:type_name -> tristore.control.Result.Code
+	19, // 8: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	8,  // 9: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	21, // 10: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	22, // 11: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	0,  // 12: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
+	8,  // 13: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	19, // 14: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	23, // 15: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	17, // 16: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	10, // 17: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -1560,7 +1625,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -309,6 +309,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ControlFailure = m.ControlFailure
 	r.WallTimeNs = m.WallTimeNs
 	r.ClusterTimeNs = m.ClusterTimeNs
+	r.Contradiction = m.Contradiction
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -1036,6 +1037,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.ClusterTimeNs != that.ClusterTimeNs {
+		return false
+	}
+	if this.Contradiction != that.Contradiction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2030,6 +2034,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Contradiction != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Contradiction))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ClusterTimeNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterTimeNs))
@@ -2964,6 +2973,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.ClusterTimeNs != 0 {
 		n += 9
+	}
+	if m.Contradiction != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Contradiction))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4900,6 +4912,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterTimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contradiction", wireType)
+			}
+			m.Contradiction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Contradiction |= Contradiction(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,106 @@
+package drive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+)
+
+// A witness file is one block: the magic with the format version, a CRC32C of the rest of the block, the
+// length of the record in one byte, and the record.
+const (
+	witnessFilePrefix     = "witness."
+	witnessMagic          = "TRISWIT1"
+	witnessChecksumOffset = len(witnessMagic)
+	witnessLengthOffset   = witnessChecksumOffset + 4
+	witnessRecordOffset   = witnessLengthOffset + 1
+)
+
+// StoreWitness keeps the sync counters of the node's index and control stores on its data drives. It
+// implements replication.DriveWitness. A record that is lost only weakens the evidence, so I/O errors
+// are left to the checks of the Service.
+type StoreWitness struct {
+	// Directories are read directly, because drives open only after control has a leader.
+	Directories []drivefs.FS
+	service     atomic.Pointer[Service]
+}
+
+// SetService enables writes, which go only to the drives that service has opened.
+func (w *StoreWitness) SetService(service *Service) { w.service.Store(service) }
+
+func formatWitnessFileName(storeID uint64) string {
+	return fmt.Sprintf("%s%016x", witnessFilePrefix, storeID)
+}
+
+// ReadRecords calls visit with each intact record of storeID. A drive that hangs delays no other.
+func (w *StoreWitness) ReadRecords(storeID uint64, visit func(record []byte)) {
+	var reads sync.WaitGroup
+	for _, filesystem := range w.Directories {
+		reads.Go(func() {
+			if record := readWitnessRecord(filesystem, storeID); record != nil {
+				visit(record)
+			}
+		})
+	}
+	reads.Wait()
+}
+
+func readWitnessRecord(filesystem drivefs.FS, storeID uint64) []byte {
+	file, err := filesystem.Open(formatWitnessFileName(storeID), drivefs.ModeRead)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	block := buffer.Get(BlockSize)
+	defer block.Release()
+	byteCount, err := file.ReadAt(block.Bytes, 0)
+	if err != nil || byteCount != BlockSize || !bytes.HasPrefix(block.Bytes, []byte(witnessMagic)) ||
+		binary.LittleEndian.Uint32(block.Bytes[witnessChecksumOffset:]) != crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable) {
+		return nil
+	}
+	return bytes.Clone(block.Bytes[witnessRecordOffset:][:block.Bytes[witnessLengthOffset]])
+}
+
+// WriteRecord writes record, of at most 255 bytes, to one random drive, so that the drives share the syncs.
+func (w *StoreWitness) WriteRecord(storeID uint64, record []byte) {
+	service := w.service.Load()
+	if service == nil {
+		return
+	}
+	reports := service.Reports()
+	for _, index := range rand.Perm(len(reports)) {
+		opened, err := service.findDrive(reports[index].Id)
+		if err == nil && reports[index].Failure == "" && writeWitnessRecord(opened.filesystem, storeID, record) == nil {
+			return
+		}
+	}
+}
+
+func writeWitnessRecord(filesystem drivefs.FS, storeID uint64, record []byte) error {
+	block := buffer.Get(BlockSize)
+	defer block.Release()
+	clear(block.Bytes)
+	copy(block.Bytes, witnessMagic)
+	block.Bytes[witnessLengthOffset] = byte(len(record))
+	copy(block.Bytes[witnessRecordOffset:], record)
+	binary.LittleEndian.PutUint32(block.Bytes[witnessChecksumOffset:], crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable))
+
+	file, err := filesystem.Open(formatWitnessFileName(storeID), drivefs.ModeCreate)
+	if err != nil {
+		return err
+	}
+	previousSize, err := file.Size()
+	err = errors.Join(err, file.WriteAt([][]byte{block.Bytes}, 0), file.Sync(), file.Close())
+	if err != nil || previousSize > 0 {
+		return err
+	}
+	return filesystem.SyncDirectory(".")
+}

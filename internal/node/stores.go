@@ -1,0 +1,37 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// listHosts returns the replication hosts of the stores that are open.
+func (n *Node) listHosts() (hosts []*replication.Host) {
+	if server := n.IndexServer(); server != nil {
+		hosts = append(hosts, server.Host())
+	}
+	if server := n.ControlServer(); server != nil && server.Host() != nil {
+		hosts = append(hosts, server.Host())
+	}
+	return hosts
+}
+
+// findContradiction tells control whether a store of the node holds a contradicted replica.
+func (n *Node) findContradiction() controlpb.Contradiction {
+	storeCount := 0
+	for _, role := range []config.Role{config.RoleIndex, config.RoleControl} {
+		if n.self.HasRole(role) {
+			storeCount++
+		}
+	}
+	switch hosts := n.listHosts(); {
+	case slices.ContainsFunc(hosts, (*replication.Host).HasContradictedReplica):
+		return controlpb.Contradiction_CONTRADICTION_FOUND
+	case len(hosts) < storeCount:
+		return controlpb.Contradiction_CONTRADICTION_UNKNOWN
+	}
+	return controlpb.Contradiction_CONTRADICTION_NONE
+}
