@@ -15,6 +15,7 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/testcluster, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/config, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/admin, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/health, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
         interfaces:
           list-mode: lax

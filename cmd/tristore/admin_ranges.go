@@ -50,9 +50,9 @@ func formatBoundary(boundary *adminapi.Boundary) string {
 }
 
 func printRanges(output io.Writer, ranges []adminapi.Range) {
-	rows := newTable(output, "RANGE", "CELL", "LEADER", "SIZE", "OFFERED/S", "WRITES/S", "READS/S", "FIRST KEY", "CANNOT SPLIT")
+	rows := newTable(output, "RANGE", "STATE", "CELL", "LEADER", "SIZE", "OFFERED/S", "WRITES/S", "READS/S", "FIRST KEY", "CANNOT SPLIT")
 	for _, entry := range ranges {
-		rows.addRow(entry.ID, entry.Cell, cmp.Or(entry.Leader, "-"), formatBytes(entry.SizeBytes), int(entry.OfferedWritesPerSecond),
+		rows.addRow(entry.ID, entry.State, entry.Cell, cmp.Or(entry.Leader, "-"), formatBytes(entry.SizeBytes), int(entry.OfferedWritesPerSecond),
 			int(entry.AdmittedWritesPerSecond), int(entry.ReadsPerSecond), formatBoundary(&entry.Start), entry.SplitBlockedReason)
 	}
 	rows.flush()
