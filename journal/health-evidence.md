@@ -48,7 +48,10 @@ The control leader asks every 5 s, which is 0.1% of a core on each store. A surv
   change, concurrent requests put more than one site into maintenance.
 - **Delay of the map.** A stopped storage node is up in the map for 5 s, so a guard pings every node.
 
-## A wrong guess
+## Wrong guesses
 
 Hiding `VOTER_DOWN` for nodes in maintenance failed an existing test, rightly: the voters are absent.
 The finding stays, and only its alert is suppressed.
+
+The first version counted a node that was shutting down, since its stores still answered. The simulation's
+health oracle rejected that in 2 of 80 schedules. Such a node is about to vanish, so it is now no voter and fails the ping.

@@ -288,6 +288,7 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.waitForFinding("CONTROL_UNAVAILABLE")
 		f.waitForFinding("INDEX_UNAVAILABLE")
+		f.waitForFinding("EVIDENCE_MISSING")
 		if !call(f, adminapi.ListNodes, adminapi.Empty{}).Cached {
 			f.t.Error("the list of nodes is not marked as cached")
 		}

@@ -57,6 +57,8 @@ type Config struct {
 	// IndexServer and ControlServer return the node's stores, or nil for one that is not open.
 	IndexServer   func() *indexserver.Server
 	ControlServer func() *control.Server
+	// IsStopping reports whether the node has begun to shut down.
+	IsStopping func() bool
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
 	AttestStores func() (int, error)
 	Now          func() time.Time
@@ -74,7 +76,7 @@ func NewService(config Config) *Service {
 	attestMethod.Handle(config.Transport, service.attestStores)
 	reportIndexStoreMethod.Handle(config.Transport, service.reportIndexStore)
 	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
-	pingMethod.Handle(config.Transport, func(context.Context, *rpc.Empty) (*rpc.Empty, error) { return &rpc.Empty{}, nil })
+	pingMethod.Handle(config.Transport, service.handlePing)
 	return service
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -24,12 +25,12 @@ func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.Rep
 	}
 	report, err := server.Host().Report(request)
 	if err != nil || len(request.Spans) > 0 {
-		return &adminpb.StoreStatus{Report: report}, err
+		return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
 	}
 	usage := server.MeasureUsage()
 	return &adminpb.StoreStatus{
-		Report: report,
-		Usage:  &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons},
+		Report: report, IsStopping: s.IsStopping(),
+		Usage: &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons},
 	}, nil
 }
 
@@ -39,7 +40,14 @@ func (s *Service) reportControlStore(_ context.Context, request *replicationpb.R
 		return nil, replication.ErrClosed
 	}
 	report, err := host.Report(request)
-	return &adminpb.StoreStatus{Report: report}, err
+	return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
+}
+
+func (s *Service) handlePing(context.Context, *rpc.Empty) (*rpc.Empty, error) {
+	if s.IsStopping() {
+		return nil, errors.New("the node is shutting down")
+	}
+	return &rpc.Empty{}, nil
 }
 
 // findControlHost returns nil if the node has no open control store.

@@ -26,7 +26,7 @@ type Survey struct {
 	// firstResponses holds the first round, which has the usage, by node ID.
 	firstResponses map[uint32]*adminpb.StoreStatus
 	// stores holds the reports of the last round, by node ID.
-	stores      map[uint32]*replicationpb.StoreReport
+	stores      map[uint32]*adminpb.StoreStatus
 	finalSets   []replicaSet
 	pendingSets []replicaSet
 }
@@ -61,10 +61,7 @@ func (s *Survey) NextRequest() *replicationpb.ReportRequest {
 // AddRound takes the responses to NextRequest, by node ID.
 func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 	s.roundCount++
-	s.stores = make(map[uint32]*replicationpb.StoreReport, len(responses))
-	for nodeID, response := range responses {
-		s.stores[nodeID] = response.Report
-	}
+	s.stores = responses
 	if s.roundCount == 1 {
 		s.firstResponses = responses
 		s.addTotals()
@@ -72,8 +69,8 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 	}
 	unready := s.findUnreadyReplicas()
 	s.pendingSets = nil
-	for _, report := range s.stores {
-		for _, reported := range report.ReplicaSets {
+	for _, store := range s.stores {
+		for _, reported := range store.Report.ReplicaSets {
 			for _, set := range s.divideByReadiness(reported, unready) {
 				if s.isFinal(set) {
 					s.finalSets = append(s.finalSets, set)
@@ -92,11 +89,11 @@ func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 func (s *Survey) addTotals() {
 	var sets []replicaSet
 	var boundaryDigest uint64
-	for _, report := range s.stores {
-		if len(report.Unready) > 0 {
+	for _, store := range s.stores {
+		if len(store.Report.Unready) > 0 {
 			return
 		}
-		for _, reported := range report.ReplicaSets {
+		for _, reported := range store.Report.ReplicaSets {
 			set := s.newReplicaSet(reported)
 			if !s.isFinal(set) {
 				return
@@ -114,19 +111,21 @@ func (s *Survey) addTotals() {
 
 func (s *Survey) findUnreadyReplicas() map[replicaID]bool {
 	unready := map[replicaID]bool{}
-	for _, report := range s.stores {
-		for _, replicas := range report.Unready {
+	for _, store := range s.stores {
+		for _, replicas := range store.Report.Unready {
 			for _, groupID := range replicas.GroupIds {
-				unready[replicaID{report.StoreId, groupID}] = true
+				unready[replicaID{store.Report.StoreId, groupID}] = true
 			}
 		}
 	}
 	return unready
 }
 
-// hasResponded reports whether member's store, and not another one on its node, is in the last round.
+// hasResponded reports whether member's store, and not another one on its node, is in the last round
+// and is not shutting down.
 func (s *Survey) hasResponded(member *replicationpb.MemberReport) bool {
-	return s.stores[member.NodeId].GetStoreId() == member.StoreId
+	store := s.stores[member.NodeId]
+	return !store.GetIsStopping() && store.GetReport().GetStoreId() == member.StoreId
 }
 
 // newReplicaSet returns a set without groups, on the assumption that every replica is ready.

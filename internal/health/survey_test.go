@@ -4,6 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 func TestHealthySurveyListsNoRange(t *testing.T) {
@@ -22,6 +25,21 @@ func TestSurveyCombinesIncompleteRounds(t *testing.T) {
 	}
 	if !survey.IsSettled() || survey.countServingGroups() != 3 {
 		t.Errorf("%d ranges serve, and %v do not", survey.countServingGroups(), survey.FindUnservedSpans())
+	}
+}
+
+func TestStoppingLeaderServesButIsNoLiveVoter(t *testing.T) {
+	responses := map[uint32]*adminpb.StoreStatus{}
+	for nodeID, report := range newStores() {
+		responses[nodeID] = &adminpb.StoreStatus{Report: report, IsStopping: nodeID == 1}
+	}
+	responses[1].Report.ReplicaSets = []*replicationpb.ReplicaSetReport{
+		{IsServing: true, Members: newMembers(), GroupCount: 1, BoundaryDigest: new(Span).ComputeBoundaryDigest()},
+	}
+	evidence := newModel().Evidence
+	evidence.IndexSurvey.AddRound(responses)
+	if liveCount := NewSnapshot(evidence).describeIndex().VotersUp; liveCount != 8 {
+		t.Errorf("%d voters are live, expected 8", liveCount)
 	}
 }
 

@@ -110,7 +110,7 @@ func (s *Snapshot) addQuorumFindings(findings *findingList, surveyed tier) {
 
 // lacksProof reports whether member's store has a replica that is unconfirmed or unverified.
 func (t tier) lacksProof(member *replicationpb.MemberReport) bool {
-	return slices.ContainsFunc(t.stores[member.NodeId].GetUnready(), func(replicas *replicationpb.UnreadyReplicas) bool {
+	return slices.ContainsFunc(t.stores[member.NodeId].GetReport().GetUnready(), func(replicas *replicationpb.UnreadyReplicas) bool {
 		return isAwaitingProof(replicas.Reason)
 	})
 }
@@ -121,8 +121,8 @@ func isAwaitingProof(reason replicationpb.UnreadyReplicas_Reason) bool {
 
 func (s *Snapshot) addReplicaFindings(findings *findingList, surveyed tier) {
 	for _, node := range s.listSortedNodes() {
-		findings.addIf(surveyed.stores[node.Id].GetIsSpaceLow(), indexFull, "%s: %s store", node.Name, surveyed.name)
-		for _, replicas := range surveyed.stores[node.Id].GetUnready() {
+		findings.addIf(surveyed.stores[node.Id].GetReport().GetIsSpaceLow(), indexFull, "%s: %s store", node.Name, surveyed.name)
+		for _, replicas := range surveyed.stores[node.Id].GetReport().GetUnready() {
 			affected := fmt.Sprintf("%s: %d %s %s replicas", node.Name, len(replicas.GroupIds), strings.ToLower(replicas.Reason.String()), surveyed.name)
 			findings.addIf(replicas.Reason == replicationpb.UnreadyReplicas_CONTRADICTED, replicaContradicted, "%s", affected)
 			findings.addIf(replicas.Reason == replicationpb.UnreadyReplicas_DIVERGED, replicaDiverged, "%s", affected)

@@ -38,7 +38,7 @@ func (n *Node) startAdmin() {
 		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
 		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
 		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
-		IndexServer: n.IndexServer, ControlServer: n.ControlServer,
+		IndexServer: n.IndexServer, ControlServer: n.ControlServer, IsStopping: n.isStopping.Load,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.adminService.RunMonitor(ctx, n.registry) })

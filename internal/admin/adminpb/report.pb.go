@@ -27,7 +27,9 @@ type StoreStatus struct {
 	state  protoimpl.MessageState     `protogen:"open.v1"`
 	Report *replicationpb.StoreReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// Only from an index store, and only for a request without spans.
-	Usage         *IndexUsage `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *IndexUsage `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	// The node is shutting down. It may still serve, but counts as no voter.
+	IsStopping    bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *StoreStatus) GetUsage() *IndexUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *StoreStatus) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 type IndexUsage struct {
@@ -140,10 +149,12 @@ var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\n" +
-	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"z\n" +
+	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\x9b\x01\n" +
 	"\vStoreStatus\x129\n" +
 	"\x06report\x18\x01 \x01(\v2!.tristore.replication.StoreReportR\x06report\x120\n" +
-	"\x05usage\x18\x02 \x01(\v2\x1a.tristore.admin.IndexUsageR\x05usage\"\x88\x02\n" +
+	"\x05usage\x18\x02 \x01(\v2\x1a.tristore.admin.IndexUsageR\x05usage\x12\x1f\n" +
+	"\vis_stopping\x18\x03 \x01(\bR\n" +
+	"isStopping\"\x88\x02\n" +
 	"\n" +
 	"IndexUsage\x12\x1d\n" +
 	"\n" +

@@ -28,6 +28,7 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 	}
 	r := new(StoreStatus)
 	r.Usage = m.Usage.CloneVT()
+	r.IsStopping = m.IsStopping
 	if rhs := m.Report; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *replicationpb.StoreReport
@@ -89,6 +90,9 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
+		return false
+	}
+	if this.IsStopping != that.IsStopping {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -164,6 +168,16 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStopping {
+		i--
+		if m.IsStopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Usage != nil {
 		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
@@ -281,6 +295,9 @@ func (m *StoreStatus) SizeVT() (n int) {
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStopping {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -419,6 +436,26 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
