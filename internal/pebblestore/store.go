@@ -3,7 +3,7 @@
 //
 // Invariants:
 //  1. An I/O error fails the store and never the process. A failed store writes nothing more.
-//  2. A corrupt database is moved aside, and the next Open starts an empty one.
+//  2. A corrupt database is moved aside and never deleted, and the next Open starts an empty one.
 //  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
 package pebblestore
 
@@ -25,9 +25,8 @@ import (
 
 const (
 	// The entries of Config.Directory.
-	databaseDirectory   = "database"
-	snapshotDirectory   = "incoming"
-	quarantineDirectory = "corrupt"
+	databaseDirectory = "database"
+	snapshotDirectory = "incoming"
 
 	driveCheckInterval = time.Second
 	// The reserve holds the memtable flushes and compactions that deletes need to free space.
@@ -53,6 +52,7 @@ type Config struct {
 type Store struct {
 	config        *Config
 	fs            vfs.FS
+	pinned        *pinnedFS
 	options       *pebble.Options
 	database      *pebble.DB
 	failure       *failureLatch
@@ -78,20 +78,10 @@ func Open(config Config, initialize func(*Store) error) (*Store, error) {
 	return s, nil
 }
 
-func quarantineDatabase(config *Config) error {
-	destination := config.FS.PathJoin(config.Directory, quarantineDirectory)
-	if err := config.FS.RemoveAll(destination); err != nil {
-		return err
-	}
-	if err := config.FS.Rename(config.FS.PathJoin(config.Directory, databaseDirectory), destination); err != nil {
-		return err
-	}
-	return syncDirectory(config.FS, config.Directory)
-}
-
 func openDatabase(config *Config, initialize func(*Store) error) (*Store, error) {
 	s := &Store{config: config, failure: newFailureLatch()}
-	s.fs = &failStopFS{FS: config.FS, failure: s.failure}
+	s.pinned = &pinnedFS{FS: config.FS, failure: s.failure, lockPath: config.FS.PathJoin(config.Directory, databaseDirectory, "LOCK")}
+	s.fs = &failStopFS{FS: s.pinned, failure: s.failure}
 	s.options = s.makeOptions()
 	err := s.checkLedger()
 	if err == nil {
@@ -106,13 +96,15 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 		}
 		return nil, err
 	}
-	err = s.prepareDatabase(initialize)
+	s.pinned.pinDirectory()
+	s.hasQuarantine, err = findQuarantine(config)
+	if err == nil {
+		err = s.prepareDatabase(initialize)
+	}
 	// The rows of a failed store are incomplete, so its failure overrides any verdict on them.
 	if err = cmp.Or(s.failure.get(), err); err != nil {
 		return nil, errors.Join(err, s.database.Close())
 	}
-	_, err = s.fs.Stat(s.joinPath(quarantineDirectory))
-	s.hasQuarantine = err == nil
 	s.checkDrive()
 	return s, nil
 }
@@ -263,11 +255,11 @@ func (s *Store) MonitorDrive(ctx context.Context) {
 	}
 }
 
-// checkDrive measures the free space, and detects a deleted directory, whose open files would
+// checkDrive measures the free space, and detects a deleted or replaced directory, whose open files would
 // continue to accept writes.
 func (s *Store) checkDrive() {
-	if _, err := s.fs.Stat(s.joinPath(databaseDirectory, "LOCK")); err != nil {
-		s.failure.set(fmt.Errorf("store directory is gone: %w", err))
+	if s.pinned.checkDirectory() != nil {
+		return
 	}
 	if usage, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
 		reserve := min(max(usage.TotalBytes/reserveFraction, minReserveBytes), usage.TotalBytes/4)
