@@ -3,20 +3,19 @@ package control
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -27,10 +26,8 @@ type ClientConfig struct {
 	Node *clusterpb.Node
 	// Seeds are the nodes of the configuration file. Those with the control role are asked for the leader.
 	Seeds []*clusterpb.Node
-	// FS and Directory locate the file that records the cluster's ID. Directory is the parent
-	// of the node's index and control stores. It is empty on a node that has neither.
-	FS        vfs.FS
-	Directory string
+	// Identity decides which cluster's maps the node accepts.
+	Identity *identity.Resolver
 	// WriterID identifies this process as the writer of extents.
 	WriterID uint64
 	// WallClock is the local wall clock, one input of the cluster time. The default is time.Now.
@@ -66,7 +63,6 @@ type Client struct {
 	goroutines sync.WaitGroup
 
 	currentMap   atomic.Pointer[cluster.Map]
-	clusterID    atomic.Uint64
 	report       atomic.Pointer[func() Report]
 	isRepairIdle atomic.Bool
 	updates      updateCache
@@ -81,8 +77,6 @@ type Client struct {
 	discoveryToken chan struct{}
 	// leaderlessSince is the start of the first of the consecutive failed searches. discoveryToken guards it.
 	leaderlessSince time.Time
-	// clusterIDToken is held while the cluster ID is compared and recorded.
-	clusterIDToken chan struct{}
 
 	mutex          sync.Mutex
 	mapChanged     chan struct{}
@@ -115,7 +109,6 @@ func NewClient(config ClientConfig) (*Client, error) {
 		refreshWake:    make(chan struct{}, 1),
 		mapSources:     make(chan uint32, 1),
 		discoveryToken: make(chan struct{}, 1),
-		clusterIDToken: make(chan struct{}, 1),
 		mapChanged:     make(chan struct{}),
 		hintAddresses:  map[uint32]string{},
 		heartbeatError: errNoHeartbeat,
@@ -126,13 +119,6 @@ func NewClient(config ClientConfig) (*Client, error) {
 		client.seeds[seed.Id] = seed
 	}
 	client.currentMap.Store(cluster.NewEmptyMap())
-	if config.Directory != "" {
-		clusterID, err := readClusterID(config.FS, config.Directory)
-		if err != nil {
-			return nil, fmt.Errorf("read the cluster ID: %w", err)
-		}
-		client.clusterID.Store(clusterID)
-	}
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
 	}, func() float64 {
@@ -196,7 +182,7 @@ func (c *Client) rememberAddress(node *controlpb.NodeAddress) {
 
 // GetStatus returns what the leader knows beyond the map. Map is then at least as new as the status.
 func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
-	status, err := callLeader(ctx, c, getStatusMethod, &controlpb.StatusRequest{ClusterId: c.clusterID.Load()})
+	status, err := callLeader(ctx, c, getStatusMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/control/controlpb"
-	"github.com/tristore/tristore/internal/control/schedule"
-	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -42,6 +40,9 @@ type leaderHandle struct {
 func (c *Client) getLeader(ctx context.Context) (*leaderHandle, error) {
 	if leader := c.getTrustedLeader(); leader != nil {
 		return leader, nil
+	}
+	if err := c.config.Identity.CheckConflict(); err != nil {
+		return nil, err
 	}
 	select {
 	case c.discoveryToken <- struct{}{}:
@@ -95,8 +96,7 @@ func (c *Client) listCandidates(isWide bool) []uint32 {
 	m := c.Map()
 	voters := m.Header.ControlNodes
 	if len(voters) == 0 {
-		initial, _ := placement.ChooseVoters(c.listControlSeeds()) // Too few seeds leave no voter.
-		voters = placement.CollectIDs(initial)
+		voters = ListInitialVoters(c.config.Seeds)
 	}
 	var candidates []uint32
 	for index := range voters {
@@ -118,18 +118,11 @@ func (c *Client) listCandidates(isWide bool) []uint32 {
 	return candidates
 }
 
-func (c *Client) listControlSeeds() (nodes []placement.Node) {
-	for _, seed := range c.config.Seeds {
-		if seed.Roles.GetControl() {
-			nodes = append(nodes, schedule.DescribeNode(seed))
-		}
-	}
-	return nodes
-}
-
 // searchLeader probes the nodes of queue, and the leaders that they name, until one claims to lead.
-// It returns zero if none does.
+// It returns the leader of another cluster only if it finds no other, so that the refusal is reported,
+// and zero if none leads.
 func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
+	var foreignLeaderID uint32
 	type answer struct {
 		nodeID   uint32
 		response *controlpb.FindLeaderResponse
@@ -159,7 +152,10 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 		case received := <-answers:
 			pendingCount--
 			if received.response.GetIsLeader() {
-				return received.nodeID
+				if clusterID := c.config.Identity.ClusterID(); clusterID == 0 || clusterID == received.response.ClusterId {
+					return received.nodeID
+				}
+				foreignLeaderID = received.nodeID
 			}
 			if presumed := received.response.GetPresumedLeader(); presumed != nil {
 				c.rememberAddress(presumed)
@@ -167,13 +163,13 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 			}
 		case <-nextProbe:
 			if len(queue) == 0 && pendingCount < len(probed) {
-				return 0
+				return foreignLeaderID
 			}
 		case <-ctx.Done():
 			return 0
 		}
 	}
-	return 0
+	return foreignLeaderID
 }
 
 // attemptCall calls the presumed leader once, and suspects it if the call fails.

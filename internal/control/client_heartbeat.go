@@ -78,8 +78,9 @@ func (c *Client) recordHeartbeatResult(err error) {
 func (c *Client) sendHeartbeat() error {
 	m := c.Map()
 	request := &controlpb.HeartbeatRequest{
-		ClusterId: c.clusterID.Load(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
+		ClusterId: c.config.Identity.ClusterID(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
 	}
+	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
 	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node
 	}

@@ -117,7 +117,7 @@ func (c *Client) requireMapVersion(ctx context.Context, version uint64) error {
 }
 
 func (c *Client) buildMapRequest() *controlpb.MapRequest {
-	return &controlpb.MapRequest{ClusterId: c.clusterID.Load(), BaseVersion: c.Map().Version}
+	return &controlpb.MapRequest{ClusterId: c.config.Identity.ClusterID(), BaseVersion: c.Map().Version}
 }
 
 func (c *Client) runMapRefreshes() {
@@ -212,7 +212,7 @@ func (c *Client) applyUpdate(encoded []byte) error {
 		return fmt.Errorf("decode a map update of %d bytes: %w", len(encoded), err)
 	}
 	if update.Header != nil {
-		if err := c.adoptClusterID(update.Header.ClusterId); err != nil {
+		if err := c.config.Identity.AcceptMap(update); err != nil {
 			return err
 		}
 	}
@@ -226,24 +226,5 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	c.currentMap.Store(next)
 	close(c.mapChanged)
 	c.mapChanged = make(chan struct{})
-	return nil
-}
-
-// adoptClusterID records the first cluster ID that the node sees, and refuses every other.
-func (c *Client) adoptClusterID(clusterID uint64) error {
-	c.clusterIDToken <- struct{}{}
-	defer func() { <-c.clusterIDToken }()
-	switch known := c.clusterID.Load(); {
-	case known == clusterID:
-		return nil
-	case known != 0:
-		return fmt.Errorf("received a map of cluster %016x, expected %016x: %w", clusterID, known, ErrForeignCluster)
-	}
-	if c.config.Directory != "" {
-		if err := writeClusterID(c.config.FS, c.config.Directory, clusterID); err != nil {
-			return fmt.Errorf("record the cluster ID: %w", err)
-		}
-	}
-	c.clusterID.Store(clusterID)
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 // execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
 func (c *Client) execute(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
-	command.ClusterId = c.clusterID.Load()
+	command.ClusterId = c.config.Identity.ClusterID()
 	command.RequestId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.requestOrigin), c.requestSequence.Add(1))
 	result, err := callLeader(ctx, c, executeMethod, command)
 	if err != nil {
@@ -106,7 +106,7 @@ func (c *Client) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]
 }
 
 func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequest) ([]*clusterpb.Extent, error) {
-	request.ClusterId = c.clusterID.Load()
+	request.ClusterId = c.config.Identity.ClusterID()
 	response, err := callLeader(ctx, c, listExtentsMethod, request)
 	if err != nil {
 		return nil, err

@@ -271,7 +271,18 @@ func TestRecreatedControlGroupAdoptsNoEarlierNode(t *testing.T) {
 		for _, nodeID := range controlNodes {
 			c.nodes[nodeID].disk = vfs.NewCrashableMem()
 		}
-		c.start(append(controlNodes, 11)...)
+		c.start(controlNodes...)
+		if clusterID := c.nodes[1].config.Identity.ClusterID(); clusterID != 0 {
+			t.Fatalf("cluster %x was proposed while a node of the earlier cluster was reachable", clusterID)
+		}
+
+		c.stop(controlNodes...)
+		c.network.Isolate(10)
+		c.network.Isolate(12)
+		c.start(controlNodes...)
+		c.waitUntil("the new cluster", func() bool { return c.nodes[1].Map().Version > 0 })
+		c.network.Heal()
+		c.start(11)
 		c.waitUntil("the refusals", func() bool {
 			return errors.Is(c.nodes[11].HeartbeatError(), ErrForeignCluster) && errors.Is(c.nodes[12].HeartbeatError(), ErrForeignCluster)
 		})

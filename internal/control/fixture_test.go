@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -18,8 +19,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const testDriveBytes = 1 << 40
@@ -116,7 +119,10 @@ func (c *testCluster) start(nodeIDs ...uint32) {
 		node := c.nodes[nodeID]
 		logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})).With("node", nodeID)
 		node.writerID = rand.Uint64()
-		client, err := NewClient(ClientConfig{Node: node.description, Seeds: c.seeds, FS: node.disk, Directory: "/data", WriterID: node.writerID, Logger: logger})
+		resolver := identity.NewResolver(identity.Config{
+			NodeID: nodeID, Seeds: c.seeds, InitialVoterIDs: ListInitialVoters(c.seeds), FS: node.disk, Directory: "/data", Logger: logger,
+		})
+		client, err := NewClient(ClientConfig{Node: node.description, Seeds: c.seeds, Identity: resolver, WriterID: node.writerID, Logger: logger})
 		c.check(err)
 		listener, err := c.network.Listen(nodeID, node.description.Address)
 		c.check(err)
@@ -128,19 +134,44 @@ func (c *testCluster) start(nodeIDs ...uint32) {
 				return countingConnection{connection, &node.sentBytes}, err
 			},
 		})
+		resolver.Start(node.transport)
 		client.Start(node.transport)
 		client.SetReporter(func() Report {
 			node.reportMutex.Lock()
 			defer node.reportMutex.Unlock()
 			return node.report
 		})
-		if node.description.Roles.Control {
-			node.server, err = OpenServer(ServerConfig{
-				Client: client, FS: node.disk, Directory: "/data/control", SiteNames: [3]string{"a", "b", "c"}, Settings: c.settings,
-				AccessKeys: []*clusterpb.AccessKey{{Id: "root", Secret: "secret", Admin: true}}, FenceGroup: c.fenceGroup,
-				CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: logger,
-			})
-			c.check(err)
+	}
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	var opens sync.WaitGroup
+	for _, nodeID := range nodeIDs {
+		if node := c.nodes[nodeID]; node.description.Roles.Control {
+			opens.Go(func() { c.openServer(ctx, node) })
+		}
+	}
+	opens.Wait()
+}
+
+// openServer leaves the node without a server if it has no cluster when ctx ends.
+func (c *testCluster) openServer(ctx context.Context, node *testNode) {
+	client, logger := node.Client, node.logger
+	for {
+		changed := node.config.Identity.Changed()
+		var err error
+		node.server, err = OpenServer(ServerConfig{
+			Client: client, FS: node.disk, Directory: "/data/control", SiteNames: [3]string{"a", "b", "c"}, Settings: c.settings,
+			AccessKeys: []*clusterpb.AccessKey{{Id: "root", Secret: "secret", Admin: true}}, FenceGroup: c.fenceGroup,
+			CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Logger: logger,
+		})
+		if !errors.Is(err, identity.ErrUndecided) {
+			if err != nil {
+				c.t.Error(err)
+			}
+			return
+		}
+		if !timing.WaitForWakeup(ctx, time.Second, changed) {
+			return
 		}
 	}
 }
@@ -153,6 +184,7 @@ func (c *testCluster) stop(nodeIDs ...uint32) {
 			node.server.Close()
 		}
 		node.Close()
+		node.config.Identity.Close()
 		node.transport, node.server = nil, nil
 	}
 }

@@ -2,9 +2,8 @@
 // provides the client through which every node uses it.
 //
 // Invariants:
-//  1. A node belongs to one cluster. It records the cluster ID before it
-//     publishes its first map, never accepts a map of another one, and never again helps to create
-//     a control group. A control group that was created anew therefore adopts no drive and no index.
+//  1. A node publishes only maps of the cluster that its identity.Resolver accepts, and a control
+//     group is created only while that resolver permits it.
 //  2. A client's map only advances, and is at least as new as every row that a call has returned.
 //  3. Liveness is local to one leader's term and is measured on the monotonic clock. A new or
 //     resumed leader gives every node and writer a full timeout before it judges them.
@@ -18,6 +17,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -41,7 +41,7 @@ var (
 
 var (
 	// ErrForeignCluster reports that a node and the control group belong to different clusters.
-	ErrForeignCluster = rpc.NewError(501, "node belongs to another cluster")
+	ErrForeignCluster = identity.ErrForeignCluster
 	// ErrInvalidRequest reports a request that control rejects whenever it is sent.
 	ErrInvalidRequest = rpc.NewError(502, "invalid control request")
 	// ErrClosed reports a call on a closed Client.

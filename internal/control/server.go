@@ -130,8 +130,12 @@ func (s *Server) Close() {
 }
 
 func (s *Server) openHost() error {
+	owner, err := s.config.Client.config.Identity.AdmitStore()
+	if err != nil {
+		return err
+	}
 	host, err := replication.Open(replication.Config{
-		Name: "control", FS: s.config.FS, Directory: s.config.Directory,
+		Name: "control", FS: s.config.FS, Directory: s.config.Directory, Owner: owner,
 		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
 		OnReplicaChange:  func(replication.ReplicaStatus) { timing.Notify(s.replicaChange) },
 		OnReplicaRemoved: func(uint64) { timing.Notify(s.replicaChange) },
@@ -179,6 +183,7 @@ func (s *Server) reopenHost(ctx context.Context) bool {
 			return true
 		}
 		s.logger.Error("reopen the control store", "error", err)
+		s.failure.Store(&err)
 	}
 	return false
 }

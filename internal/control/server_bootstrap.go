@@ -3,11 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -15,71 +10,65 @@ import (
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
 
-// bootstrapGroup creates the control group if this node is its first voter and no configured
-// control node has ever joined a cluster.
-func (s *Server) bootstrapGroup(ctx context.Context, host *replication.Host) {
-	controlNodes := s.config.Client.listControlSeeds()
-	var indexNodes []placement.Node
-	for _, seed := range s.config.Client.config.Seeds {
-		if seed.Roles.GetIndex() {
-			indexNodes = append(indexNodes, schedule.DescribeNode(seed))
+// ListInitialVoters returns the control voters of a new cluster of seeds, or none if the seeds are too few.
+func ListInitialVoters(seeds []*clusterpb.Node) []uint32 {
+	return placement.CollectIDs(chooseInitialVoters(seeds))
+}
+
+func chooseInitialVoters(seeds []*clusterpb.Node) []placement.Node {
+	voters, _ := placement.ChooseVoters(describeSeeds(seeds, (*clusterpb.Roles).GetControl))
+	return voters
+}
+
+func describeSeeds(seeds []*clusterpb.Node, hasRole func(*clusterpb.Roles) bool) (nodes []placement.Node) {
+	for _, seed := range seeds {
+		if hasRole(seed.Roles) {
+			nodes = append(nodes, schedule.DescribeNode(seed))
 		}
 	}
-	voters, err := placement.ChooseVoters(controlNodes)
-	if err != nil || voters[0].ID != s.transport.NodeID() {
-		return
+	return nodes
+}
+
+// bootstrapGroup creates the control group when the node's identity permits it. It returns once the node
+// has joined a cluster.
+func (s *Server) bootstrapGroup(ctx context.Context, host *replication.Host) {
+	resolver := s.config.Client.config.Identity
+	for !resolver.HasJoined() {
+		if resolver.MayCreateCluster() {
+			err := s.createGroup(ctx, host)
+			if err == nil || ctx.Err() != nil {
+				return
+			}
+			s.logger.Warn("create the control group", "error", err)
+		}
+		if !timing.Sleep(ctx, retryInterval) {
+			return
+		}
 	}
-	if _, found := host.Status(controlGroupID); found || s.findExistingCluster(ctx, controlNodes, voters) {
-		return
-	}
+}
+
+func (s *Server) createGroup(ctx context.Context, host *replication.Host) error {
+	seeds := s.config.Client.config.Seeds
+	voters := chooseInitialVoters(seeds)
+	cells := placement.FormCells(describeSeeds(seeds, (*clusterpb.Roles).GetIndex), 0)
 	spec := replication.BootstrapSpec{GroupID: controlGroupID, WriteInitialRows: func(batch *replication.Batch) error {
-		return state.WriteInitialRows(batch, s.buildInitialMap(voters, placement.FormCells(indexNodes, 0)))
+		return state.WriteInitialRows(batch, s.buildInitialMap(voters, cells))
 	}}
 	for _, voter := range voters {
 		spec.Members = append(spec.Members, replication.Member{NodeID: voter.ID, Site: voter.Site})
 	}
-	if err := host.Bootstrap(ctx, spec); err != nil && ctx.Err() == nil {
-		s.logger.Error("create the control group", "error", fmt.Errorf("with voters %v: %w", placement.CollectIDs(voters), err))
-	}
-}
-
-// findExistingCluster asks the control nodes for their cluster ID until one has any or all voters
-// have answered. It also returns true if ctx ends. Without it, an edit of the configuration file
-// that selects nine new nodes as voters would create a second cluster.
-func (s *Server) findExistingCluster(ctx context.Context, controlNodes, voters []placement.Node) bool {
-	for {
-		var exists, isVoterMissing atomic.Bool
-		var probes sync.WaitGroup
-		for _, node := range controlNodes {
-			probes.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-				defer cancel()
-				response, err := findLeaderMethod.Call(ctx, s.transport, node.ID, rpc.LaneMetadata, &rpc.Empty{})
-				if response.GetClusterId() != 0 {
-					exists.Store(true)
-				} else if err != nil && slices.Contains(voters, node) {
-					isVoterMissing.Store(true)
-				}
-			})
-		}
-		probes.Wait()
-		if exists.Load() || !isVoterMissing.Load() {
-			return exists.Load()
-		}
-		if !timing.Sleep(ctx, retryInterval) {
-			return true
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout) // The permission must be recent.
+	defer cancel()
+	return host.Bootstrap(ctx, spec)
 }
 
 func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.Node) *clusterpb.MapUpdate {
 	initial := &clusterpb.MapUpdate{
 		Header: &clusterpb.Header{
-			ClusterId:    max(1, rand.Uint64()),
+			ClusterId:    s.config.Client.config.Identity.ClusterID(),
 			ControlNodes: placement.CollectIDs(voters),
 			Epoch:        1,
 			Settings:     cmp.Or(s.config.Settings, cluster.DefaultSettings()),

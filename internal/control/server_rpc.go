@@ -26,6 +26,9 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 			return response, errNotLeader
 		}
 		if err := checkClusterID(leader.getMap(), request.GetClusterId()); err != nil {
+			if heartbeat, isHeartbeat := any(request).(*controlpb.HeartbeatRequest); isHeartbeat {
+				leader.recordForeignHeartbeat(rpc.PeerFromContext(ctx), heartbeat)
+			}
 			return response, err
 		}
 		return handler(leader, ctx, request)
@@ -52,7 +55,7 @@ func (s *Server) unregisterHandlers() {
 
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
 	client := s.config.Client
-	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.clusterID.Load()}
+	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.config.Identity.ClusterID()}
 	status, _ := s.host.Load().Status(controlGroupID)
 	leaderID := status.LeaderNodeID
 	if trusted := client.getTrustedLeader(); leaderID == 0 && trusted != nil {

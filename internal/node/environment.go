@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,10 @@ type Environment struct {
 	RootKey config.RootKey
 	// IndexFS holds the node's index directory.
 	IndexFS vfs.FS
+	// IsMountPoint reports whether a filesystem is mounted at a path of IndexFS. It is nil if none can be.
+	IsMountPoint func(path string) bool
+	// LockDirectories, if set, keeps other processes from the node's directories until unlock is called.
+	LockDirectories func() (unlock func(), err error)
 	// Drives has one filesystem for each drive of the node.
 	Drives []drivefs.FS
 	// MemTableBytes and MaxLogBytes, if not zero, size both stores. Tests shrink them, so that
@@ -48,6 +53,17 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 			address = net.JoinHostPort(cluster.ListenHost, port)
 		}
 		return tcp.Listen(address)
+	}
+	environment.IsMountPoint = func(path string) bool {
+		volume, _ := drivefs.OS(path).Stat(".") // A missing path is no mount point.
+		return volume.IsMountPoint
+	}
+	environment.LockDirectories = func() (func(), error) {
+		paths := slices.Clone(self.Drives)
+		if self.IndexDirectory != "" {
+			paths = append(paths, self.IndexDirectory)
+		}
+		return lockDirectories(paths, logger)
 	}
 	for _, directory := range self.Drives {
 		environment.Drives = append(environment.Drives, drivefs.OS(directory))

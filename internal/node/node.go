@@ -27,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/object"
@@ -48,6 +49,7 @@ type Node struct {
 	self        *config.Node
 	mapNode     *clusterpb.Node
 	environment Environment
+	identity    *identity.Resolver
 	logger      *slog.Logger
 	registry    *prometheus.Registry
 	writerID    uint64
@@ -91,6 +93,13 @@ func Start(cluster *config.Cluster, self *config.Node, environment Environment) 
 }
 
 func (n *Node) start() (err error) {
+	if n.environment.LockDirectories != nil {
+		unlock, err := n.environment.LockDirectories()
+		if err != nil {
+			return fmt.Errorf("start node %s: %w", n.self.Name, err)
+		}
+		n.addCloser(unlock)
+	}
 	if n.tlsConfig, err = newServerTLSConfig(n.cluster.S3, n.logger); err != nil {
 		return err
 	}
@@ -105,6 +114,7 @@ func (n *Node) start() (err error) {
 	if n.self.HasRole(config.RoleIndex) {
 		n.startIndex()
 	}
+	n.upgradeLabel()
 	if n.self.HasRole(config.RoleStorage) {
 		n.startStorage()
 	}
@@ -129,8 +139,13 @@ func (n *Node) startClients() (err error) {
 	if err != nil {
 		return err
 	}
+	n.identity = identity.NewResolver(identity.Config{
+		NodeID: n.self.ID(), Seeds: seeds, InitialVoterIDs: control.ListInitialVoters(seeds),
+		FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, IsMountPoint: n.environment.IsMountPoint,
+		Drives: n.environment.Drives, Logger: n.logger,
+	})
 	n.Control, err = control.NewClient(control.ClientConfig{
-		Node: n.mapNode, Seeds: seeds, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory,
+		Node: n.mapNode, Seeds: seeds, Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -150,6 +165,8 @@ func (n *Node) startClients() (err error) {
 			n.driveService.Close()
 		}
 	})
+	n.identity.Start(n.Transport)
+	n.addCloser(n.identity.Close)
 	n.Control.Start(n.Transport)
 	n.addCloser(n.Control.Close)
 	n.Drives = drive.NewClient(n.Transport)

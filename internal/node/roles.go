@@ -49,7 +49,7 @@ func (n *Node) startControl() error {
 		CreatedMs: n.environment.Now().UnixMilli(),
 	}
 	// The server reopens its store by itself once it has opened it.
-	n.controlStore = superviseStore(ControlStoreDirectory, n.logger, func(registerer prometheus.Registerer) (openStore[*control.Server], error) {
+	n.controlStore = superviseStore(ControlStoreDirectory, n.identity, n.logger, func(registerer prometheus.Registerer) (openStore[*control.Server], error) {
 		server, err := control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
@@ -73,10 +73,14 @@ func (n *Node) ControlServer() *control.Server {
 }
 
 func (n *Node) startIndex() {
-	n.indexStore = superviseStore(IndexStoreDirectory, n.logger, func(registerer prometheus.Registerer) (openStore[*indexserver.Server], error) {
+	n.indexStore = superviseStore(IndexStoreDirectory, n.identity, n.logger, func(registerer prometheus.Registerer) (openStore[*indexserver.Server], error) {
+		owner, err := n.identity.AdmitStore()
+		if err != nil {
+			return openStore[*indexserver.Server]{}, err
+		}
 		server, err := indexserver.Open(indexserver.Config{
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
-			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory),
+			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
@@ -95,9 +99,22 @@ func (n *Node) IndexServer() *indexserver.Server {
 	return server
 }
 
+// upgradeLabel ends the adoption of an earlier release's stores, if all stores of the node are open.
+func (n *Node) upgradeLabel() {
+	isControlClosed := n.controlStore != nil && n.ControlServer() == nil
+	isIndexClosed := n.indexStore != nil && n.IndexServer() == nil
+	if n.self.IndexDirectory == "" || isControlClosed || isIndexClosed {
+		return
+	}
+	if err := n.identity.UpgradeLabel(); err != nil {
+		n.logger.Warn("upgrade the label of the index directory; the next start tries again", "error", err)
+	}
+}
+
 func (n *Node) startStorage() {
 	n.driveService = drive.NewService(drive.Config{
-		Transport: n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
+		OmitsDeviceIDs: n.cluster.Development != nil,
+		Transport:      n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
 	})
 	n.storeWitness.SetService(n.driveService)
 	dependencies := n.buildExtentDependencies("background")

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -29,26 +31,35 @@ type storeState[Server any] struct {
 
 // storeSupervisor keeps one store open: it closes it after a failure, and opens it again.
 type storeSupervisor[Server any] struct {
+	resolver      *identity.Resolver
 	logger        *slog.Logger
 	open          func(prometheus.Registerer) (openStore[Server], error)
 	state         atomic.Pointer[storeState[Server]]
 	stop, stopped chan struct{}
+	// identityChanged is set while the store waits for the node to join a cluster.
+	identityChanged <-chan struct{}
 }
 
 // superviseStore makes the first attempt to open the store before it returns.
-func superviseStore[Server any](name string, logger *slog.Logger, open func(prometheus.Registerer) (openStore[Server], error)) *storeSupervisor[Server] {
-	s := &storeSupervisor[Server]{logger: logger.With("store", name), open: open, stop: make(chan struct{}), stopped: make(chan struct{})}
+func superviseStore[Server any](name string, resolver *identity.Resolver, logger *slog.Logger, open func(prometheus.Registerer) (openStore[Server], error)) *storeSupervisor[Server] {
+	s := &storeSupervisor[Server]{
+		resolver: resolver, logger: logger.With("store", name), open: open, stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
 	s.tryOpen()
 	go s.run()
 	return s
 }
 
-// load returns the open server, or the reason why there is none. A nil supervisor has neither.
+// load returns the open server, or the reason why there is none. A nil supervisor has neither, and nor
+// has a store that waits for the node to join a cluster.
 func (s *storeSupervisor[Server]) load() (server Server, failure error) {
 	if s == nil {
 		return server, nil
 	}
 	state := s.state.Load()
+	if errors.Is(state.failure, identity.ErrUndecided) {
+		return server, nil
+	}
 	return state.server, state.failure
 }
 
@@ -64,7 +75,14 @@ func (s *storeSupervisor[Server]) appendGatherer(gatherers prometheus.Gatherers)
 
 func (s *storeSupervisor[Server]) tryOpen() {
 	registry := prometheus.NewRegistry()
-	if opened, err := s.open(registry); err != nil {
+	s.identityChanged = s.resolver.Changed()
+	opened, err := s.open(registry)
+	if errors.Is(err, identity.ErrUndecided) {
+		s.state.Store(&storeState[Server]{failure: err})
+		return
+	}
+	s.identityChanged = nil
+	if err != nil {
 		s.recordFailure(err)
 	} else {
 		s.state.Store(&storeState[Server]{openStore: opened, registry: registry})
@@ -85,6 +103,8 @@ func (s *storeSupervisor[Server]) run() {
 			s.waitAndClose(state.openStore)
 		}
 		select {
+		case <-s.identityChanged:
+			s.tryOpen()
 		case <-time.After(reopenInterval):
 			s.tryOpen()
 		case <-s.stop:

@@ -74,7 +74,9 @@ func (h *Host) surveyMembers(ctx context.Context, spec BootstrapSpec) (descripto
 		})
 	}
 	calls.Wait()
-	descriptor = &Descriptor{GroupId: spec.GroupID, Generation: 1, CellId: spec.CellID, NextReplicaId: uint64(len(spec.Members)) + 1}
+	descriptor = &Descriptor{
+		ClusterId: h.config.Owner.ClusterID, GroupId: spec.GroupID, Generation: 1, CellId: spec.CellID, NextReplicaId: uint64(len(spec.Members)) + 1,
+	}
 	for i, member := range spec.Members {
 		hasExisted = hasExisted || responses[i].GetHasHeldGroup()
 		descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{
@@ -86,8 +88,8 @@ func (h *Host) surveyMembers(ctx context.Context, spec BootstrapSpec) (descripto
 }
 
 func (h *Host) handleBootstrapRequest(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
-	if version := request.Sender.GetProtocolVersion(); version != protocolVersion {
-		return nil, fmt.Errorf("replication protocol version %d, expected %d", version, protocolVersion)
+	if err := h.checkSender(request.Sender); err != nil {
+		return nil, err
 	}
 	return callOnLoop(h, func() (*pb.BootstrapResponse, error) {
 		// Recording the caller's incarnation rejects the snapshots that its earlier runs have in flight.

@@ -14,13 +14,16 @@ import (
 
 // Config configures a Host. Zero values of the optional fields select the defaults.
 type Config struct {
-	// Name, "index" or "control", labels metrics and log records.
+	// Name, "index" or "control", is recorded in the store, and labels metrics and log records.
 	Name string
 	// Transport also supplies the node ID.
 	Transport *rpc.Transport
 	// FS and Directory locate the Pebble store, which is created if absent.
 	FS        vfs.FS
 	Directory string
+	Owner     Owner
+	// UsesCells reports that every group has a nonzero cell ID. It tells the stores of an earlier release apart.
+	UsesCells bool
 	// FirstMethod is the first of the 100 rpc method numbers that the host may use.
 	FirstMethod uint16
 	Application Application
@@ -31,7 +34,7 @@ type Config struct {
 	// descriptor, leader or state machine changes. Calls are serial and must not block; those for
 	// loaded replicas are made before Open returns.
 	OnReplicaChange func(status ReplicaStatus)
-	// OnReplicaRemoved, if set, is called in the same way after a local replica is deleted.
+	// OnReplicaRemoved, if set, is called in the same way after a local replica is removed from its group.
 	OnReplicaRemoved func(groupID uint64)
 
 	// CacheBytes is the size of the block cache; the default is 128 MiB.

@@ -81,7 +81,7 @@ func Open(config Config) (*Host, error) {
 	if h.store, err = openStore(&h.config); err != nil {
 		return nil, err
 	}
-	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID()}
+	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID(), ClusterId: config.Owner.ClusterID}
 	if err = h.loadReplicas(); err == nil {
 		err = h.startRun()
 	}

@@ -212,7 +212,7 @@ func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.
 		r.announceRemovals(next)
 	}
 	if next.HasRemoved(r.id) {
-		r.destroy(next)
+		r.retire(next)
 		return
 	}
 	batch := r.newHostCommandBatch()

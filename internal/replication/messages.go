@@ -72,8 +72,17 @@ func expectsReply(message *pb.Message) bool {
 }
 
 func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
+	switch message.Kind {
+	case pb.MessageKind_KIND_SUCCESSOR_REQUEST:
+		h.handleSuccessorRequest(nodeID, message)
+		return
+	case pb.MessageKind_KIND_SUCCESSOR_RESPONSE:
+		h.handleSuccessorResponse(nodeID, message)
+		return
+	}
 	r := h.directory.byGroupID[message.GroupId]
-	if r != nil && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
+	isMember := r != nil && r.retirement == nil
+	if isMember && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
 		if !r.isFrozen {
 			r.rememberNode(message.FromReplicaId, nodeID)
 			r.handleMessage(message)
@@ -84,7 +93,7 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 		return
 	}
 	descriptor := h.tombstones[message.GroupId]
-	if r != nil {
+	if isMember {
 		descriptor = r.descriptor
 	}
 	switch {

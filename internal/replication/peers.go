@@ -101,9 +101,10 @@ func (h *Host) isMemberLive(member *pb.Replica) bool {
 	return h.findLiveStoreID(member.NodeId) == member.StoreId
 }
 
-// observePeer records a sign of life. It returns nil if the sender speaks another protocol.
+// observePeer records a sign of life. It returns nil if the sender speaks another protocol or
+// belongs to another cluster.
 func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
-	if sender.GetProtocolVersion() != protocolVersion || nodeID == h.nodeID {
+	if h.checkSender(sender) != nil || nodeID == h.nodeID {
 		return nil
 	}
 	p := h.findOrAddPeer(nodeID)

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -22,15 +20,16 @@ func (r *replica) announceRemovals(next *Descriptor) {
 func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	switch {
 	case descriptor.GetGeneration() <= r.descriptor.Generation || r.isFrozen:
+	case descriptor.ClusterId != r.descriptor.ClusterId:
 	case descriptor.HasRemoved(r.id):
-		r.destroy(descriptor)
+		r.retire(descriptor)
 	case r.election.IsPolling():
 		isNewest := r.election.LearnDescriptor(descriptor)
 		if isNewest {
 			r.pollTerms()
 		}
 	case r.leader == nil && (r.leaderID == 0 || descriptor.HasRemoved(r.leaderID)):
-		// The outgoing voters may have deleted themselves before the incoming ones learned that the
+		// The outgoing voters may have retired before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
 		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
 			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
@@ -39,23 +38,4 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 			r.forgetLeader()
 		}
 	}
-}
-
-// destroy deletes the replica, which descriptor has removed. The tombstone keeps a delayed snapshot
-// from creating it again, and keeps the group from being bootstrapped again.
-func (r *replica) destroy(descriptor *Descriptor) {
-	h := r.host
-	r.freeze(func() {
-		batch := newBatch(h.store.database, nil)
-		for _, span := range append(h.listDataSpans(r.descriptor), makeGroupSpan(prefixState, r.groupID), makeGroupSpan(prefixLog, r.groupID)) {
-			batch.clearSpan(span)
-		}
-		batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), descriptor)
-		failStoreOnError(h.store.commit(batch, pebble.NoSync))
-		h.tombstones[r.groupID] = descriptor
-		h.directory.remove(r)
-		if h.config.OnReplicaRemoved != nil {
-			h.config.OnReplicaRemoved(r.groupID)
-		}
-	})
 }

@@ -47,6 +47,8 @@ type replica struct {
 	isFrozen bool
 	// onIdle runs once a frozen replica has no write or apply task in progress.
 	onIdle func()
+	// retirement is set while the replica is frozen because it was removed.
+	retirement *retirement
 
 	// role, leaderID and hardState mirror the RawNode. They are exact between two events.
 	role         raft.StateType
@@ -199,6 +201,11 @@ func (r *replica) processInput() {
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
 	switch {
+	case r.retirement != nil:
+		if r.isRetryDue() {
+			r.pollSuccessors()
+		}
+		return true
 	case r.isFrozen:
 		return false
 	case r.election.IsPolling():

@@ -99,6 +99,9 @@ func (h *Host) abandonSnapshots(nodeID uint32) {
 // validateSnapshot is called when the snapshot is offered, and again before it is installed.
 func (h *Host) validateSnapshot(session *snapshotSession) error {
 	offer, descriptor := session.offer, session.offer.GroupDescriptor
+	if err := h.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
+		return err
+	}
 	if p := h.peers[session.nodeID]; p == nil || p.incarnation != offer.Sender.GetIncarnation() {
 		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
 	}
@@ -111,6 +114,9 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	if other := h.directory.findOverlapping(descriptor); other != nil {
 		// It is a parent that has yet to apply a split, or that was removed and has not been told.
 		other.suspectLeader()
+		if other.retirement != nil {
+			other.retirement.addNodes(descriptor)
+		}
 		return fmt.Errorf("snapshot overlaps the replica of group %d", other.groupID)
 	}
 	switch r := h.directory.byGroupID[descriptor.GroupId]; {

@@ -11,7 +11,7 @@ import (
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-const storeFormatVersion = 1
+const storeFormatVersion = 2
 
 // store is the database of a host, with its identity.
 type store struct {
@@ -54,19 +54,20 @@ func (s *store) loadIdentity() error {
 	identity := &pb.StoreIdentity{}
 	err := s.readMessage(key, identity)
 	if errors.Is(err, pebble.ErrNotFound) {
-		identity = &pb.StoreIdentity{FormatVersion: storeFormatVersion, NodeId: nodeID, StoreId: newRandomID()}
+		identity = &pb.StoreIdentity{
+			FormatVersion: storeFormatVersion, NodeId: nodeID, StoreId: newRandomID(),
+			ClusterId: s.config.Owner.ClusterID, ApplicationName: s.config.Name,
+		}
 		err = s.writeIdentity(key, identity)
 	}
 	switch {
 	case err != nil:
 		return err
-	case identity.FormatVersion != storeFormatVersion:
-		return fmt.Errorf("format version %d, expected %d", identity.FormatVersion, storeFormatVersion)
-	case identity.NodeId != nodeID:
-		return fmt.Errorf("the store belongs to node %d, not to node %d", identity.NodeId, nodeID)
+	case identity.FormatVersion == 0 || identity.FormatVersion > storeFormatVersion:
+		return fmt.Errorf("format version %d, expected 1 to %d", identity.FormatVersion, storeFormatVersion)
 	}
 	s.id = identity.StoreId
-	return nil
+	return s.checkOwnership(key, identity)
 }
 
 // writeIdentity requires an empty database. If the marker of the MANIFEST is lost, Pebble creates a

@@ -61,6 +61,8 @@ type Options struct {
 	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
 	// the same options.
 	RestoreDisks func(member *config.Node, disks Disks) error
+	// IsIndexMounted, if set, reports whether a filesystem is mounted at the index directory of a node.
+	IsIndexMounted func(nodeIndex int) bool
 	// Hook, if set, is called at the fault points of running nodes. It may call Crash. If it blocks,
 	// it must return when ctx ends, which happens when that node stops.
 	Hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -261,6 +263,9 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 	}
 	for _, drive := range disks.Drives {
 		environment.Drives = append(environment.Drives, drive)
+	}
+	if c.options.IsIndexMounted != nil {
+		environment.IsMountPoint = func(path string) bool { return path == member.IndexDirectory && c.options.IsIndexMounted(index) }
 	}
 	if c.options.Hook != nil {
 		environment.Hook = func(point fault.Point) {

@@ -776,8 +776,10 @@ type Node struct {
 	Down               bool                   `protobuf:"varint,12,opt,name=down,proto3" json:"down,omitempty"`
 	DownSinceMs        int64                  `protobuf:"varint,13,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
 	MaintenanceUntilMs int64                  `protobuf:"varint,14,opt,name=maintenance_until_ms,json=maintenanceUntilMs,proto3" json:"maintenance_until_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Where the filesystem of the index directory was mounted when the node last used it.
+	IndexMountPoint string `protobuf:"bytes,15,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -906,6 +908,13 @@ func (x *Node) GetMaintenanceUntilMs() int64 {
 		return x.MaintenanceUntilMs
 	}
 	return 0
+}
+
+func (x *Node) GetIndexMountPoint() string {
+	if x != nil {
+		return x.IndexMountPoint
+	}
+	return ""
 }
 
 type Roles struct {
@@ -2322,7 +2331,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x17abandoned_upload_age_ms\x18\x11 \x01(\x03R\x14abandonedUploadAgeMs\x12<\n" +
 	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\x12;\n" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
-	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\"\xf2\x03\n" +
+	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\"\x9e\x04\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2339,7 +2348,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05state\x18\v \x01(\x0e2\x1c.tristore.cluster.Node.StateR\x05state\x12\x12\n" +
 	"\x04down\x18\f \x01(\bR\x04down\x12\"\n" +
 	"\rdown_since_ms\x18\r \x01(\x03R\vdownSinceMs\x120\n" +
-	"\x14maintenance_until_ms\x18\x0e \x01(\x03R\x12maintenanceUntilMs\".\n" +
+	"\x14maintenance_until_ms\x18\x0e \x01(\x03R\x12maintenanceUntilMs\x12*\n" +
+	"\x11index_mount_point\x18\x0f \x01(\tR\x0findexMountPoint\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

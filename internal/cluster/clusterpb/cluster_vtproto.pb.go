@@ -195,6 +195,7 @@ func (m *Node) CloneVT() *Node {
 	r.Down = m.Down
 	r.DownSinceMs = m.DownSinceMs
 	r.MaintenanceUntilMs = m.MaintenanceUntilMs
+	r.IndexMountPoint = m.IndexMountPoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -922,6 +923,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.MaintenanceUntilMs != that.MaintenanceUntilMs {
+		return false
+	}
+	if this.IndexMountPoint != that.IndexMountPoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2013,6 +2017,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IndexMountPoint) > 0 {
+		i -= len(m.IndexMountPoint)
+		copy(dAtA[i:], m.IndexMountPoint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IndexMountPoint)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.MaintenanceUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceUntilMs))
@@ -3519,6 +3530,10 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.MaintenanceUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceUntilMs))
+	}
+	l = len(m.IndexMountPoint)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5664,6 +5679,38 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexMountPoint", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IndexMountPoint = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -773,20 +773,21 @@ func (x *FindLeaderResponse) GetClusterId() uint64 {
 }
 
 type HeartbeatRequest struct {
-	state          protoimpl.MessageState   `protogen:"open.v1"`
-	ClusterId      uint64                   `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MapVersion     uint64                   `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Node           *clusterpb.Node          `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"` // The configured fields, sent only while the map differs from them.
-	WriterId       uint64                   `protobuf:"fixed64,4,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	MinimumEpoch   uint64                   `protobuf:"varint,5,opt,name=minimum_epoch,json=minimumEpoch,proto3" json:"minimum_epoch,omitempty"` // The writer will commit with no lower epoch.
-	Drives         []*clusterpb.DriveReport `protobuf:"bytes,6,rep,name=drives,proto3" json:"drives,omitempty"`
-	IndexFailure   string                   `protobuf:"bytes,7,opt,name=index_failure,json=indexFailure,proto3" json:"index_failure,omitempty"` // Empty for a working or absent store.
-	ControlFailure string                   `protobuf:"bytes,8,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
-	WallTimeNs     int64                    `protobuf:"fixed64,9,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`           // The sender's wall clock.
-	ClusterTimeNs  int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
-	Contradiction  Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState   `protogen:"open.v1"`
+	ClusterId       uint64                   `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MapVersion      uint64                   `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Node            *clusterpb.Node          `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"` // The configured fields, sent only while the map differs from them.
+	WriterId        uint64                   `protobuf:"fixed64,4,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	MinimumEpoch    uint64                   `protobuf:"varint,5,opt,name=minimum_epoch,json=minimumEpoch,proto3" json:"minimum_epoch,omitempty"` // The writer will commit with no lower epoch.
+	Drives          []*clusterpb.DriveReport `protobuf:"bytes,6,rep,name=drives,proto3" json:"drives,omitempty"`
+	IndexFailure    string                   `protobuf:"bytes,7,opt,name=index_failure,json=indexFailure,proto3" json:"index_failure,omitempty"` // Empty for a working or absent store.
+	ControlFailure  string                   `protobuf:"bytes,8,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
+	WallTimeNs      int64                    `protobuf:"fixed64,9,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`           // The sender's wall clock.
+	ClusterTimeNs   int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
+	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
+	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -894,6 +895,13 @@ func (x *HeartbeatRequest) GetContradiction() Contradiction {
 		return x.Contradiction
 	}
 	return Contradiction_CONTRADICTION_UNKNOWN
+}
+
+func (x *HeartbeatRequest) GetIndexMountPoint() string {
+	if x != nil {
+		return x.IndexMountPoint
+	}
+	return ""
 }
 
 type MapRequest struct {
@@ -1466,7 +1474,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xd6\x03\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x82\x04\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1482,7 +1490,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"wallTimeNs\x12&\n" +
 	"\x0fcluster_time_ns\x18\n" +
 	" \x01(\x10R\rclusterTimeNs\x12E\n" +
-	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\"N\n" +
+	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
+	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +

@@ -56,12 +56,13 @@ func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.Drive
 	}
 	capacityChange := math.Abs(float64(report.CapacityBytes) - float64(current.GetCapacityBytes()))
 	if current != nil && current.NodeId == node.Id && current.Path == report.Path && current.Full == report.Full &&
+		current.MountPoint == report.MountPoint && current.DeviceId == report.DeviceId &&
 		current.State != clusterpb.Drive_FAILED && capacityChange <= capacityTolerance*float64(current.CapacityBytes) {
 		return
 	}
 	next := &clusterpb.Drive{
 		ModifiedVersion: current.GetModifiedVersion(), Id: report.Id, NodeId: node.Id, Path: report.Path,
-		CapacityBytes: report.CapacityBytes, Full: report.Full, MountPoint: report.MountPoint,
+		CapacityBytes: report.CapacityBytes, Full: report.Full, MountPoint: report.MountPoint, DeviceId: report.DeviceId,
 	}
 	if current.GetState() == clusterpb.Drive_DRAINING {
 		next.State = clusterpb.Drive_DRAINING

@@ -15,6 +15,10 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		if configured := observed.Heartbeat.GetNode(); configured != nil {
 			next = MergeConfiguration(current, configured)
 		}
+		if mountPoint := observed.Heartbeat.GetIndexMountPoint(); next != nil && mountPoint != "" && mountPoint != next.IndexMountPoint {
+			next = next.CloneVT()
+			next.IndexMountPoint = mountPoint
+		}
 		switch {
 		case next == nil:
 		case !next.Down && observed.Silence >= timeout:
@@ -39,5 +43,6 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.State = current.GetState()
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
+	merged.IndexMountPoint = current.GetIndexMountPoint()
 	return merged
 }

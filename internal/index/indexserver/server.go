@@ -51,6 +51,7 @@ type Config struct {
 	// FS and Directory locate the store, which is created if absent.
 	FS        vfs.FS
 	Directory string
+	Owner     replication.Owner
 	// MarkBootstrapped sets Header.IndexBootstrapped in control. The leader of the first range calls
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
@@ -107,7 +108,7 @@ func Open(config Config) (*Server, error) {
 	s.requests.lastTimes = make(map[uint32]time.Time)
 	s.load.Store(new(indexpb.StoreLoad))
 	host, err := replication.Open(replication.Config{
-		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory,
+		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Application: application{s},
 		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,

@@ -5,6 +5,7 @@
 package replicationpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -30,6 +31,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.NextReplicaId = m.NextReplicaId
 	r.EntryIndex = m.EntryIndex
 	r.EntryTerm = m.EntryTerm
+	r.ClusterId = m.ClusterId
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -126,6 +128,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 	if this.EntryTerm != that.EntryTerm {
 		return false
 	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -196,6 +201,12 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.EntryTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryTerm))
@@ -351,6 +362,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	}
 	if m.EntryTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryTerm))
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -626,6 +640,16 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,8 +26,11 @@ type StoreIdentity struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId     uint64                 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// "index" or "control". It is empty in a store of release 0.2.0 or earlier, which has no cluster_id.
+	ApplicationName string `protobuf:"bytes,5,opt,name=application_name,json=applicationName,proto3" json:"application_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreIdentity) Reset() {
@@ -79,6 +82,20 @@ func (x *StoreIdentity) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *StoreIdentity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *StoreIdentity) GetApplicationName() string {
+	if x != nil {
+		return x.ApplicationName
+	}
+	return ""
 }
 
 type HardState struct {
@@ -724,11 +741,14 @@ var File_internal_replication_replicationpb_log_proto protoreflect.FileDescripto
 
 const file_internal_replication_replicationpb_log_proto_rawDesc = "" +
 	"\n" +
-	",internal/replication/replicationpb/log.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\"j\n" +
+	",internal/replication/replicationpb/log.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\"\xb4\x01\n" +
 	"\rStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"K\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12)\n" +
+	"\x10application_name\x18\x05 \x01(\tR\x0fapplicationName\"K\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -28,6 +28,8 @@ func (m *StoreIdentity) CloneVT() *StoreIdentity {
 	r.FormatVersion = m.FormatVersion
 	r.NodeId = m.NodeId
 	r.StoreId = m.StoreId
+	r.ClusterId = m.ClusterId
+	r.ApplicationName = m.ApplicationName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -314,6 +316,12 @@ func (this *StoreIdentity) EqualVT(that *StoreIdentity) bool {
 		return false
 	}
 	if this.StoreId != that.StoreId {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.ApplicationName != that.ApplicationName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -758,6 +766,19 @@ func (m *StoreIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ApplicationName) > 0 {
+		i -= len(m.ApplicationName)
+		copy(dAtA[i:], m.ApplicationName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ApplicationName)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -1366,6 +1387,13 @@ func (m *StoreIdentity) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
+	l = len(m.ApplicationName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1684,6 +1712,48 @@ func (m *StoreIdentity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ApplicationName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,6 +65,11 @@ const (
 	MessageKind_KIND_MATCHED MessageKind = 17
 	// The log of the leader of term ends at index, before the recipient's commit index.
 	MessageKind_KIND_COMMIT_MISSING MessageKind = 18
+	// From a removed replica to a store: asks for the owner of the key in context.
+	MessageKind_KIND_SUCCESSOR_REQUEST MessageKind = 19
+	// The newest group_descriptor with that key. Unless reject is set, the store has a verified replica of it.
+	// A replica of the requester's group adds its term_history.
+	MessageKind_KIND_SUCCESSOR_RESPONSE MessageKind = 20
 )
 
 // Enum value maps for MessageKind.
@@ -89,6 +94,8 @@ var (
 		16: "KIND_COMPARISON_REQUEST",
 		17: "KIND_MATCHED",
 		18: "KIND_COMMIT_MISSING",
+		19: "KIND_SUCCESSOR_REQUEST",
+		20: "KIND_SUCCESSOR_RESPONSE",
 	}
 	MessageKind_value = map[string]int32{
 		"KIND_RAFT":                 0,
@@ -110,6 +117,8 @@ var (
 		"KIND_COMPARISON_REQUEST":   16,
 		"KIND_MATCHED":              17,
 		"KIND_COMMIT_MISSING":       18,
+		"KIND_SUCCESSOR_REQUEST":    19,
+		"KIND_SUCCESSOR_RESPONSE":   20,
 	}
 )
 
@@ -198,7 +207,9 @@ type Sender struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	StoreId         uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// Random at every Open.
-	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A recipient ignores everything from another cluster.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +261,13 @@ func (x *Sender) GetStoreId() uint64 {
 func (x *Sender) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Sender) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -453,7 +471,8 @@ type Message struct {
 	GroupDescriptor *Descriptor  `protobuf:"bytes,16,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
 	History         *LogPosition `protobuf:"bytes,17,opt,name=history,proto3" json:"history,omitempty"`
 	// The sender's.
-	ProofLevel    ProofLevel `protobuf:"varint,18,opt,name=proof_level,json=proofLevel,proto3,enum=tristore.replication.ProofLevel" json:"proof_level,omitempty"`
+	ProofLevel    ProofLevel   `protobuf:"varint,18,opt,name=proof_level,json=proofLevel,proto3,enum=tristore.replication.ProofLevel" json:"proof_level,omitempty"`
+	TermHistory   *TermHistory `protobuf:"bytes,19,opt,name=term_history,json=termHistory,proto3" json:"term_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +631,13 @@ func (x *Message) GetProofLevel() ProofLevel {
 		return x.ProofLevel
 	}
 	return ProofLevel_PROOF_LEVEL_NONE
+}
+
+func (x *Message) GetTermHistory() *TermHistory {
+	if x != nil {
+		return x.TermHistory
+	}
+	return nil
 }
 
 type BootstrapRequest struct {
@@ -913,11 +939,13 @@ var File_internal_replication_replicationpb_wire_proto protoreflect.FileDescript
 
 const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\x1a,internal/replication/replicationpb/log.proto\"p\n" +
+	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\x1a,internal/replication/replicationpb/log.proto\"\x8f\x01\n" +
 	"\x06Sender\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xf2\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xf2\x01\n" +
 	"\bEnvelope\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x129\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1d.tristore.replication.MessageR\bmessages\x12:\n" +
@@ -932,7 +960,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x122\n" +
 	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
 	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\x12:\n" +
-	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\"\xb9\x05\n" +
+	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\"\xff\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -954,7 +982,8 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x10group_descriptor\x18\x10 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x12;\n" +
 	"\ahistory\x18\x11 \x01(\v2!.tristore.replication.LogPositionR\ahistory\x12A\n" +
 	"\vproof_level\x18\x12 \x01(\x0e2 .tristore.replication.ProofLevelR\n" +
-	"proofLevel\"H\n" +
+	"proofLevel\x12D\n" +
+	"\fterm_history\x18\x13 \x01(\v2!.tristore.replication.TermHistoryR\vtermHistory\"H\n" +
 	"\x10BootstrapRequest\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\"o\n" +
 	"\x11BootstrapResponse\x124\n" +
@@ -976,7 +1005,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xe0\x03\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\x99\x04\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -998,7 +1027,9 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x15KIND_HISTORY_RESPONSE\x10\x0f\x12\x1b\n" +
 	"\x17KIND_COMPARISON_REQUEST\x10\x10\x12\x10\n" +
 	"\fKIND_MATCHED\x10\x11\x12\x17\n" +
-	"\x13KIND_COMMIT_MISSING\x10\x12*T\n" +
+	"\x13KIND_COMMIT_MISSING\x10\x12\x12\x1a\n" +
+	"\x16KIND_SUCCESSOR_REQUEST\x10\x13\x12\x1b\n" +
+	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14*T\n" +
 	"\n" +
 	"ProofLevel\x12\x14\n" +
 	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +
@@ -1047,17 +1078,18 @@ var file_internal_replication_replicationpb_wire_proto_depIdxs = []int32{
 	13, // 6: tristore.replication.Message.group_descriptor:type_name -> tristore.replication.Descriptor
 	14, // 7: tristore.replication.Message.history:type_name -> tristore.replication.LogPosition
 	1,  // 8: tristore.replication.Message.proof_level:type_name -> tristore.replication.ProofLevel
-	2,  // 9: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
-	2,  // 10: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
-	2,  // 11: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
-	13, // 12: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
-	14, // 13: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
-	15, // 14: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 9: tristore.replication.Message.term_history:type_name -> tristore.replication.TermHistory
+	2,  // 10: tristore.replication.BootstrapRequest.sender:type_name -> tristore.replication.Sender
+	2,  // 11: tristore.replication.BootstrapResponse.sender:type_name -> tristore.replication.Sender
+	2,  // 12: tristore.replication.SnapshotOffer.sender:type_name -> tristore.replication.Sender
+	13, // 13: tristore.replication.SnapshotOffer.group_descriptor:type_name -> tristore.replication.Descriptor
+	14, // 14: tristore.replication.SnapshotOffer.applied:type_name -> tristore.replication.LogPosition
+	15, // 15: tristore.replication.SnapshotOffer.term_history:type_name -> tristore.replication.TermHistory
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_wire_proto_init() }

@@ -28,6 +28,7 @@ func (m *Sender) CloneVT() *Sender {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.StoreId = m.StoreId
 	r.Incarnation = m.Incarnation
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -114,6 +115,7 @@ func (m *Message) CloneVT() *Message {
 	r.GroupDescriptor = m.GroupDescriptor.CloneVT()
 	r.History = m.History.CloneVT()
 	r.ProofLevel = m.ProofLevel
+	r.TermHistory = m.TermHistory.CloneVT()
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -244,6 +246,9 @@ func (this *Sender) EqualVT(that *Sender) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -412,6 +417,9 @@ func (this *Message) EqualVT(that *Message) bool {
 	if this.ProofLevel != that.ProofLevel {
 		return false
 	}
+	if !this.TermHistory.EqualVT(that.TermHistory) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -573,6 +581,12 @@ func (m *Sender) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Incarnation != 0 {
 		i -= 8
@@ -783,6 +797,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermHistory != nil {
+		size, err := m.TermHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.ProofLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofLevel))
@@ -1207,6 +1233,9 @@ func (m *Sender) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 9
 	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1339,6 +1368,10 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.ProofLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofLevel))
+	}
+	if m.TermHistory != nil {
+		l = m.TermHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1509,6 +1542,16 @@ func (m *Sender) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2363,6 +2406,42 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TermHistory == nil {
+				m.TermHistory = &TermHistory{}
+			}
+			if err := m.TermHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/replication/election"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// retirement is the state of a removed replica, which is frozen and keeps its rows until other replicas
+// are proved to hold them. The notice of a removal is one replica's word, and the new voters may have
+// been lost since.
+//
+// The group may have split and moved while the replica was away, so the proof is by key and not by group.
+// The replica asks every store that it knows of for the owner of the first key without a proof. A store
+// answers with the descriptor of its own replica or, failing that, of a tombstone, which names further
+// stores to ask. Once a quorum of the newest descriptor's voters have answered with that descriptor and
+// as verified replicas, its span is proved, and the next round begins at its end key. Any descriptor that
+// is newer than the replica's own follows every entry that the replica has applied, unless the two histories
+// conflict; see checkSuccessorHistory.
+//
+// None of this is stored. After a restart the replica is one that missed its removal, and is told again.
+type retirement struct {
+	// key is the first key without a proof.
+	key []byte
+	// successor is the newest reported descriptor that contains key, or nil.
+	successor *Descriptor
+	// holderStoreIDs have answered that they hold a verified replica of successor.
+	holderStoreIDs []uint64
+	// nodeIDs are asked in every round.
+	nodeIDs []uint32
+}
+
+// retire stops the replica, which descriptor has removed. The tombstone keeps a delayed snapshot from
+// creating it again, and keeps the group from being bootstrapped again.
+func (r *replica) retire(descriptor *Descriptor) {
+	r.getLogger().Info("replica was removed; keeping its rows until a quorum of its successors holds them",
+		"generation", descriptor.Generation, "voter_node_ids", descriptor.VoterNodeIDs())
+	r.freeze(nil)
+	r.host.tombstones[r.groupID] = descriptor
+	r.retirement = &retirement{key: r.startKey, successor: descriptor}
+	r.retirement.addNodes(r.descriptor)
+	r.retirement.addNodes(descriptor)
+	r.nextRetryTick = 0
+	r.wake()
+	if notify := r.host.config.OnReplicaRemoved; notify != nil {
+		notify(r.groupID)
+	}
+}
+
+// addNodes makes the following rounds ask the voters of descriptor too.
+func (t *retirement) addNodes(descriptor *Descriptor) {
+	for _, nodeID := range descriptor.VoterNodeIDs() {
+		if !slices.Contains(t.nodeIDs, nodeID) {
+			t.nodeIDs = append(t.nodeIDs, nodeID)
+		}
+	}
+}
+
+func (r *replica) pollSuccessors() {
+	for _, nodeID := range r.retirement.nodeIDs {
+		r.host.queueMessage(nodeID, &pb.Message{
+			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: r.retirement.key,
+		})
+	}
+}
+
+func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
+	status, found := h.Lookup(request.Context)
+	descriptor := status.Descriptor
+	if !found {
+		for _, tombstone := range h.tombstones {
+			if tombstone.ContainsKey(request.Context) && tombstone.Generation > descriptor.GetGeneration() {
+				descriptor = tombstone
+			}
+		}
+	}
+	if descriptor == nil {
+		return
+	}
+	isHolder := status.IsVerified && !status.IsContradicted
+	response := &pb.Message{Kind: pb.MessageKind_KIND_SUCCESSOR_RESPONSE, GroupDescriptor: descriptor, Reject: !isHolder}
+	if found && descriptor.GroupId == request.GroupId {
+		r := h.directory.byGroupID[request.GroupId]
+		response.TermHistory = r.log.extendTermHistory(r.hardState.commit)
+	}
+	h.reply(nodeID, request, response)
+}
+
+// checkSuccessorHistory reports whether the responder's log can hold the committed entries of r. If not,
+// voters that were rolled back have replaced r while it was away, and r becomes contradicted instead.
+func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) bool {
+	descriptor := response.GroupDescriptor
+	if descriptor.GroupId != r.groupID {
+		return true
+	}
+	applied := &pb.LogPosition{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}
+	if r.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: applied, TermHistory: response.TermHistory}) {
+		return true
+	}
+	r.retirement = nil
+	delete(r.host.tombstones, r.groupID)
+	return false
+}
+
+func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
+	r, descriptor := h.directory.byGroupID[response.GroupId], response.GroupDescriptor
+	if r == nil || r.retirement == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
+		return
+	}
+	if !r.checkSuccessorHistory(nodeID, response) {
+		return
+	}
+	t := r.retirement
+	if descriptor.Generation > t.successor.GetGeneration() {
+		t.successor = descriptor
+		t.holderStoreIDs = nil
+		t.addNodes(descriptor)
+	}
+	if response.Reject || descriptor.Generation != t.successor.Generation {
+		return
+	}
+	if storeID := h.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
+		t.holderStoreIDs = append(t.holderStoreIDs, storeID)
+	}
+	if !election.HasQuorum(descriptor, func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }) {
+		return
+	}
+	if len(descriptor.EndKey) == 0 || !r.descriptor.ContainsKey(descriptor.EndKey) {
+		r.freeze(r.deleteRows)
+		return
+	}
+	r.retirement = &retirement{key: bytes.Clone(descriptor.EndKey), nodeIDs: t.nodeIDs}
+	r.pollSuccessors()
+}
+
+// deleteRows ends a retirement.
+func (r *replica) deleteRows() {
+	h := r.host
+	batch := newBatch(h.store.database, nil)
+	for _, span := range append(h.listDataSpans(r.descriptor), makeGroupSpan(prefixState, r.groupID), makeGroupSpan(prefixLog, r.groupID)) {
+		batch.clearSpan(span)
+	}
+	batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), h.tombstones[r.groupID])
+	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	h.directory.remove(r)
+	r.retirement = nil
+	r.getLogger().Info("deleted the rows of a removed replica")
+}
