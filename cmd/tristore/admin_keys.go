@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 )
 
-const scopeSyntax = "ACCESS:BUCKET[/PREFIX], where ACCESS is r, w or rw, and BUCKET may be *"
+const scopeSyntax = "ACCESS:BUCKET[/PREFIX], where ACCESS is r (read), w (write and delete), p (put only), rw or rp, and BUCKET may be *"
 
 func newKeysCommand(flags *adminFlags) *cobra.Command {
 	list := adminAction[adminapi.KeyList]{
@@ -90,10 +91,13 @@ func parseScopes(texts []string) ([]adminapi.Scope, error) {
 		access, resource, _ := strings.Cut(text, ":")
 		bucket, prefix, _ := strings.Cut(resource, "/")
 		access = strings.ToLower(access)
-		if bucket == "" || access != "r" && access != "w" && access != "rw" {
+		if bucket == "" || !slices.Contains([]string{"r", "w", "p", "rw", "rp"}, access) {
 			return nil, fmt.Errorf("scope %q: expected %s", text, scopeSyntax)
 		}
-		scopes = append(scopes, adminapi.Scope{Bucket: bucket, Prefix: prefix, Read: access != "w", Write: access != "r"})
+		scopes = append(scopes, adminapi.Scope{
+			Bucket: bucket, Prefix: prefix,
+			Read: strings.Contains(access, "r"), Write: strings.Contains(access, "w"), Put: strings.Contains(access, "p"),
+		})
 	}
 	return scopes, nil
 }
@@ -109,11 +113,14 @@ func describeRights(key adminapi.AccessKey) string {
 	}
 	var texts []string
 	for _, scope := range key.Scopes {
-		access := "rw"
-		if !scope.Write {
+		var access string
+		if scope.Read {
 			access = "r"
-		} else if !scope.Read {
-			access = "w"
+		}
+		if scope.Write {
+			access += "w"
+		} else if scope.Put {
+			access += "p"
 		}
 		texts = append(texts, access+":"+scope.Bucket+"/"+scope.Prefix)
 	}

@@ -142,8 +142,8 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted
 	}
 	key.Scopes = nil
 	for index, scope := range scopes {
-		if !scope.Read && !scope.Write || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
-			return fmt.Errorf("%w: scope %d allows neither reads nor writes, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
+		if !scope.Read && !scope.Write && !scope.Put || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
+			return fmt.Errorf("%w: scope %d sets none of read, write and put, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
 		}
 		switch scope.Bucket {
 		case "":
@@ -151,7 +151,7 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted
 		case adminapi.AllBuckets:
 			scope.Bucket = ""
 		}
-		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
+		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
 	}
 	return nil
 }
@@ -163,7 +163,7 @@ func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, Unrestricted: len(key.GetScopes()) == 0,
 	}
 	for _, scope := range key.GetScopes() {
-		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write})
+		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
 	}
 	return described
 }

@@ -13,8 +13,11 @@ type permission uint8
 
 const (
 	permissionRead permission = 1 << iota
+	// permissionWrite allows deletions and bucket changes.
 	permissionWrite
-	permissionAny = permissionRead | permissionWrite
+	// permissionPut allows uploads. A scope that can write has it too.
+	permissionPut
+	permissionAny = permissionRead | permissionWrite | permissionPut
 )
 
 // target is the set of keys on which an operation requires its permission.
@@ -146,5 +149,6 @@ func allowsAnyKey(accessKey *clusterpb.AccessKey, bucketName string, permissions
 
 func coversBucket(scope *clusterpb.Scope, bucketName string, permissions permission) bool {
 	return (scope.Bucket == "" || scope.Bucket == bucketName) &&
-		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0)
+		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0 ||
+			(scope.Write || scope.Put) && permissions&permissionPut != 0)
 }

@@ -182,7 +182,7 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 	case routeKey{http.MethodPost, "delete"}:
 		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite}
 	case routeKey{http.MethodPost, ""}:
-		return operation{"PostObject", (*request).postObject, targetForm, permissionWrite}
+		return operation{"PostObject", (*request).postObject, targetForm, permissionPut}
 	}
 	return operation{}
 }
@@ -207,13 +207,13 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
-			return operation{"CopyObject", (*request).copyObject, targetKey, permissionWrite}
+			return operation{"CopyObject", (*request).copyObject, targetKey, permissionPut}
 		}
-		return operation{"PutObject", (*request).putObject, targetKey, permissionWrite}
+		return operation{"PutObject", (*request).putObject, targetKey, permissionPut}
 	case routeKey{http.MethodDelete, ""}:
 		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite}
 	case routeKey{http.MethodPost, "uploads"}:
-		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionWrite}
+		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionPut}
 	}
 	return operation{}
 }
@@ -222,13 +222,13 @@ func (r *request) selectUploadOperation(route routeKey) operation {
 	switch route {
 	case routeKey{http.MethodPut, ""}:
 		if r.isCopy() {
-			return operation{"UploadPartCopy", (*request).copyPart, targetKey, permissionWrite}
+			return operation{"UploadPartCopy", (*request).copyPart, targetKey, permissionPut}
 		}
-		return operation{"UploadPart", (*request).uploadPart, targetKey, permissionWrite}
+		return operation{"UploadPart", (*request).uploadPart, targetKey, permissionPut}
 	case routeKey{http.MethodPost, ""}:
-		return operation{"CompleteMultipartUpload", (*request).completeUpload, targetKey, permissionWrite}
+		return operation{"CompleteMultipartUpload", (*request).completeUpload, targetKey, permissionPut}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"AbortMultipartUpload", (*request).abortUpload, targetKey, permissionWrite}
+		return operation{"AbortMultipartUpload", (*request).abortUpload, targetKey, permissionPut}
 	case routeKey{http.MethodGet, ""}:
 		return operation{"ListParts", (*request).listParts, targetKey, permissionAny}
 	}

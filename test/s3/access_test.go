@@ -64,3 +64,26 @@ func TestScopedKeyIsRotatedAndRevoked(t *testing.T) {
 	}
 	rotated.putKeys("user/a")
 }
+
+func TestKeyWithoutReadCannotTestETagAndPutOnlyKeyCannotDelete(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	writer := c.runKeyCommand("create", "root", "--scope", "w:"+c.bucket)
+	uploader := c.runKeyCommand("create", "root", "--scope", "p:"+c.bucket)
+	etag := uploader.put("key", "content", "If-None-Match", "*")
+	u := uploader.createUpload("video")
+	u.complete(u.putPart(1, "part")).expectStatus(200)
+	for _, refused := range []response{
+		writer.send("PUT", "key", "", nil, "If-Match", etag),
+		writer.send("DELETE", "key", "", nil, "If-Match", etag),
+		uploader.get("key"),
+		uploader.send("DELETE", "key", "", nil),
+		uploader.send("POST", "", "delete", []byte(formatDeleteRequest("key"))),
+		uploader.send("DELETE", "", "cors", nil),
+		uploader.send("DELETE", "", "", nil),
+	} {
+		refused.expectError(403, "AccessDenied")
+	}
+	writer.send("POST", "", "delete", []byte("<Delete><Object><Key>key</Key><ETag>"+etag+"</ETag></Object></Delete>")).expectStatus(200)
+	c.expectContent("key", "content")
+}

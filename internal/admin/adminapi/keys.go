@@ -35,6 +35,8 @@ type Scope struct {
 	Prefix string `json:"prefix"`
 	Read   bool   `json:"read"`
 	Write  bool   `json:"write"`
+	// Put allows the uploads of Write, without deletions and bucket changes.
+	Put bool `json:"put"`
 }
 
 // UnmarshalJSON refuses a scope without a prefix, because the empty prefix selects the whole bucket.

@@ -1700,6 +1700,7 @@ type Scope struct {
 	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Read          bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
 	Write         bool                   `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
+	Put           bool                   `protobuf:"varint,5,opt,name=put,proto3" json:"put,omitempty"` // The uploads of write, without deletions and bucket changes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1759,13 @@ func (x *Scope) GetRead() bool {
 func (x *Scope) GetWrite() bool {
 	if x != nil {
 		return x.Write
+	}
+	return false
+}
+
+func (x *Scope) GetPut() bool {
+	if x != nil {
+		return x.Put
 	}
 	return false
 }
@@ -2443,12 +2451,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12/\n" +
 	"\x06scopes\x18\a \x03(\v2\x17.tristore.cluster.ScopeR\x06scopes\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\b \x01(\x03R\tcreatedMs\"a\n" +
+	"created_ms\x18\b \x01(\x03R\tcreatedMs\"s\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
-	"\x05write\x18\x04 \x01(\bR\x05write\"\x9a\x05\n" +
+	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\x9a\x05\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +

@@ -439,6 +439,7 @@ func (m *Scope) CloneVT() *Scope {
 	r.Prefix = m.Prefix
 	r.Read = m.Read
 	r.Write = m.Write
+	r.Put = m.Put
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1303,6 +1304,9 @@ func (this *Scope) EqualVT(that *Scope) bool {
 		return false
 	}
 	if this.Write != that.Write {
+		return false
+	}
+	if this.Put != that.Put {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2837,6 +2841,16 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Put {
+		i--
+		if m.Put {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Write {
 		i--
 		if m.Write {
@@ -3832,6 +3846,9 @@ func (m *Scope) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Write {
+		n += 2
+	}
+	if m.Put {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7601,6 +7618,26 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Write = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Put", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Put = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
