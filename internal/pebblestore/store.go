@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 const (
@@ -121,13 +122,24 @@ func (s *Store) checkLedger() error {
 	options.DisableTableStats = true
 	database, err := pebble.Open(directory, options)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return s.Err()
+		return s.checkHasNoWAL(directory)
 	}
 	if err != nil {
 		return err
 	}
 	_, err = new(ledger).load(database)
 	return errors.Join(err, database.Close(), s.Err())
+}
+
+// checkHasNoWAL finds a lost marker of the MANIFEST. Pebble would replay the WALs into a new database.
+func (s *Store) checkHasNoWAL(directory string) error {
+	names, err := s.fs.List(directory)
+	for _, name := range names {
+		if _, _, isWAL := wal.ParseLogFilename(name); isWAL {
+			return fmt.Errorf("%w: it has %s but no current MANIFEST", ErrCorrupt, name)
+		}
+	}
+	return errors.Join(err, s.Err())
 }
 
 func (s *Store) prepareDatabase(initialize func(*Store) error) error {
@@ -150,6 +162,7 @@ func (s *Store) prepareDatabase(initialize func(*Store) error) error {
 func isDamage(err error) bool {
 	return pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
 		errors.Is(err, pebble.ErrDBNotPristine) || // The format marker is missing.
+		strings.Contains(err.Error(), "record with this key already exists") || // Two WALs share a sequence number.
 		strings.Contains(err.Error(), "object size mismatch") // Pebble has no error value for a truncated table.
 }
 

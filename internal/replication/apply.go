@@ -17,6 +17,8 @@ type applyTask struct {
 	descriptor   *Descriptor
 	stateMachine StateMachine
 	entries      []*raftpb.Entry
+	// applied is the position of the last entry.
+	applied *pb.LogPosition
 	// proposals is nil, or has for each entry its local proposal or nil.
 	proposals []*proposal
 }
@@ -44,6 +46,7 @@ func (r *replica) startApply() bool {
 		return true
 	}
 	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: r.stateMachine, entries: entries}
+	task.applied = r.log.encodePosition(entries[count-1].GetIndex())
 	if len(r.proposals) > 0 {
 		task.proposals = make([]*proposal, count)
 		for i, entry := range entries {
@@ -118,7 +121,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}
-	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), getPosition(task.entries[len(task.entries)-1]).encode())
+	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), task.applied)
 	return results, h.store.commit(batch, pebble.NoSync)
 }
 
@@ -175,7 +178,7 @@ func (r *replica) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
 	if batch.descriptor != r.descriptor {
 		batch.setMessage(makeStateKey(r.groupID, suffixDescriptor), batch.descriptor)
 	}
-	batch.setMessage(makeStateKey(r.groupID, suffixApplied), getPosition(entry).encode())
+	batch.setMessage(makeStateKey(r.groupID, suffixApplied), r.log.encodePosition(entry.GetIndex()))
 	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
 	r.descriptor = batch.descriptor
 	r.appliedIndex.Store(entry.GetIndex())

@@ -110,7 +110,7 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 	batch := newBatch(h.store.database, descriptor)
 	batch.index = initialIndex
 	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID)
+	r := h.writeNewGroup(batch, descriptor, leaderID, initialHistoryDigest)
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)

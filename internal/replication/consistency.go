@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,7 +15,7 @@ import (
 )
 
 const (
-	maxRunningChecksums = 4
+	maxRunningChecksums = 24
 	// minChecksumGrace is the least time that replicas get to report after a majority has.
 	minChecksumGrace = 2 * time.Second
 )
@@ -35,6 +37,21 @@ type checksumResult struct {
 	digest    string
 }
 
+// localChecksum is a replica's part in its latest consistency check.
+type localChecksum struct {
+	checkID, index uint64
+	descriptor     *Descriptor
+	// Each digest is nil until it is known.
+	digest, majorityDigest []byte
+}
+
+// isRunning may be called on a nil checksum.
+func (c *localChecksum) isRunning() bool { return c != nil && c.digest == nil }
+
+func (c *localChecksum) makeResult() *pb.Message {
+	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: c.checkID, Index: c.index, Context: c.digest}
+}
+
 // CheckConsistency makes every replica hash its descriptor and rows at one log index, which also
 // verifies the checksums of the blocks that it reads, and replaces the rows of each replica that
 // differs from a majority of the voters. It must be called on the leader. It fails with the errors
@@ -54,15 +71,19 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 		r.checksumResults[checkID] = results
 	})
 	defer h.inbox.postTask(func() { delete(r.checksumResults, checkID) })
-	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id}
-	command := &pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
+	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id, StartsHistoryDigest: true}
+	// The command expects no generation, because a replica with a wrong descriptor would skip it.
+	command := &pb.HostCommand{Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
 	if err := h.executeHostCommand(ctx, groupID, command); err != nil {
 		return ConsistencyReport{}, err
+	}
+	if current, _ := r.getStatus(); current.Descriptor.GetGeneration() != descriptor.Generation {
+		return ConsistencyReport{}, ErrDescriptorChanged
 	}
 	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
 	for _, digest := range digests {
 		if election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
-			return r.repairMinority(descriptor, digests, digest, index), nil
+			return r.announceVerdict(descriptor, digests, digest, checkID, index), nil
 		}
 	}
 	return ConsistencyReport{}, fmt.Errorf("no majority of group %d agrees at index %d: %d of %d replicas reported",
@@ -81,7 +102,11 @@ func (r *replica) collectChecksums(
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
-	for len(digests) < len(descriptor.Replicas) {
+	liveMembers, _ := callOnLoop(h, func() ([]*pb.Replica, error) { // It fails only if the host is closed.
+		isDown := func(member *pb.Replica) bool { return !h.isMemberLive(member) }
+		return slices.DeleteFunc(slices.Clone(descriptor.Replicas), isDown), nil
+	})
+	for slices.ContainsFunc(liveMembers, func(member *pb.Replica) bool { return digests[member.ReplicaId] == "" }) {
 		select {
 		case result := <-results:
 			digests[result.replicaID], index = result.digest, result.index
@@ -107,8 +132,9 @@ func (r *replica) collectChecksums(
 	return digests, index
 }
 
-// repairMinority runs outside the event loop.
-func (r *replica) repairMinority(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, index uint64) ConsistencyReport {
+// announceVerdict sends the majority's digest to every replica, also to one that is still computing its own.
+// It runs outside the event loop.
+func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
 	report := ConsistencyReport{Index: index}
 	for _, member := range descriptor.Replicas {
 		switch digests[member.ReplicaId] {
@@ -118,8 +144,9 @@ func (r *replica) repairMinority(descriptor *Descriptor, digests map[uint64]stri
 			report.SilentNodeIDs = append(report.SilentNodeIDs, member.NodeId)
 		default:
 			report.DivergedNodeIDs = append(report.DivergedNodeIDs, member.NodeId)
-			r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_DIVERGED}) })
 		}
+		verdict := &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_VERDICT, Nonce: checkID, Context: []byte(expectedDigest)}
+		r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, verdict) })
 	}
 	return report
 }
@@ -141,20 +168,53 @@ func (r *replica) startChecksum(request *pb.ChecksumRequest) {
 	}
 	view, err := h.openView(r.descriptor)
 	failStoreOnError(err)
-	result := &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: request.CheckId, Index: r.applied.index}
+	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.index, descriptor: r.descriptor}
+	r.checksum = checksum
 	h.runningChecksumCount++
 	h.goroutines.Go(func() {
 		defer view.Close()
-		var err error
-		result.Context, err = h.computeDigest(view)
+		digest, err := h.computeDigest(view)
 		h.inbox.postTask(func() {
 			h.runningChecksumCount--
 			if err == nil { // otherwise the store has failed or is closing
-				r.lastChecksumResult = result
-				r.deliver(request.RequesterReplicaId, result)
+				checksum.digest = digest
+				r.deliver(request.RequesterReplicaId, checksum.makeResult())
+				r.applyVerdict(checksum)
 			}
 		})
 	})
+}
+
+func (r *replica) reportChecksum(toReplicaID, checkID uint64) {
+	if c := r.checksum; c != nil && c.checkID == checkID && !c.isRunning() {
+		r.send(toReplicaID, c.makeResult())
+	}
+}
+
+func (r *replica) handleChecksumVerdict(message *pb.Message) {
+	if c := r.checksum; c != nil && c.checkID == message.Nonce {
+		c.majorityDigest = bytes.Clone(message.Context)
+		r.applyVerdict(c)
+	}
+}
+
+// applyVerdict waits for both digests. It also marks the children that have split off since the check.
+func (r *replica) applyVerdict(checksum *localChecksum) {
+	if checksum.isRunning() || checksum.majorityDigest == nil {
+		return
+	}
+	position, _ := r.host.directory.search(r.startKey)
+	for _, owner := range r.host.directory.ordered[position:] {
+		switch {
+		case !checksum.descriptor.ContainsKey(owner.startKey):
+			return
+		case owner.isFrozen:
+		case bytes.Equal(checksum.digest, checksum.majorityDigest):
+			owner.markCompared()
+		default:
+			owner.markDiverged()
+		}
+	}
 }
 
 func (h *Host) computeDigest(view *View) ([]byte, error) {
@@ -193,5 +253,6 @@ func (r *replica) markDiverged() {
 	r.host.metrics.divergedReplicas.Inc()
 	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")
 	r.failReads(&NotLeaderError{GroupID: r.groupID})
+	r.publishStatus()
 	r.wake()
 }

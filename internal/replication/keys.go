@@ -14,6 +14,7 @@ const (
 // The last byte of the keys under prefixState.
 const (
 	suffixApplied       = 'a'
+	suffixCompared      = 'c'
 	suffixDescriptor    = 'd'
 	suffixHardState     = 'h'
 	suffixTruncated     = 't'

@@ -68,7 +68,7 @@ func (r *replica) tickLeader() bool {
 		return true
 	}
 	r.proposeConfirmation()
-	if l.needsNewTerm || r.isDiverged || r.host.declinesLeadership() {
+	if l.needsNewTerm || r.isDiverged || r.historyPoll != nil || r.host.declinesLeadership() {
 		r.transferToSuccessor()
 		isWaiting = true
 	}

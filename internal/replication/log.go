@@ -39,6 +39,8 @@ type logRecord struct {
 	proposalID uint64
 	// endOffset is the total size of all entries up to this one.
 	endOffset int
+	// historyDigest covers all entries of the group up to this one.
+	historyDigest uint64
 	// entry is nil once evicted from memory.
 	entry *raftpb.Entry
 }
@@ -51,6 +53,7 @@ type raftLog struct {
 	// truncated is the last entry that was discarded.
 	truncated       logPosition
 	truncatedOffset int
+	truncatedDigest uint64
 	records         []logRecord
 	// evictedIndex is the last entry that is not in memory.
 	evictedIndex uint64
@@ -58,14 +61,14 @@ type raftLog struct {
 	termHistory *pb.TermHistory
 }
 
-func newRaftLog(s *store, groupID uint64, truncated logPosition) *raftLog {
-	return &raftLog{store: s, groupID: groupID, truncated: truncated, evictedIndex: truncated.index}
+func newRaftLog(s *store, groupID uint64, truncated *pb.LogPosition) *raftLog {
+	return &raftLog{store: s, groupID: groupID, truncated: decodePosition(truncated), truncatedDigest: truncated.HistoryDigest, evictedIndex: truncated.Index}
 }
 
-func loadRaftLog(s *store, groupID uint64, truncated logPosition) (*raftLog, error) {
+func loadRaftLog(s *store, groupID uint64, truncated *pb.LogPosition) (*raftLog, error) {
 	l := newRaftLog(s, groupID, truncated)
-	span := Span{Start: makeLogKey(groupID, truncated.index+1), End: makeGroupSpan(prefixLog, groupID).End}
-	err := l.scanEntries(span, truncated.index+1, func(entry *raftpb.Entry) {
+	span := Span{Start: makeLogKey(groupID, truncated.Index+1), End: makeGroupSpan(prefixLog, groupID).End}
+	err := l.scanEntries(span, truncated.Index+1, func(entry *raftpb.Entry) {
 		l.append([]*raftpb.Entry{entry})
 		l.evict(entry.GetIndex())
 	})
@@ -111,6 +114,19 @@ func (l *raftLog) contains(position logPosition) bool {
 	return position.term != 0 && l.findTerm(position.index) == position.term
 }
 
+// getHistoryDigest requires an index from the truncated entry to the last one.
+func (l *raftLog) getHistoryDigest(index uint64) uint64 {
+	if index == l.truncated.index {
+		return l.truncatedDigest
+	}
+	return l.getRecord(index).historyDigest
+}
+
+// encodePosition returns the position of index with its history digest.
+func (l *raftLog) encodePosition(index uint64) *pb.LogPosition {
+	return &pb.LogPosition{Index: index, Term: l.findTerm(index), HistoryDigest: l.getHistoryDigest(index)}
+}
+
 func (l *raftLog) getEndOffset(index uint64) int {
 	if index <= l.truncated.index {
 		return l.truncatedOffset
@@ -134,9 +150,11 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	l.records = slices.Delete(l.records, int(previousIndex-l.truncated.index), len(l.records))
 	l.evictedIndex = min(l.evictedIndex, previousIndex)
 	offset := l.getEndOffset(previousIndex)
+	digest := l.getHistoryDigest(previousIndex)
 	for _, entry := range entries {
 		offset += len(entry.Data) + entryOverheadBytes
-		l.records = append(l.records, logRecord{term: entry.GetTerm(), proposalID: getProposalID(entry.Data), endOffset: offset, entry: entry})
+		digest = extendHistoryDigest(digest, entry)
+		l.records = append(l.records, logRecord{term: entry.GetTerm(), proposalID: getProposalID(entry.Data), endOffset: offset, historyDigest: digest, entry: entry})
 	}
 }
 
@@ -154,6 +172,7 @@ func (l *raftLog) truncate(index uint64) {
 	last := *l.getRecord(index)
 	l.records = l.records[index-l.truncated.index:]
 	l.truncated, l.truncatedOffset = logPosition{index, last.term}, last.endOffset
+	l.truncatedDigest = last.historyDigest
 }
 
 // raftStorage presents a replica to its RawNode.

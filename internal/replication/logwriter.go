@@ -30,8 +30,8 @@ type logWrite struct {
 	entries   []*raftpb.Entry
 	// The entries in (deleteAfter, deleteThrough] are deleted.
 	deleteAfter, deleteThrough uint64
-	// truncated is written unless its index is 0.
-	truncated logPosition
+	// truncated is written unless it is nil.
+	truncated *pb.LogPosition
 	// termHistory is written unless it is nil.
 	termHistory *pb.TermHistory
 	// responses are delivered once this write and all earlier ones are durable.
@@ -74,8 +74,8 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 		for index := write.deleteAfter + 1; index <= write.deleteThrough; index++ {
 			batch.Delete(makeLogKey(groupID, index))
 		}
-		if write.truncated.index != 0 {
-			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated.encode())
+		if write.truncated != nil {
+			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated)
 		}
 		if write.termHistory != nil {
 			batch.setMessage(makeStateKey(groupID, suffixTermHistory), write.termHistory)
@@ -128,14 +128,18 @@ func (r *replica) trimLog() {
 	if r.runningSnapshotCount > 0 {
 		maxLogBytes *= snapshotLogFactor
 	}
-	index := min(r.applied.index, max(r.replicatedIndex, r.log.findSuffixStart(maxLogBytes)))
+	index := r.log.findSuffixStart(maxLogBytes)
+	if r.historyPoll == nil { // A poll needs the digests of replicated entries too.
+		index = max(index, r.replicatedIndex)
+	}
+	index = min(index, r.applied.index)
 	if r.log.getEndOffset(index)-r.log.truncatedOffset < min(truncationStepBytes, maxLogBytes) {
 		return
 	}
 	previousIndex := r.log.truncated.index
 	previousHistory := r.log.termHistory
 	r.log.truncate(index)
-	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.truncated}
+	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.encodePosition(index)}
 	if r.log.termHistory != previousHistory {
 		write.termHistory = r.log.termHistory
 	}

@@ -46,6 +46,9 @@ type loopState struct {
 	sendingSnapshotCount int
 	snapshotSessions     map[uint64]*snapshotSession
 	runningChecksumCount int
+
+	comparisonQueue        []*replica
+	runningComparisonCount int
 }
 
 func newLoopState() loopState {
@@ -175,7 +178,7 @@ func (h *Host) handleTick() {
 // sweepReplicas is the only periodic work for quiescent replicas. It renews the subscriptions to
 // their peers' liveness, compares the voters with the desired ones and updates the gauges.
 func (h *Host) sweepReplicas() {
-	var leaderCount, leaderlessCount, unconfirmedCount int
+	var leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
 	for _, r := range h.directory.ordered {
 		if h.tickCount%subscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
@@ -189,10 +192,14 @@ func (h *Host) sweepReplicas() {
 		if !r.election.IsConfirmed() {
 			unconfirmedCount++
 		}
+		if !r.isVerified() {
+			unverifiedCount++
+		}
 	}
 	h.metrics.replicas.Set(float64(len(h.directory.ordered)))
 	h.metrics.leaders.Set(float64(leaderCount))
 	h.metrics.awakeReplicas.Set(float64(len(h.awakeReplicas)))
 	h.metrics.leaderlessReplicas.Set(float64(leaderlessCount))
+	h.metrics.unverifiedReplicas.Set(float64(unverifiedCount))
 	h.metrics.unconfirmedReplicas.Set(float64(unconfirmedCount))
 }

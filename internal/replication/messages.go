@@ -60,7 +60,7 @@ func (h *Host) reply(nodeID uint32, request, response *pb.Message) {
 // expectsReply reports whether the sender repeats message until its recipient exists or is removed.
 func expectsReply(message *pb.Message) bool {
 	switch message.Kind {
-	case pb.MessageKind_KIND_PROBE, pb.MessageKind_KIND_TERM_REQUEST:
+	case pb.MessageKind_KIND_PROBE, pb.MessageKind_KIND_HISTORY_REQUEST, pb.MessageKind_KIND_TERM_REQUEST:
 		return true
 	case pb.MessageKind_KIND_RAFT:
 		switch raftpb.MessageType(message.RaftType) {
@@ -161,21 +161,26 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_COMMIT_MISSING:
 		r.handleMissingCommit(message)
 	case pb.MessageKind_KIND_SNAPSHOT_REQUEST:
+		r.recordHistory(message.FromReplicaId, nil)
 		r.handleSnapshotRequest(message.FromReplicaId)
 	case pb.MessageKind_KIND_DESCRIPTOR_NOTICE:
 		r.learnDescriptor(message.GroupDescriptor)
 	case pb.MessageKind_KIND_CHECKSUM_RESULT:
 		r.handleChecksumResult(message)
-	case pb.MessageKind_KIND_DIVERGED:
-		r.markDiverged()
+	case pb.MessageKind_KIND_CHECKSUM_VERDICT:
+		r.handleChecksumVerdict(message)
+	case pb.MessageKind_KIND_COMPARISON_REQUEST:
+		r.handleComparisonRequest()
+	case pb.MessageKind_KIND_HISTORY_REQUEST:
+		r.handleHistoryRequest(message)
+	case pb.MessageKind_KIND_HISTORY_RESPONSE:
+		r.handleHistoryResponse(message)
 	case pb.MessageKind_KIND_RESIGNATION:
 		if message.FromReplicaId == r.leaderID {
 			r.suspectLeader()
 		}
 	case pb.MessageKind_KIND_CHECKSUM_REMINDER:
-		if r.lastChecksumResult.GetNonce() == message.Nonce {
-			r.send(message.FromReplicaId, r.lastChecksumResult.CloneVT())
-		}
+		r.reportChecksum(message.FromReplicaId, message.Nonce)
 	}
 }
 

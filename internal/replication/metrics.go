@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	replicas, leaders, awakeReplicas, leaderlessReplicas, unconfirmedReplicas prometheus.Gauge
+	replicas, leaders, awakeReplicas, leaderlessReplicas, unconfirmedReplicas, unverifiedReplicas prometheus.Gauge
 
 	commands, entries, readRounds, sentMessages, sentEnvelopes prometheus.Counter
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
@@ -37,6 +37,7 @@ func newMetrics(config *Config) *metrics {
 	m.awakeReplicas = newGauge("awake_replicas", "Local replicas that are not quiescent.")
 	m.leaderlessReplicas = newGauge("leaderless_replicas", "Local replicas that know no leader.")
 	m.unconfirmedReplicas = newGauge("unconfirmed_replicas", "Local replicas that have not completed the restart protocol.")
+	m.unverifiedReplicas = newGauge("unverified_replicas", "Local replicas that serve nothing, because they have not been shown to match the others.")
 	m.commands = newCounter("proposed_commands", "Application commands proposed.")
 	m.entries = newCounter("proposed_entries", "Log entries proposed.")
 	m.readRounds = newCounter("read_rounds", "ReadIndex rounds started.")

@@ -40,7 +40,8 @@ func (h *Host) ReadIndexAsync(groupID uint64, done func(err error)) {
 	h.submit(request{groupID: groupID, onRead: done})
 }
 
-// ReadLocal returns a view of the local replica, leader or not, which may be stale.
+// ReadLocal returns a view of the local replica, leader or not, which may be stale. It fails with
+// *NotLeaderError while the replica is unverified.
 func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 	r := h.directory.find(groupID)
 	if r == nil {
@@ -48,7 +49,7 @@ func (h *Host) ReadLocal(groupID uint64) (*View, error) {
 	}
 	// The event loop replaces the published status before any row can change its owner, so a view
 	// that was opened between two equal loads matches the descriptor.
-	for status := r.published.Load(); status != nil; status = r.published.Load() {
+	for status := r.published.Load(); status != nil && status.IsVerified; status = r.published.Load() {
 		view, err := h.openView(status.Descriptor)
 		if err != nil {
 			return nil, err

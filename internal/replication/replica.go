@@ -75,6 +75,10 @@ type replica struct {
 	// The entries up to protectedIndex are kept as if they were known to be committed.
 	protectedIndex uint64
 
+	// historyPoll is nil once the history is verified.
+	historyPoll *historyPoll
+	firstComparisonState
+
 	requestState
 	committedEntries  []*raftpb.Entry
 	isApplying        bool
@@ -86,7 +90,7 @@ type replica struct {
 	snapshotRetryTicks   map[uint64]uint64
 	runningSnapshotCount int
 	checksumResults      map[uint64]chan<- checksumResult
-	lastChecksumResult   *pb.Message
+	checksum             *localChecksum
 
 	isDirty, isAwake bool
 }
@@ -200,6 +204,9 @@ func (r *replica) processInput() {
 
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
+	if !r.isFrozen {
+		r.tickVerification()
+	}
 	switch {
 	case r.retirement != nil:
 		if r.isRetryDue() {
@@ -226,7 +233,7 @@ func (r *replica) tick() bool {
 		isWaiting = r.tickFollower()
 	}
 	r.trimLog()
-	return isWaiting || needsRepair || r.hasRequests()
+	return isWaiting || needsRepair || !r.isVerified() || r.hasRequests()
 }
 
 func (r *replica) isRetryDue() bool {
@@ -265,6 +272,9 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 // handlePeerReturn reacts to a store that has become live.
 func (r *replica) handlePeerReturn(nodeID uint32) {
 	for _, member := range r.descriptor.Replicas {
+		if member.NodeId == nodeID {
+			r.requestHistory(member)
+		}
 		switch {
 		case member.NodeId != nodeID || r.isFrozen:
 		case r.election.IsPolling():

@@ -5,16 +5,20 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // writeReplicaState writes, in key order, the state of a replica whose log starts after applied.
-func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied logPosition) {
+func writeReplicaState(set func(key []byte, message sizedMessage), descriptor *Descriptor, state hardState, applied *pb.LogPosition) {
 	groupID := descriptor.GroupId
-	set(makeStateKey(groupID, suffixApplied), applied.encode())
+	set(makeStateKey(groupID, suffixApplied), applied)
+	set(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
 	set(makeStateKey(groupID, suffixDescriptor), descriptor)
 	set(makeStateKey(groupID, suffixHardState), state.encode())
-	set(makeStateKey(groupID, suffixTruncated), applied.encode())
+	set(makeStateKey(groupID, suffixTruncated), applied)
 }
 
 func (h *Host) loadReplicas() error {
@@ -55,7 +59,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 	); err != nil {
 		return err
 	}
-	log, err := loadRaftLog(h.store, groupID, decodePosition(truncated))
+	log, err := loadRaftLog(h.store, groupID, truncated)
 	if err != nil {
 		return err
 	}
@@ -70,6 +74,12 @@ func (h *Host) loadReplica(groupID uint64) error {
 	if err != nil {
 		return err
 	}
+	err = h.store.readMessage(makeStateKey(groupID, suffixCompared), &rpc.Empty{})
+	r.needsComparison = errors.Is(err, pebble.ErrNotFound)
+	if err != nil && !r.needsComparison {
+		return err
+	}
+	r.startHistoryPoll()
 	h.directory.add(r)
 	r.publishStatus()
 	r.wake()

@@ -130,6 +130,9 @@ func (r *replica) dispatchRequests() {
 		failRequests(requests, r.makeNotLeaderError())
 		return
 	}
+	if !r.isVerified() {
+		requests = r.rejectAllButChecks(requests)
+	}
 	var reads []func(error)
 	for _, request := range requests {
 		if request.onRead != nil {
@@ -147,6 +150,18 @@ func (r *replica) dispatchRequests() {
 		}
 	}
 	r.queuedRequests = nil
+}
+
+// rejectAllButChecks returns the requests for a consistency check, which can verify a leader.
+func (r *replica) rejectAllButChecks(requests []request) (checks []request) {
+	for _, request := range requests {
+		if request.hostCommand.GetChecksumRequest() != nil {
+			checks = append(checks, request)
+		} else {
+			request.fail(r.makeNotLeaderError())
+		}
+	}
+	return checks
 }
 
 // getLeaderHint returns the node to which a client should turn, or 0.

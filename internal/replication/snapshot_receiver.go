@@ -235,8 +235,11 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	h.inbox.postTask(func() {
 		r := plan.replica
 		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
+		r.historyPoll = nil
+		r.needsComparison = false
+		r.checksum = nil
 		if !plan.keepsLogSuffix {
-			r.log = newRaftLog(h.store, r.groupID, applied)
+			r.log = newRaftLog(h.store, r.groupID, session.offer.Applied)
 		} else if applied.index > r.log.truncated.index {
 			r.log.truncate(applied.index)
 		}
@@ -261,7 +264,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	if isNew {
 		// It starts as a recovering replica: the store may have held it before a rollback.
 		var err error
-		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, applied))
+		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
 		h.directory.add(r)
 	}
@@ -272,7 +275,8 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 			plans <- installPlan{err: err}
 			return
 		}
-		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey, keepsLogSuffix: r.log.contains(applied)}
+		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey}
+		plan.keepsLogSuffix = r.log.contains(applied) && r.log.getHistoryDigest(applied.index) == session.offer.Applied.HistoryDigest
 		plan.hardState.commit = max(plan.hardState.commit, applied.index)
 		if plan.hardState.term < applied.term {
 			plan.hardState.term, plan.hardState.vote = applied.term, election.NoCandidateID

@@ -32,7 +32,7 @@ func computeChunkChecksum(payload []byte) uint32 {
 }
 
 // handleSnapshotRequest serves a replica that does not exist yet or has diverged. A snapshot holds
-// only committed state, so any replica may send one. Without a leader all do: the missing replicas
+// only committed state, so any verified replica may send one. Without a leader all do: the missing replicas
 // may be the ones whose votes the group needs.
 func (r *replica) handleSnapshotRequest(replicaID uint64) {
 	if member := r.descriptor.FindReplica(replicaID); member != nil && (r.leader != nil || r.leaderID == 0) {
@@ -46,7 +46,7 @@ func (r *replica) isSnapshotPending(replicaID uint64) bool {
 
 func (r *replica) scheduleSnapshot(recipient *pb.Replica) {
 	h := r.host
-	if r.isDiverged || !h.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
+	if !h.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
 		return
 	}
 	if r.snapshotRetryTicks == nil {
@@ -61,7 +61,7 @@ func (h *Host) startQueuedSnapshots() {
 	for len(h.snapshotQueue) > 0 && h.sendingSnapshotCount < maxSendingSnapshots {
 		r, recipient := h.snapshotQueue[0].replica, h.snapshotQueue[0].recipient
 		h.snapshotQueue = h.snapshotQueue[1:]
-		if r.isFrozen || r.isDiverged || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
+		if r.isFrozen || !r.isVerified() || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
 			delete(r.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}

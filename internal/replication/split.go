@@ -84,7 +84,8 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		descriptor := parent.CloneVT()
 		descriptor.GroupId, descriptor.StartKey = child.GroupId, child.StartKey
 		parent.EndKey = child.StartKey
-		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId)
+		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.log.getHistoryDigest(entry.GetIndex()))
+		children[i].inheritVerification(r, batch)
 	}
 	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {
 		for _, child := range children {
@@ -112,11 +113,12 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 }
 
 // writeNewGroup adds the initial state of a group to batch, and returns its local replica.
-func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64) *replica {
+func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID, historyDigest uint64) *replica {
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
-	state, position := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}, logPosition{initialIndex, initialTerm}
+	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
+	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: historyDigest}
 	writeReplicaState(batch.setMessage, descriptor, state, position)
-	r, err := h.newReplica(descriptor, state, position, newRaftLog(h.store, descriptor.GroupId, position))
+	r, err := h.newReplica(descriptor, state, decodePosition(position), newRaftLog(h.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r
 }

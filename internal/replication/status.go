@@ -82,7 +82,7 @@ func (r *replica) storeStatus() {
 	r.published.Store(&ReplicaStatus{
 		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
-		IsVerified: r.election.IsConfirmed() && !r.isDiverged,
+		IsVerified: r.isVerified(),
 	})
 }
 

@@ -49,8 +49,6 @@ const (
 	MessageKind_KIND_DESCRIPTOR_NOTICE MessageKind = 9
 	// The check ID in nonce, the log index in index, and the digest in context.
 	MessageKind_KIND_CHECKSUM_RESULT MessageKind = 10
-	// The recipient's rows in the span of group_descriptor differed from the majority's.
-	MessageKind_KIND_DIVERGED MessageKind = 11
 	// The sender no longer leads.
 	MessageKind_KIND_RESIGNATION MessageKind = 12
 	// Asks for the result of the check with the ID in nonce again.
@@ -61,8 +59,8 @@ const (
 	MessageKind_KIND_HISTORY_RESPONSE MessageKind = 15
 	// Asks the leader for a consistency check, because the sender's rows have never been compared.
 	MessageKind_KIND_COMPARISON_REQUEST MessageKind = 16
-	// The recipient's rows matched the majority's.
-	MessageKind_KIND_MATCHED MessageKind = 17
+	// The check ID in nonce, and the digest of the majority in context.
+	MessageKind_KIND_CHECKSUM_VERDICT MessageKind = 17
 	// The log of the leader of term ends at index, before the recipient's commit index.
 	MessageKind_KIND_COMMIT_MISSING MessageKind = 18
 	// From a removed replica to a store: asks for the owner of the key in context.
@@ -86,13 +84,12 @@ var (
 		8:  "KIND_SNAPSHOT_REQUEST",
 		9:  "KIND_DESCRIPTOR_NOTICE",
 		10: "KIND_CHECKSUM_RESULT",
-		11: "KIND_DIVERGED",
 		12: "KIND_RESIGNATION",
 		13: "KIND_CHECKSUM_REMINDER",
 		14: "KIND_HISTORY_REQUEST",
 		15: "KIND_HISTORY_RESPONSE",
 		16: "KIND_COMPARISON_REQUEST",
-		17: "KIND_MATCHED",
+		17: "KIND_CHECKSUM_VERDICT",
 		18: "KIND_COMMIT_MISSING",
 		19: "KIND_SUCCESSOR_REQUEST",
 		20: "KIND_SUCCESSOR_RESPONSE",
@@ -109,13 +106,12 @@ var (
 		"KIND_SNAPSHOT_REQUEST":     8,
 		"KIND_DESCRIPTOR_NOTICE":    9,
 		"KIND_CHECKSUM_RESULT":      10,
-		"KIND_DIVERGED":             11,
 		"KIND_RESIGNATION":          12,
 		"KIND_CHECKSUM_REMINDER":    13,
 		"KIND_HISTORY_REQUEST":      14,
 		"KIND_HISTORY_RESPONSE":     15,
 		"KIND_COMPARISON_REQUEST":   16,
-		"KIND_MATCHED":              17,
+		"KIND_CHECKSUM_VERDICT":     17,
 		"KIND_COMMIT_MISSING":       18,
 		"KIND_SUCCESSOR_REQUEST":    19,
 		"KIND_SUCCESSOR_RESPONSE":   20,
@@ -1005,7 +1001,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\x99\x04\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xa4\x04\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1019,17 +1015,16 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x15KIND_SNAPSHOT_REQUEST\x10\b\x12\x1a\n" +
 	"\x16KIND_DESCRIPTOR_NOTICE\x10\t\x12\x18\n" +
 	"\x14KIND_CHECKSUM_RESULT\x10\n" +
-	"\x12\x11\n" +
-	"\rKIND_DIVERGED\x10\v\x12\x14\n" +
+	"\x12\x14\n" +
 	"\x10KIND_RESIGNATION\x10\f\x12\x1a\n" +
 	"\x16KIND_CHECKSUM_REMINDER\x10\r\x12\x18\n" +
 	"\x14KIND_HISTORY_REQUEST\x10\x0e\x12\x19\n" +
 	"\x15KIND_HISTORY_RESPONSE\x10\x0f\x12\x1b\n" +
-	"\x17KIND_COMPARISON_REQUEST\x10\x10\x12\x10\n" +
-	"\fKIND_MATCHED\x10\x11\x12\x17\n" +
+	"\x17KIND_COMPARISON_REQUEST\x10\x10\x12\x19\n" +
+	"\x15KIND_CHECKSUM_VERDICT\x10\x11\x12\x17\n" +
 	"\x13KIND_COMMIT_MISSING\x10\x12\x12\x1a\n" +
 	"\x16KIND_SUCCESSOR_REQUEST\x10\x13\x12\x1b\n" +
-	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14*T\n" +
+	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14\"\x04\b\v\x10\v*\rKIND_DIVERGED*T\n" +
 	"\n" +
 	"ProofLevel\x12\x14\n" +
 	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +

@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// maxRunningComparisons keeps the comparisons of all leaders of a cell within maxRunningChecksums.
+const maxRunningComparisons = 2
+
+// firstComparisonState verifies rows from before 0.3.0, which no ledger covers. Their replica is
+// unverified, and asks its leader for a consistency check, until they have matched a majority once.
+type firstComparisonState struct {
+	needsComparison bool
+	// nextComparisonRequestTick is when this replica repeats its request.
+	nextComparisonRequestTick uint64
+	// A leader ignores requests while a check is queued or running, and then until nextComparisonTick,
+	// so that those which were sent before its verdict arrived expire.
+	isComparisonPending bool
+	nextComparisonTick  uint64
+}
+
+func (r *replica) requestComparison() {
+	if r.leaderID != 0 && !r.isDiverged && !r.checksum.isRunning() && r.host.tickCount >= r.nextComparisonRequestTick {
+		r.nextComparisonRequestTick = r.host.tickCount + retryTicks
+		r.deliver(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_COMPARISON_REQUEST})
+	}
+}
+
+func (r *replica) handleComparisonRequest() {
+	h := r.host
+	if r.leader != nil && !r.isComparisonPending && h.tickCount >= r.nextComparisonTick {
+		r.isComparisonPending = true
+		h.comparisonQueue = append(h.comparisonQueue, r)
+		h.startQueuedComparisons()
+	}
+}
+
+func (h *Host) startQueuedComparisons() {
+	for len(h.comparisonQueue) > 0 && h.runningComparisonCount < maxRunningComparisons {
+		r := h.comparisonQueue[0]
+		h.comparisonQueue = h.comparisonQueue[1:]
+		h.runningComparisonCount++
+		h.goroutines.Go(func() {
+			h.runScheduledCheck(h.ctx, r.groupID, nil)
+			h.inbox.postTask(func() {
+				h.runningComparisonCount--
+				r.isComparisonPending = false
+				r.nextComparisonTick = h.tickCount + retryTicks
+				h.startQueuedComparisons()
+			})
+		})
+	}
+}
+
+// markCompared needs no sync, because a crash only causes another comparison.
+func (r *replica) markCompared() {
+	if !r.needsComparison {
+		return
+	}
+	batch := newBatch(r.host.store.database, nil)
+	batch.Set(makeStateKey(r.groupID, suffixCompared), nil)
+	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
+	r.needsComparison = false
+	r.publishStatus()
+}
