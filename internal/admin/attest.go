@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-var attestMethod = rpc.NewMethod[rpc.Empty, adminpb.AttestResponse](801, "admin.Attest")
+var attestMethod = rpc.NewMethod[rpc.Empty, adminpb.AttestResponse](801, "admin.Attest", rpc.AdminOnly)
 
 // Attest assures a node that its index and control stores were not rolled back, and returns the
 // number of replicas that this confirms. transport has the identity pki.AdminNodeID. It does not use

@@ -13,9 +13,9 @@ import (
 type reportMethod = rpc.Method[*replicationpb.ReportRequest, *adminpb.StoreStatus]
 
 var (
-	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore")
-	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore")
-	pingMethod               = rpc.NewMethod[rpc.Empty, rpc.Empty](812, "admin.Ping")
+	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore", rpc.AnyNode)
+	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore", rpc.AnyNode)
+	pingMethod               = rpc.NewMethod[rpc.Empty, rpc.Empty](812, "admin.Ping", rpc.AnyNode)
 )
 
 func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {

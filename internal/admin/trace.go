@@ -14,7 +14,7 @@ import (
 // maxTraceBatchRecords is divided evenly between the gateways.
 const maxTraceBatchRecords = 10_000
 
-var readTraceMethod = rpc.NewMethod[tracepb.ReadRequest, tracepb.ReadResponse](802, "admin.ReadTrace")
+var readTraceMethod = rpc.NewMethod[tracepb.ReadRequest, tracepb.ReadResponse](802, "admin.ReadTrace", rpc.GatewayNodes|rpc.ControlNodes)
 
 func (s *Service) readLocalTrace(_ context.Context, request *tracepb.ReadRequest) (*tracepb.ReadResponse, error) {
 	return s.Recorder.Read(request)

@@ -17,7 +17,7 @@ import (
 
 const trafficInterval = 500 * time.Millisecond
 
-var getTrafficMethod = rpc.NewMethod[rpc.Empty, adminpb.Traffic](800, "admin.GetTraffic")
+var getTrafficMethod = rpc.NewMethod[rpc.Empty, adminpb.Traffic](800, "admin.GetTraffic", rpc.AnyNode)
 
 // trafficSum is a weighted sum of Traffic messages.
 type trafficSum struct {

@@ -67,18 +67,22 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
 		}
 	}
-	issue := func(name string, nodeID uint32, hosts ...string) {
+	issue := func(name string, nodeID uint32, roles []string, hosts ...string) {
 		if err != nil {
 			return
 		}
 		var created bool
-		if created, err = authority.IssueCertificate(name, nodeID, hosts...); created {
+		if created, err = authority.IssueCertificate(name, nodeID, roles, hosts...); created {
 			issuedNames = append(issuedNames, name)
 		}
 	}
-	issue(pki.AdminName, pki.AdminNodeID)
+	issue(pki.AdminName, pki.AdminNodeID, nil)
 	for _, node := range c.Nodes {
-		issue(node.Name, node.ID(), node.AdminHost())
+		var roles []string
+		for _, role := range node.Roles {
+			roles = append(roles, string(role))
+		}
+		issue(node.Name, node.ID(), roles, node.AdminHost())
 	}
 	return issuedNames, err
 }

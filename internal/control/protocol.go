@@ -30,13 +30,13 @@ const (
 )
 
 var (
-	findLeaderMethod   = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader")
-	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.MapResponse](501, "control.Heartbeat")
-	getMapMethod       = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap")
-	getCachedMapMethod = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap")
-	executeMethod      = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute")
-	listExtentsMethod  = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents")
-	getStatusMethod    = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus")
+	findLeaderMethod   = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader", rpc.AnyCertificate)
+	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.MapResponse](501, "control.Heartbeat", rpc.AnyCertificate)
+	getMapMethod       = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap", rpc.AnyNode)
+	getCachedMapMethod = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap", rpc.AnyNode)
+	executeMethod      = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute", rpc.AnyNode)
+	listExtentsMethod  = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
+	getStatusMethod    = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
 )
 
 var (

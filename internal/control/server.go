@@ -136,7 +136,7 @@ func (s *Server) openHost() error {
 	}
 	host, err := replication.Open(replication.Config{
 		Name: "control", FS: s.config.FS, Directory: s.config.Directory, Owner: owner,
-		Transport: s.transport, FirstMethod: firstReplicationMethod, Application: application{s},
+		Transport: s.transport, FirstMethod: firstReplicationMethod, Callers: rpc.ControlNodes, Application: application{s},
 		OnReplicaChange:  func(replication.ReplicaStatus) { timing.Notify(s.replicaChange) },
 		OnReplicaRemoved: func(uint64) { timing.Notify(s.replicaChange) },
 		CacheBytes:       cmp.Or(s.config.CacheBytes, defaultCacheBytes),

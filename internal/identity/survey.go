@@ -21,8 +21,8 @@ const (
 )
 
 var (
-	surveyMethod  = rpc.NewMethod[rpc.Empty, identitypb.SurveyResponse](900, "identity.Survey")
-	proposeMethod = rpc.NewMethod[identitypb.Proposal, rpc.Empty](901, "identity.Propose")
+	surveyMethod  = rpc.NewMethod[rpc.Empty, identitypb.SurveyResponse](900, "identity.Survey", rpc.AnyNode)
+	proposeMethod = rpc.NewMethod[identitypb.Proposal, rpc.Empty](901, "identity.Propose", rpc.ControlNodes)
 )
 
 // voteCounts holds a number of votes for each cluster ID. Zero stands for an abstention.

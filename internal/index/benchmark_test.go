@@ -67,7 +67,7 @@ func startTransports(b *testing.B, nodeCount uint32) map[uint32]*rpc.Transport {
 	}
 	for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
 		name := fmt.Sprint("node", nodeID)
-		_, err := authority.IssueCertificate(name, nodeID)
+		_, err := authority.IssueCertificate(name, nodeID, nil)
 		check(b, err)
 		credentials, err := pki.LoadCredentials(directory, name, nodeID)
 		check(b, err)

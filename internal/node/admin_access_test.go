@@ -44,7 +44,7 @@ func TestAdminListenerRequiresVerifiableTLSFromOtherHosts(t *testing.T) {
 	s3Directory := t.TempDir()
 	s3Authority, err := pki.OpenAuthority(s3Directory)
 	requireSuccess(t, err)
-	_, err = s3Authority.IssueCertificate("s3", 1, "s3.example")
+	_, err = s3Authority.IssueCertificate("s3", 1, nil, "s3.example")
 	requireSuccess(t, err)
 	cluster.S3 = config.S3{CertificateFile: filepath.Join(s3Directory, "s3.crt"), KeyFile: filepath.Join(s3Directory, "s3.key")}
 

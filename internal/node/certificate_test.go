@@ -17,7 +17,7 @@ func TestCertificateIsReloadedOnlyWhenItsKeyMatches(t *testing.T) {
 	authority, err := pki.OpenAuthority(directory)
 	for _, name := range []string{"old", "new"} {
 		if err == nil {
-			_, err = authority.IssueCertificate(name, 1)
+			_, err = authority.IssueCertificate(name, 1, nil)
 		}
 	}
 	if err != nil {

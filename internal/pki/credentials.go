@@ -78,13 +78,13 @@ func (c *Credentials) newConfig() *tls.Config {
 	}
 }
 
-// VerifyPeer checks that the peer of a completed handshake holds the certificate of nodeID.
-func VerifyPeer(state tls.ConnectionState, nodeID uint32) error {
+// VerifyPeer checks that the peer of a completed handshake holds the certificate of nodeID, and describes it.
+func VerifyPeer(state tls.ConnectionState, nodeID uint32) (Certificate, error) {
 	if len(state.VerifiedChains) == 0 {
-		return errors.New("peer presented no verified certificate")
+		return Certificate{}, errors.New("peer presented no verified certificate")
 	}
 	if err := state.VerifiedChains[0][0].VerifyHostname(formatDNSName(nodeID)); err != nil {
-		return fmt.Errorf("peer claims to be node %d: %w", nodeID, err)
+		return Certificate{}, fmt.Errorf("peer claims to be node %d: %w", nodeID, err)
 	}
-	return nil
+	return describeCertificate(state.VerifiedChains[0][0]), nil
 }

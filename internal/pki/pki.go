@@ -56,9 +56,10 @@ func OpenAuthority(directory string) (*Authority, error) {
 }
 
 // IssueCertificate writes the certificate and key of an identity, unless the certificate exists.
-// The certificate is also valid for hosts, which are DNS names or IP addresses.
-func (a *Authority) IssueCertificate(name string, nodeID uint32, hosts ...string) (created bool, err error) {
+// The certificate grants roles, and is also valid for hosts, which are DNS names or IP addresses.
+func (a *Authority) IssueCertificate(name string, nodeID uint32, roles []string, hosts ...string) (created bool, err error) {
 	template := newTemplate(name)
+	template.Subject.OrganizationalUnit = roles
 	template.DNSNames = []string{formatDNSName(nodeID)}
 	for _, host := range hosts {
 		if address, err := netip.ParseAddr(host); err == nil {

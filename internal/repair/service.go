@@ -58,8 +58,8 @@ const (
 )
 
 var (
-	rebuildMethod    = rpc.NewMethod[repairpb.RebuildRequest, repairpb.RebuildResponse](600, "repair.Rebuild")
-	partialSumMethod = rpc.NewMethod[repairpb.PartialSumRequest, repairpb.PartialSumResponse](601, "repair.PartialSum")
+	rebuildMethod    = rpc.NewMethod[repairpb.RebuildRequest, repairpb.RebuildResponse](600, "repair.Rebuild", rpc.StorageNodes)
+	partialSumMethod = rpc.NewMethod[repairpb.PartialSumRequest, repairpb.PartialSumResponse](601, "repair.PartialSum", rpc.StorageNodes)
 )
 
 // Config holds the dependencies of a Service.

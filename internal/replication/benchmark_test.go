@@ -42,7 +42,7 @@ func newSocketCluster(b *testing.B, groupCount int) *socketCluster {
 	}
 	for _, member := range members {
 		name := fmt.Sprint("node", member.NodeID)
-		_, err := authority.IssueCertificate(name, member.NodeID)
+		_, err := authority.IssueCertificate(name, member.NodeID, nil)
 		requireNoError(b, err)
 		credentials, err := pki.LoadCredentials(certificateDirectory, name, member.NodeID)
 		requireNoError(b, err)

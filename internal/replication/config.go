@@ -26,6 +26,8 @@ type Config struct {
 	UsesCells bool
 	// FirstMethod is the first of the 100 rpc method numbers that the host may use.
 	FirstMethod uint16
+	// Callers is the role of the nodes that hold replicas.
+	Callers     rpc.Callers
 	Application Application
 	// DriveWitness, if set, remembers the store's sync counter outside Directory.
 	DriveWitness DriveWitness

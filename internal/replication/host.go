@@ -24,12 +24,12 @@ type methods struct {
 	snapshotChunk rpc.Method[*pb.SnapshotChunk, *rpc.Empty]
 }
 
-func newMethods(name string, first uint16) methods {
+func newMethods(name string, first uint16, callers rpc.Callers) methods {
 	return methods{
-		envelope:      rpc.NewMethod[pb.Envelope, rpc.Empty](first, name+".Raft"),
-		bootstrap:     rpc.NewMethod[pb.BootstrapRequest, pb.BootstrapResponse](first+1, name+".Bootstrap"),
-		snapshotOffer: rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](first+2, name+".SnapshotOffer"),
-		snapshotChunk: rpc.NewMethod[pb.SnapshotChunk, rpc.Empty](first+3, name+".SnapshotChunk"),
+		envelope:      rpc.NewMethod[pb.Envelope, rpc.Empty](first, name+".Raft", callers),
+		bootstrap:     rpc.NewMethod[pb.BootstrapRequest, pb.BootstrapResponse](first+1, name+".Bootstrap", callers),
+		snapshotOffer: rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](first+2, name+".SnapshotOffer", callers),
+		snapshotChunk: rpc.NewMethod[pb.SnapshotChunk, rpc.Empty](first+3, name+".SnapshotChunk", callers),
 	}
 }
 
@@ -69,7 +69,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config:        config,
 		nodeID:        config.Transport.NodeID(),
-		methods:       newMethods(config.Name, config.FirstMethod),
+		methods:       newMethods(config.Name, config.FirstMethod, config.Callers),
 		databaseUsers: usageCounter{drained: make(chan struct{})},
 		stopped:       make(chan struct{}),
 		inbox:         inbox{wakeup: make(chan struct{}, 1)},

@@ -109,7 +109,7 @@ func TestDescriptorOfAnotherClusterIsRefused(t *testing.T) {
 		peers.send(&pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: foreign}, 1)
 		requireEqual(t, "replica count", len(c.Host(subjectNodeID).ListReplicas()), 1)
 
-		offerMethod := rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](102, "test.SnapshotOffer")
+		offerMethod := rpc.NewMethod[pb.SnapshotOffer, pb.SnapshotOfferResponse](102, "test.SnapshotOffer", rpc.IndexNodes)
 		offer := &pb.SnapshotOffer{GroupDescriptor: foreign, Applied: &pb.LogPosition{Index: 100, Term: 2}}
 		_, err := offerMethod.Call(t.Context(), peers.transports[1], subjectNodeID, rpc.LaneRepair, offer)
 		if err == nil || !strings.Contains(err.Error(), "belongs to cluster") {

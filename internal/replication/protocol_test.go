@@ -16,7 +16,7 @@ import (
 // subjectNodeID is the only real host of these tests. Its replica ID equals its node ID.
 const subjectNodeID = 9
 
-var envelopeMethod = rpc.NewMethod[pb.Envelope, rpc.Empty](100, "test.Raft")
+var envelopeMethod = rpc.NewMethod[pb.Envelope, rpc.Empty](100, "test.Raft", rpc.IndexNodes)
 
 // scriptedPeers replaces the nodes 1 to 8 with endpoints that send what the test tells them to.
 type scriptedPeers struct {

@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"bytes"
+	"net"
 	"strings"
 	"testing"
+
+	"github.com/tristore/tristore/internal/release"
 )
 
 func encodeFrame(t testing.TB, source frame) []byte {
@@ -35,13 +38,32 @@ func FuzzReadFrame(f *testing.F) {
 	})
 }
 
-func TestHelloOfAnotherProtocolVersionIsRefused(t *testing.T) {
-	var encoded bytes.Buffer
-	if err := writeHello(&encoded, hello{source: 1, destination: 2}); err != nil {
-		t.Fatal(err)
+func TestHandshakeAcceptsOnlyOverlappingVersions(t *testing.T) {
+	local := release.Range{Oldest: 3, Newest: 4}
+	for peer, isAccepted := range map[release.Range]bool{
+		{Oldest: 2, Newest: 2}: false, {Oldest: 3, Newest: 3}: true, {Oldest: 4, Newest: 5}: true, {Oldest: 5, Newest: 6}: false,
+	} {
+		client, server := net.Pipe()
+		accepted := make(chan error)
+		go func() {
+			_, request, err := acceptStream(server, nil, 2, local)
+			if err == nil {
+				err = writeHello(server, request.buildResponse(local))
+			}
+			accepted <- err
+		}()
+		_, clientErr := connectStream(client, nil, hello{versions: peer, source: 1, destination: 2})
+		for _, err := range []error{clientErr, <-accepted} {
+			if isAccepted != (err == nil) || err != nil && !strings.Contains(err.Error(), "protocol version") {
+				t.Errorf("handshake of versions %v with %v returned %v, expected acceptance: %v", peer, local, err, isAccepted)
+			}
+		}
 	}
-	encoded.Bytes()[4]++
-	if _, err := readHello(&encoded, 2); err == nil || !strings.Contains(err.Error(), "protocol version 3") {
-		t.Fatalf("error %v, expected it to name protocol version 3", err)
+}
+
+func TestHelloOfRelease020HasVersion2(t *testing.T) {
+	received, err := readHello(strings.NewReader("TRPC\x02\x00\x01\x00\x01\x00\x00\x00\x02\x00\x00\x00"), 2)
+	if err != nil || received.versions != (release.Range{Oldest: 2, Newest: 2}) || received.versions.Overlaps(release.SupportedVersions()) {
+		t.Fatalf("read versions %v with error %v, expected the unsupported version 2", received.versions, err)
 	}
 }

@@ -20,7 +20,7 @@ const (
 // inboundConnection is the serving side of one connection.
 type inboundConnection struct {
 	transport    *Transport
-	peerID       uint32
+	peer         Identity
 	queue        *sendQueue
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
@@ -32,15 +32,10 @@ type inboundConnection struct {
 
 type connectionKey struct{}
 
-// PeerFromContext returns the authenticated caller, given the context of a handler.
-func PeerFromContext(ctx context.Context) uint32 {
-	return ctx.Value(connectionKey{}).(*inboundConnection).peerID
-}
-
-func newInboundConnection(ctx context.Context, cancel context.CancelCauseFunc, t *Transport, peerID uint32) *inboundConnection {
+func newInboundConnection(ctx context.Context, cancel context.CancelCauseFunc, t *Transport, peer Identity) *inboundConnection {
 	c := &inboundConnection{
-		transport: t, peerID: peerID, cancel: cancel,
-		queue: newSendQueue(t.config.Links[peerID]), lastProgressTime: time.Now(),
+		transport: t, peer: peer, cancel: cancel,
+		queue: newSendQueue(t.config.Links[peer.NodeID]), lastProgressTime: time.Now(),
 	}
 	c.ctx = context.WithValue(ctx, connectionKey{}, c)
 	return c
@@ -53,7 +48,7 @@ func (t *Transport) serveConnection(conn net.Conn) {
 
 	handshakeTimer := time.AfterFunc(handshakeTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer handshakeTimer.Stop()
-	s, request, err := acceptStream(conn, t.config.Credentials, t.config.NodeID)
+	s, request, err := acceptStream(conn, t.config.Credentials, t.config.NodeID, t.config.Versions)
 	if err != nil {
 		if t.ctx.Err() == nil && !errors.Is(err, io.EOF) {
 			t.metrics.handshakeFailures.Inc()
@@ -65,13 +60,13 @@ func (t *Transport) serveConnection(conn net.Conn) {
 		<-ctx.Done()
 		return
 	}
-	if writeHello(s.plaintext, hello{lane: request.lane, source: t.config.NodeID, destination: request.source}) != nil {
+	if writeHello(s.plaintext, request.buildResponse(t.config.Versions)) != nil {
 		return
 	}
 	handshakeTimer.Stop()
 	t.findPeer(request.source).recordContact()
 
-	c := newInboundConnection(ctx, cancel, t, request.source)
+	c := newInboundConnection(ctx, cancel, t, s.peer)
 	s.socket.onReceive = c.reportProgress
 	s.run(ctx, c.queue, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
 	c.queue.close(net.ErrClosed)

@@ -58,6 +58,7 @@ const methodCount = 1000
 type Method[Request, Response Message] struct {
 	number      uint16
 	name        string
+	callers     Callers
 	newRequest  func() Request
 	newResponse func() Response
 }
@@ -68,11 +69,11 @@ type messagePointer[T any] interface {
 }
 
 // NewMethod describes the procedure with the given number, which is below 1000. The name appears
-// in errors.
+// in errors. A request from a peer outside callers is rejected before it is decoded.
 //
-//	var appendMethod = rpc.NewMethod[drivepb.AppendRequest, drivepb.AppendResponse](400, "drive.Append")
+//	var appendMethod = rpc.NewMethod[drivepb.AppendRequest, drivepb.AppendResponse](400, "drive.Append", rpc.GatewayNodes)
 func NewMethod[Request, Response any, RequestPointer messagePointer[Request], ResponsePointer messagePointer[Response]](
-	number uint16, name string,
+	number uint16, name string, callers Callers,
 ) Method[RequestPointer, ResponsePointer] {
 	if number >= methodCount {
 		panic(fmt.Sprintf("rpc: method %s has number %d, expected below %d", name, number, methodCount))
@@ -80,6 +81,7 @@ func NewMethod[Request, Response any, RequestPointer messagePointer[Request], Re
 	return Method[RequestPointer, ResponsePointer]{
 		number:      number,
 		name:        name,
+		callers:     callers,
 		newRequest:  func() RequestPointer { return new(Request) },
 		newResponse: func() ResponsePointer { return new(Response) },
 	}
@@ -200,6 +202,11 @@ func (c ServerCall[Response]) Fail(err error) {
 // work that it accepts, and completes each call once, at any later time.
 func (m Method[Request, Response]) HandleInline(t *Transport, handler func(request Request, call ServerCall[Response])) {
 	dispatch := dispatchFunc(func(connection *inboundConnection, received frame) {
+		if err := t.authorize(connection.peer, m.callers); err != nil {
+			received.release()
+			connection.replyWithError(received.callID, frameKindRejected, err)
+			return
+		}
 		request := m.newRequest()
 		if err := request.UnmarshalVT(received.message.Bytes); err != nil {
 			received.release()
@@ -208,7 +215,7 @@ func (m Method[Request, Response]) HandleInline(t *Transport, handler func(reque
 		}
 		received.message.Release()
 		handler(request, ServerCall[Response]{
-			Peer:       connection.peerID,
+			Peer:       connection.peer.NodeID,
 			Payload:    received.payload,
 			timeout:    time.Duration(received.argument) * time.Millisecond,
 			connection: connection,

@@ -87,7 +87,7 @@ func (c *outboundConnection) run() {
 
 // runLocally joins the connection to an inboundConnection, passing frames by reference.
 func (c *outboundConnection) runLocally() {
-	server := newInboundConnection(c.ctx, c.cancel, c.peer.transport, c.peer.nodeID)
+	server := newInboundConnection(c.ctx, c.cancel, c.peer.transport, c.peer.transport.getLocalIdentity())
 	forward := func(queue *sendQueue, handle func(frame) error) {
 		c.cancel(queue.drain(c.ctx, func(batch []frame) (err error) {
 			for _, received := range batch {
@@ -116,7 +116,12 @@ func (c *outboundConnection) runRemotely() {
 		return
 	}
 	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
-	s, err := connectStream(conn, t.config.Credentials, hello{lane: c.lane, source: t.config.NodeID, destination: c.peer.nodeID})
+	request := hello{versions: t.config.Versions, lane: c.lane, source: t.config.NodeID, destination: c.peer.nodeID}
+	s, err := connectStream(conn, t.config.Credentials, request)
+	if err == nil {
+		s.checkPeer = func() error { return t.checkDestination(s.peer) }
+		err = s.checkPeer()
+	}
 	if err != nil {
 		c.cancel(err)
 		return

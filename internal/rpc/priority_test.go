@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/net/ipv4"
+
+	"github.com/tristore/tristore/internal/release"
 )
 
 func TestBothEndsMarkBackgroundLanes(t *testing.T) {
@@ -24,7 +26,7 @@ func TestBothEndsMarkBackgroundLanes(t *testing.T) {
 		defer server.Close()
 		accepted := make(chan error, 1)
 		go func() {
-			_, _, err := acceptStream(server, nil, 2)
+			_, _, err := acceptStream(server, nil, 2, release.Range{})
 			accepted <- errors.Join(err, writeHello(server, hello{lane: lane, source: 2, destination: 1}))
 		}()
 		_, err := connectStream(client, nil, hello{lane: lane, source: 1, destination: 2})

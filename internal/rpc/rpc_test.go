@@ -31,7 +31,7 @@ func (m *textMessage) UnmarshalVT(encoded []byte) error {
 }
 
 var (
-	echoMethod = rpc.NewMethod[textMessage, textMessage](900, "test.Echo")
+	echoMethod = rpc.NewMethod[textMessage, textMessage](900, "test.Echo", rpc.AnyNode)
 	errTest    = rpc.NewError(900, "test failure")
 )
 

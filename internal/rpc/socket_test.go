@@ -18,7 +18,7 @@ import (
 func issueCredentials(t testing.TB, directory, name string, nodeID uint32) *pki.Credentials {
 	authority, err := pki.OpenAuthority(directory)
 	if err == nil {
-		_, err = authority.IssueCertificate(name, nodeID)
+		_, err = authority.IssueCertificate(name, nodeID, nil)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -10,26 +10,39 @@ import (
 	"sync"
 
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const (
-	protocolMagic   = 0x43505254 // "TRPC"
-	protocolVersion = 2
-	helloSize       = 16
+	protocolMagic = 0x43505254 // "TRPC"
+	helloSize     = 16
 	// tlsRecordSize is the largest plaintext of a TLS record. Small frames share records.
 	tlsRecordSize = 16 << 10
 )
 
 // hello is the first message in each direction.
 type hello struct {
+	versions    release.Range
 	lane        Lane
 	source      uint32
 	destination uint32
 }
 
+func (h hello) buildResponse(versions release.Range) hello {
+	return hello{versions: versions, lane: h.lane, source: h.destination, destination: h.source}
+}
+
+func checkVersions(peer Identity, local release.Range) error {
+	if !local.Overlaps(peer.Versions) {
+		return fmt.Errorf("node %d speaks protocol version %v, and this node (release %s) speaks %v; only adjacent releases since 0.3.0 run together",
+			peer.NodeID, peer.Versions, release.Name, local)
+	}
+	return nil
+}
+
 func writeHello(writer io.Writer, message hello) error {
 	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, helloSize), protocolMagic)
-	encoded = binary.LittleEndian.AppendUint16(encoded, protocolVersion)
+	encoded = append(encoded, byte(message.versions.Newest), byte(message.versions.Newest-message.versions.Oldest))
 	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(message.lane))
 	encoded = binary.LittleEndian.AppendUint32(encoded, message.source)
 	encoded = binary.LittleEndian.AppendUint32(encoded, message.destination)
@@ -42,12 +55,12 @@ func readHello(reader io.Reader, localNode uint32) (hello, error) {
 	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	magic, version := binary.LittleEndian.Uint32(encoded[0:]), binary.LittleEndian.Uint16(encoded[4:])
-	if magic != protocolMagic || version != protocolVersion {
-		return hello{}, fmt.Errorf("hello has magic %08x and protocol version %d, expected %08x and %d",
-			magic, version, protocolMagic, protocolVersion)
+	if magic := binary.LittleEndian.Uint32(encoded[0:]); magic != protocolMagic {
+		return hello{}, fmt.Errorf("hello has magic %08x, expected %08x", magic, protocolMagic)
 	}
+	newest := release.Version(encoded[4])
 	message := hello{
+		versions:    release.Range{Oldest: newest - min(newest, release.Version(encoded[5])), Newest: newest},
 		lane:        Lane(binary.LittleEndian.Uint16(encoded[6:])),
 		source:      binary.LittleEndian.Uint32(encoded[8:]),
 		destination: binary.LittleEndian.Uint32(encoded[12:]),
@@ -63,6 +76,8 @@ func readHello(reader io.Reader, localNode uint32) (hello, error) {
 type stream struct {
 	socket      *bufferedSocket
 	plaintext   io.ReadWriter // the TLS connection, or socket if there are no credentials
+	peer        Identity
+	checkPeer   func() error // if not nil, precedes each write, and ends the stream with its error
 	records     writeBuffer
 	readHeader  [frameHeaderSize]byte
 	writeHeader [frameHeaderSize]byte
@@ -81,29 +96,42 @@ func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (
 	if err := writeHello(s.plaintext, request); err != nil {
 		return nil, err
 	}
-	if _, err := readHello(s.plaintext, request.source); err != nil {
+	response, err := readHello(s.plaintext, request.source)
+	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	if err := s.identifyPeer(response); err != nil {
+		return nil, err
+	}
+	return s, checkVersions(s.peer, request.versions)
+}
+
+// identifyPeer checks the peer's hello against its certificate, and records both.
+func (s *stream) identifyPeer(received hello) (err error) {
+	s.peer = Identity{NodeID: received.source, Versions: received.versions}
+	if tlsConn, ok := s.plaintext.(*tls.Conn); ok {
+		s.peer.Certificate, err = pki.VerifyPeer(tlsConn.ConnectionState(), received.source)
+	}
+	return err
 }
 
 // acceptStream authenticates a client. The caller completes the handshake with writeHello.
-func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32) (*stream, hello, error) {
+func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32, versions release.Range) (*stream, hello, error) {
 	s := &stream{socket: newBufferedSocket(conn)}
 	s.plaintext = s.socket
-	var tlsConn *tls.Conn
 	if credentials != nil {
-		tlsConn = tls.Server(s.socket, credentials.ServerConfig())
-		s.plaintext = tlsConn
+		s.plaintext = tls.Server(s.socket, credentials.ServerConfig())
 	}
 	request, err := readHello(s.plaintext, localNode)
 	if err != nil {
 		return nil, hello{}, err
 	}
-	if tlsConn != nil {
-		if err := pki.VerifyPeer(tlsConn.ConnectionState(), request.source); err != nil {
-			return nil, hello{}, err
-		}
+	if err := s.identifyPeer(request); err != nil {
+		return nil, hello{}, err
+	}
+	if err := checkVersions(s.peer, versions); err != nil {
+		_ = writeHello(s.plaintext, request.buildResponse(versions)) // only so that the client can name the cause
+		return nil, hello{}, err
 	}
 	return s, request, markLane(conn, request.lane)
 }
@@ -130,6 +158,9 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 
 func (s *stream) writeFrames(batch []frame) error {
 	var err error
+	if s.checkPeer != nil {
+		err = s.checkPeer()
+	}
 	for i := range batch {
 		batch[i].encodeHeader(&s.writeHeader)
 		for _, part := range [...][]byte{s.writeHeader[:], batch[i].message.Bytes, batch[i].payload.Bytes} {

@@ -13,6 +13,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Lane is a class of traffic with its own connections, so that one never queues behind another.
@@ -59,6 +61,12 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Credentials enable mutual TLS. They are nil only on a simulated network.
 	Credentials *pki.Credentials
+	// Versions are the protocol versions of the local node. The default is release.SupportedVersions.
+	Versions release.Range
+	// Authorize returns nil if peer is one of callers. It is asked for each received request, and with
+	// AnyNode before requests are written, so its verdict applies to open connections. It must not block.
+	// If it is nil, every authenticated peer has every right.
+	Authorize func(peer Identity, callers Callers) error
 	// Links holds the injected conditions of each peer in a development cluster. It is not modified.
 	Links      map[uint32]*Link
 	Logger     *slog.Logger
@@ -90,6 +98,7 @@ func New(config Config) *Transport {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
+	config.Versions = cmp.Or(config.Versions, release.SupportedVersions())
 	t := &Transport{config: config, metrics: newMetrics(config.Registerer)}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	if config.Listener != nil {
@@ -100,6 +109,9 @@ func New(config Config) *Transport {
 
 // NodeID returns the ID of the local node.
 func (t *Transport) NodeID() uint32 { return t.config.NodeID }
+
+// Versions returns the protocol versions of the local node.
+func (t *Transport) Versions() release.Range { return t.config.Versions }
 
 // Close fails the outstanding calls, cancels the handlers' contexts and waits for the handlers.
 // It may be called more than once, but not from a handler or a callback.

@@ -119,7 +119,7 @@ func (x Drive_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drive_State.Descriptor instead.
 func (Drive_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Group_State int32
@@ -168,7 +168,7 @@ func (x Group_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Group_State.Descriptor instead.
 func (Group_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Bucket_State int32
@@ -214,7 +214,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Extent_State int32
@@ -263,7 +263,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -279,6 +279,7 @@ type MapUpdate struct {
 	Cells         []*Cell                `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
 	Buckets       []*Bucket              `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	AccessKeys    []*AccessKey           `protobuf:"bytes,9,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	LacksSecrets  bool                   `protobuf:"varint,10,opt,name=lacks_secrets,json=lacksSecrets,proto3" json:"lacks_secrets,omitempty"` // See cluster.RemoveSecrets.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +377,13 @@ func (x *MapUpdate) GetAccessKeys() []*AccessKey {
 	return nil
 }
 
+func (x *MapUpdate) GetLacksSecrets() bool {
+	if x != nil {
+		return x.LacksSecrets
+	}
+	return false
+}
+
 // Header is the part of the map that exists once.
 type Header struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -401,8 +409,10 @@ type Header struct {
 	DeletionsSuspendedReason string `protobuf:"bytes,11,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
 	// The nodes that deletions_suspended_reason names.
 	ContradictedNodes []uint32 `protobuf:"varint,12,rep,packed,name=contradicted_nodes,json=contradictedNodes,proto3" json:"contradicted_nodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The release.Version whose commands and formats nodes may use. It only rises. Zero stands for the baseline.
+	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -519,6 +529,13 @@ func (x *Header) GetContradictedNodes() []uint32 {
 	return nil
 }
 
+func (x *Header) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -586,6 +603,7 @@ type Settings struct {
 	CompactionGarbagePercent uint32                 `protobuf:"varint,18,opt,name=compaction_garbage_percent,json=compactionGarbagePercent,proto3" json:"compaction_garbage_percent,omitempty"` // An extent with this share of garbage is rewritten.
 	VoterReplacementDelayMs  int64                  `protobuf:"varint,19,opt,name=voter_replacement_delay_ms,json=voterReplacementDelayMs,proto3" json:"voter_replacement_delay_ms,omitempty"`  // Heartbeat silence after which a spare replaces a voter.
 	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
+	HoldClusterVersion       bool                   `protobuf:"varint,21,opt,name=hold_cluster_version,json=holdClusterVersion,proto3" json:"hold_cluster_version,omitempty"`                   // Keeps the cluster version, so that an upgrade can be rolled back.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -760,6 +778,13 @@ func (x *Settings) GetMaxConcurrentMoves() uint32 {
 	return 0
 }
 
+func (x *Settings) GetHoldClusterVersion() bool {
+	if x != nil {
+		return x.HoldClusterVersion
+	}
+	return false
+}
+
 type Node struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ModifiedVersion    uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
@@ -777,9 +802,12 @@ type Node struct {
 	DownSinceMs        int64                  `protobuf:"varint,13,opt,name=down_since_ms,json=downSinceMs,proto3" json:"down_since_ms,omitempty"`
 	MaintenanceUntilMs int64                  `protobuf:"varint,14,opt,name=maintenance_until_ms,json=maintenanceUntilMs,proto3" json:"maintenance_until_ms,omitempty"`
 	// Where the filesystem of the index directory was mounted when the node last used it.
-	IndexMountPoint string `protobuf:"bytes,15,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IndexMountPoint         string   `protobuf:"bytes,15,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"`
+	Binary                  *Binary  `protobuf:"bytes,16,opt,name=binary,proto3" json:"binary,omitempty"`                                      // Absent until the node has reported it.
+	CertificateId           uint64   `protobuf:"fixed64,17,opt,name=certificate_id,json=certificateId,proto3" json:"certificate_id,omitempty"` // The pki.Certificate of its last accepted heartbeat.
+	WithdrawnCertificateIds []uint64 `protobuf:"fixed64,18,rep,packed,name=withdrawn_certificate_ids,json=withdrawnCertificateIds,proto3" json:"withdrawn_certificate_ids,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -917,6 +945,88 @@ func (x *Node) GetIndexMountPoint() string {
 	return ""
 }
 
+func (x *Node) GetBinary() *Binary {
+	if x != nil {
+		return x.Binary
+	}
+	return nil
+}
+
+func (x *Node) GetCertificateId() uint64 {
+	if x != nil {
+		return x.CertificateId
+	}
+	return 0
+}
+
+func (x *Node) GetWithdrawnCertificateIds() []uint64 {
+	if x != nil {
+		return x.WithdrawnCertificateIds
+	}
+	return nil
+}
+
+// Binary is a node's release, and the cluster versions at which it can run.
+type Binary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	OldestVersion uint32                 `protobuf:"varint,2,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	NewestVersion uint32                 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Binary) Reset() {
+	*x = Binary{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Binary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Binary) ProtoMessage() {}
+
+func (x *Binary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Binary.ProtoReflect.Descriptor instead.
+func (*Binary) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Binary) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Binary) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *Binary) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
 type Roles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       bool                   `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -929,7 +1039,7 @@ type Roles struct {
 
 func (x *Roles) Reset() {
 	*x = Roles{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1051,7 @@ func (x *Roles) String() string {
 func (*Roles) ProtoMessage() {}
 
 func (x *Roles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1064,7 @@ func (x *Roles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roles.ProtoReflect.Descriptor instead.
 func (*Roles) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Roles) GetGateway() bool {
@@ -1002,7 +1112,7 @@ type Drive struct {
 
 func (x *Drive) Reset() {
 	*x = Drive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1124,7 @@ func (x *Drive) String() string {
 func (*Drive) ProtoMessage() {}
 
 func (x *Drive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1137,7 @@ func (x *Drive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drive.ProtoReflect.Descriptor instead.
 func (*Drive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Drive) GetModifiedVersion() uint64 {
@@ -1114,7 +1224,7 @@ type DriveReport struct {
 
 func (x *DriveReport) Reset() {
 	*x = DriveReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1236,7 @@ func (x *DriveReport) String() string {
 func (*DriveReport) ProtoMessage() {}
 
 func (x *DriveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1249,7 @@ func (x *DriveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriveReport.ProtoReflect.Descriptor instead.
 func (*DriveReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DriveReport) GetId() uint64 {
@@ -1234,7 +1344,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1356,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1369,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Group) GetModifiedVersion() uint64 {
@@ -1336,7 +1446,7 @@ type FormerDrive struct {
 
 func (x *FormerDrive) Reset() {
 	*x = FormerDrive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1458,7 @@ func (x *FormerDrive) String() string {
 func (*FormerDrive) ProtoMessage() {}
 
 func (x *FormerDrive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1471,7 @@ func (x *FormerDrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
 func (*FormerDrive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormerDrive) GetSlot() uint32 {
@@ -1391,7 +1501,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1513,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1526,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -1452,7 +1562,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1574,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1587,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -1516,7 +1626,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1638,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1651,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -1602,15 +1712,17 @@ type AccessKey struct {
 	Admin           bool                   `protobuf:"varint,5,opt,name=admin,proto3" json:"admin,omitempty"`
 	Revoked         bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Empty: everything that owner owns. Otherwise a request must match one scope.
-	Scopes        []*Scope `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
-	CreatedMs     int64    `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	Scopes    []*Scope `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	CreatedMs int64    `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	// The SHA-256 of an administrator's secret. It is not stored: it replaces secret on nodes that get no secrets.
+	SecretDigest  []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1734,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1747,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -1694,6 +1806,13 @@ func (x *AccessKey) GetCreatedMs() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetSecretDigest() []byte {
+	if x != nil {
+		return x.SecretDigest
+	}
+	return nil
+}
+
 type Scope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
@@ -1707,7 +1826,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1838,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1851,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Scope) GetBucket() string {
@@ -1797,7 +1916,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1928,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1941,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -1966,7 +2085,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2097,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2110,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -2047,7 +2166,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2178,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2191,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -2154,7 +2273,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2285,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2298,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -2242,7 +2361,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2373,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2386,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -2288,7 +2407,7 @@ var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xaa\x03\n" +
+	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xcf\x03\n" +
 	"\tMapUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -2299,7 +2418,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\a \x03(\v2\x16.tristore.cluster.CellR\x05cells\x122\n" +
 	"\abuckets\x18\b \x03(\v2\x18.tristore.cluster.BucketR\abuckets\x12<\n" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
-	"accessKeys\"\x93\x04\n" +
+	"accessKeys\x12#\n" +
+	"\rlacks_secrets\x18\n" +
+	" \x01(\bR\flacksSecrets\"\xbc\x04\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -2314,9 +2435,10 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0ftombstone_floor\x18\n" +
 	" \x01(\x04R\x0etombstoneFloor\x12<\n" +
 	"\x1adeletions_suspended_reason\x18\v \x01(\tR\x18deletionsSuspendedReason\x12-\n" +
-	"\x12contradicted_nodes\x18\f \x03(\rR\x11contradictedNodes\"\x1a\n" +
+	"\x12contradicted_nodes\x18\f \x03(\rR\x11contradictedNodes\x12'\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xb6\a\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xe8\a\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -2339,7 +2461,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x17abandoned_upload_age_ms\x18\x11 \x01(\x03R\x14abandonedUploadAgeMs\x12<\n" +
 	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\x12;\n" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
-	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\"\x9e\x04\n" +
+	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\x120\n" +
+	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\"\xb3\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2357,12 +2480,19 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04down\x18\f \x01(\bR\x04down\x12\"\n" +
 	"\rdown_since_ms\x18\r \x01(\x03R\vdownSinceMs\x120\n" +
 	"\x14maintenance_until_ms\x18\x0e \x01(\x03R\x12maintenanceUntilMs\x12*\n" +
-	"\x11index_mount_point\x18\x0f \x01(\tR\x0findexMountPoint\".\n" +
+	"\x11index_mount_point\x18\x0f \x01(\tR\x0findexMountPoint\x120\n" +
+	"\x06binary\x18\x10 \x01(\v2\x18.tristore.cluster.BinaryR\x06binary\x12%\n" +
+	"\x0ecertificate_id\x18\x11 \x01(\x06R\rcertificateId\x12:\n" +
+	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +
-	"\aREMOVED\x10\x02\"k\n" +
+	"\aREMOVED\x10\x02\"p\n" +
+	"\x06Binary\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
+	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion\"k\n" +
 	"\x05Roles\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\bR\agateway\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\bR\x05index\x12\x18\n" +
@@ -2441,7 +2571,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"\xf4\x01\n" +
+	"\aDELETED\x10\x01\"\x99\x02\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2451,7 +2581,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12/\n" +
 	"\x06scopes\x18\a \x03(\v2\x17.tristore.cluster.ScopeR\x06scopes\x12\x1d\n" +
 	"\n" +
-	"created_ms\x18\b \x01(\x03R\tcreatedMs\"s\n" +
+	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12#\n" +
+	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\"s\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -2527,7 +2658,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Node_State)(0),      // 0: tristore.cluster.Node.State
 	(Drive_State)(0),     // 1: tristore.cluster.Drive.State
@@ -2539,48 +2670,50 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*Site)(nil),         // 7: tristore.cluster.Site
 	(*Settings)(nil),     // 8: tristore.cluster.Settings
 	(*Node)(nil),         // 9: tristore.cluster.Node
-	(*Roles)(nil),        // 10: tristore.cluster.Roles
-	(*Drive)(nil),        // 11: tristore.cluster.Drive
-	(*DriveReport)(nil),  // 12: tristore.cluster.DriveReport
-	(*Group)(nil),        // 13: tristore.cluster.Group
-	(*FormerDrive)(nil),  // 14: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),     // 15: tristore.cluster.SlotMove
-	(*Cell)(nil),         // 16: tristore.cluster.Cell
-	(*Bucket)(nil),       // 17: tristore.cluster.Bucket
-	(*AccessKey)(nil),    // 18: tristore.cluster.AccessKey
-	(*Scope)(nil),        // 19: tristore.cluster.Scope
-	(*Extent)(nil),       // 20: tristore.cluster.Extent
-	(*GroupSummary)(nil), // 21: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),  // 22: tristore.cluster.ExtentClass
-	(*Locator)(nil),      // 23: tristore.cluster.Locator
-	(*ExtentBytes)(nil),  // 24: tristore.cluster.ExtentBytes
+	(*Binary)(nil),       // 10: tristore.cluster.Binary
+	(*Roles)(nil),        // 11: tristore.cluster.Roles
+	(*Drive)(nil),        // 12: tristore.cluster.Drive
+	(*DriveReport)(nil),  // 13: tristore.cluster.DriveReport
+	(*Group)(nil),        // 14: tristore.cluster.Group
+	(*FormerDrive)(nil),  // 15: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),     // 16: tristore.cluster.SlotMove
+	(*Cell)(nil),         // 17: tristore.cluster.Cell
+	(*Bucket)(nil),       // 18: tristore.cluster.Bucket
+	(*AccessKey)(nil),    // 19: tristore.cluster.AccessKey
+	(*Scope)(nil),        // 20: tristore.cluster.Scope
+	(*Extent)(nil),       // 21: tristore.cluster.Extent
+	(*GroupSummary)(nil), // 22: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),  // 23: tristore.cluster.ExtentClass
+	(*Locator)(nil),      // 24: tristore.cluster.Locator
+	(*ExtentBytes)(nil),  // 25: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
 	9,  // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	11, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	13, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	16, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	17, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	18, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	12, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	14, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	17, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	18, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	19, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
 	7,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
 	8,  // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	10, // 9: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	11, // 9: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	0,  // 10: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	1,  // 11: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	2,  // 12: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	15, // 13: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	14, // 14: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	3,  // 15: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	19, // 16: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	4,  // 17: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	22, // 18: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	4,  // 19: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 11: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	1,  // 12: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	2,  // 13: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	16, // 14: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	15, // 15: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	3,  // 16: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	20, // 17: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	4,  // 18: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	23, // 19: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	4,  // 20: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2594,7 +2727,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// ClusterVersion returns the newest version whose commands, methods and formats nodes may use.
+func (m *Map) ClusterVersion() release.Version {
+	return max(release.Version(m.Header.ClusterVersion), release.Baseline)
+}
+
+// Supports reports whether every node understands what version introduced. Once true, it stays true.
+func (m *Map) Supports(version release.Version) bool { return m.ClusterVersion() >= version }
+
+// FindCommonVersion returns the newest version that every node that is not removed supports, and at least
+// the cluster version. A node that is down counts with the binary that it last reported.
+func (m *Map) FindCommonVersion() release.Version {
+	var newestVersions []uint32
+	for _, node := range m.Nodes {
+		if node.State != clusterpb.Node_REMOVED {
+			newestVersions = append(newestVersions, node.Binary.GetNewestVersion())
+		}
+	}
+	if len(newestVersions) == 0 {
+		return m.ClusterVersion()
+	}
+	return max(release.Version(slices.Min(newestVersions)), m.ClusterVersion())
+}

@@ -1,0 +1,42 @@
+// Package release describes what this binary understands: its versions, and its messages' fields.
+//
+// One sequence of numbers serves as protocol version and as cluster version. A release that adds a
+// command, a field of one, an RPC method or a stored format does so in three steps:
+//
+//  1. It declares the next Version here.
+//  2. SupportedVersions returns the previous release's newest version and the new one.
+//  3. It writes or sends the addition only if cluster.Map.Supports that version, and accepts it always,
+//     because another node may learn of the new cluster version first.
+package release
+
+import "fmt"
+
+// Name is the name of this release.
+const Name = "0.3.0"
+
+// Version identifies a set of commands, methods and formats. It has one byte in the handshake.
+type Version uint32
+
+// Baseline is the first cluster version, that of release 0.3.0. Nothing in it needs a gate.
+const Baseline Version = 3
+
+// Range holds the versions from Oldest to Newest, inclusive.
+type Range struct{ Oldest, Newest Version }
+
+// SupportedVersions returns the versions at which this binary can run.
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Baseline} }
+
+// Contains reports whether version is in r.
+func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }
+
+// Overlaps reports whether r and other have a version in common.
+func (r Range) Overlaps(other Range) bool {
+	return r.Oldest <= other.Newest && other.Oldest <= r.Newest
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint(r.Newest)
+	}
+	return fmt.Sprintf("%d to %d", r.Oldest, r.Newest)
+}
