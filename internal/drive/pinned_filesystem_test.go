@@ -25,9 +25,10 @@ func (m *mountPoint) Stat(directory string) (drivefs.Volume, error) {
 
 func TestDriveMountedOverRunningOneIsNotModified(t *testing.T) {
 	for name, request := range map[string]func(*fixture) error{
-		"create": func(f *fixture) error { return <-f.startAppend(f.selectExtent(1, 2), 1, 0, 1) },
-		"fence":  func(f *fixture) error { _, err := f.Client.FenceExtent(f.Context(), f.shard, 1); return err },
-		"delete": func(f *fixture) error { return f.Client.Trim(f.Context(), f.shard, 0) },
+		"create":      func(f *fixture) error { return <-f.startAppend(f.selectExtent(1, 2), 1, 0, 1) },
+		"fence":       func(f *fixture) error { _, err := f.Client.FenceExtent(f.Context(), f.shard, 1); return err },
+		"group fence": func(f *fixture) error { return f.Client.FenceGroup(f.Context(), f.shard.Address, 1, 2) },
+		"delete":      func(f *fixture) error { return f.Client.Trim(f.Context(), f.shard, 0) },
 	} {
 		for _, replacement := range []string{"foreign", "copy"} {
 			t.Run(name+"/"+replacement, func(t *testing.T) {
