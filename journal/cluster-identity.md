@@ -61,8 +61,9 @@ Storing the removal before the proof was rejected: a false notice would then sur
 The store checked once a second that `LOCK` exists, which is true of any store. Without the fix, a test that swaps two
 directories shows that the store does not fail, and that its next flush modifies the other store's files. A token file
 would not tell a store from its copy; the inode of the open lock file does. It is checked before each operation that
-takes a path. Data drives compare the superblock and the directory's inode before they open a file for writing or remove
-one. A mount between the check and the system call is still missed; `openat` on a directory descriptor would close that
+takes a path. Data drives already compared the superblock before most writes, but accepted a copy of themselves, and
+deleted an open shard file by path without a check. The check now includes the directory's inode and wraps the filesystem.
+A mount between the check and the system call is still missed; `openat` on a directory descriptor would close that
 window, but would need a replacement for Pebble's filesystem.
 
 A second corrupt store used to replace the first in `corrupt/`. They are now numbered, and only an operator deletes them.

@@ -135,7 +135,7 @@ func (c *directory) open(previous *drive) (*drive, error) {
 	case previous != nil && previous.driveID == loaded.driveID && !errors.Is(previous.getFailure(), errDirectoryChanged):
 		return nil, previous.getFailure()
 	}
-	opened, err := openDrive(&c.service.environment, pinnedFS{FS: c.filesystem, identity: loaded.identity, root: volume}, loaded, staleCopy)
+	opened, err := openDrive(&c.service.environment, c.filesystem, volume, loaded, staleCopy)
 	if err != nil {
 		return nil, err
 	}

@@ -26,8 +26,10 @@ type drive struct {
 	*environment
 	identity
 	filesystem pinnedFS
-	logger     *slog.Logger
-	scheduler  *scheduler
+	// root describes the directory when it was opened. It distinguishes the drive from a copy.
+	root      drivefs.Volume
+	logger    *slog.Logger
+	scheduler *scheduler
 
 	// superblockToken is held while the superblock is written. It guards the next two fields.
 	superblockToken    chan struct{}
@@ -49,15 +51,16 @@ type drive struct {
 }
 
 // openDrive makes both superblock copies equal to loaded and durable.
-func openDrive(shared *environment, filesystem pinnedFS, loaded superblock, staleCopy int) (*drive, error) {
+func openDrive(shared *environment, filesystem drivefs.FS, root drivefs.Volume, loaded superblock, staleCopy int) (*drive, error) {
 	d := &drive{
-		environment: shared, identity: loaded.identity, filesystem: filesystem,
+		environment: shared, identity: loaded.identity, root: root,
 		logger:          shared.config.Logger.With("drive", fmt.Sprintf("%016x", loaded.driveID), "path", filesystem.Path()),
 		scheduler:       newScheduler(shared.config.Source),
 		superblockToken: make(chan struct{}, 1), nextSuperblockCopy: max(staleCopy, 0),
 		fences:  loaded.fences,
 		writers: map[fileKey]*fileWriter{}, syncedGroups: map[uint32]bool{}, groupBytes: map[uint32]int64{},
 	}
+	d.filesystem = pinnedFS{FS: filesystem, checkDirectory: d.checkDirectory}
 	if d.fences.GroupGenerations == nil {
 		d.fences.GroupGenerations = map[uint32]uint64{}
 	}
@@ -75,16 +78,20 @@ func openDrive(shared *environment, filesystem pinnedFS, loaded superblock, stal
 }
 
 // checkDirectory fails the drive if its directory was deleted, emptied, unmounted or swapped. It runs
-// periodically, and before any answer that depends on a file's absence.
+// periodically, before each modification of a path, and before any answer that depends on a file's absence.
 func (d *drive) checkDirectory() error {
-	err := d.filesystem.checkDirectory()
+	root, err := d.filesystem.Stat(".")
 	if err == nil {
-		if _, err = d.refreshVolume(); err != nil {
-			err = fmt.Errorf("%w: %w", errDirectoryChanged, err)
-		}
+		err = checkIdentity(d.filesystem, d.identity)
+	}
+	if err == nil && (root.DeviceID != d.root.DeviceID || root.Inode != d.root.Inode) {
+		err = fmt.Errorf("directory %s was replaced by a copy of drive %016x", d.filesystem.Path(), d.driveID)
+	}
+	if err == nil {
+		_, err = d.refreshVolume()
 	}
 	if err != nil && !isResourceShortage(err) {
-		return d.fail(err)
+		return d.fail(fmt.Errorf("%w: %w", errDirectoryChanged, err))
 	}
 	return err
 }

@@ -119,10 +119,6 @@ func (d *drive) persistFences() error {
 	if encoded == nil {
 		return err
 	}
-	// The write must not give this identity to a directory that was emptied or swapped.
-	if err := d.checkDirectory(); err != nil {
-		return err
-	}
 	for range superblockCopyCount {
 		// After a failure, the next write starts with the same copy, and leaves the intact one alone.
 		if err := writeSuperblockCopy(d.filesystem, d.nextSuperblockCopy, encoded); err != nil {

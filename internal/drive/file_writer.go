@@ -222,10 +222,6 @@ func (w *fileWriter) openFile(mode drivefs.Mode) error {
 	if w.file != nil {
 		return nil
 	}
-	// A path may lead to another drive by now.
-	if err := w.drive.checkDirectory(); err != nil {
-		return err
-	}
 	file, err := w.drive.filesystem.Open(w.key.path(), mode)
 	if errors.Is(err, fs.ErrNotExist) && mode == drivefs.ModeCreate {
 		w.drive.setGroupSynced(w.key.groupID(), false)
