@@ -17,15 +17,18 @@ import (
 const attestTimeout = 15 * time.Second
 
 func newAttestCommand(flags *adminFlags) *cobra.Command {
-	var isConfirmed bool
+	var isConfirmed, acceptDataLoss bool
 	command := &cobra.Command{
-		Use: "attest NODE...", Short: "Restore a quorum of five by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
-		Long: `Restore a quorum of five by attesting that the nodes' disks were not rolled back.
+		Use: "attest NODE...", Short: "Restore a quorum by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
+		Long: `Restore a quorum by attesting that the nodes' disks were not rolled back.
 
-A restarted voter needs five other voters to prove that its disk is current. With a site and one
-more voter gone there are only four, and the index or the control group stays unavailable. Name the
-five surviving voters. Do not attest a node whose index directory was restored from a snapshot or a
-backup: that can lose acknowledged writes.
+After a restart, a group needs six voters whose stores are proved to be current. With a site and one
+more voter gone, or without the witnesses of a store, the index or the control group stays
+unavailable. Name the surviving voters. Do not attest a node whose index directory was restored from
+a snapshot or a backup: that can lose acknowledged writes.
+
+A store that is known to be rolled back is refused, and a contradicted replica stays stopped, unless
+you add --accept-data-loss. See "A restored index directory" in docs/operations.md.
 
 It uses the admin certificate in the security directory, and works without a control quorum.`,
 		ValidArgsFunction: flags.completeNames(listNodeNames),
@@ -33,7 +36,7 @@ It uses the admin certificate in the security directory, and works without a con
 			if !isConfirmed {
 				return errors.New("a false attestation can lose acknowledged writes; read 'tristore admin attest --help', then repeat it with --confirm")
 			}
-			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names)
+			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names, acceptDataLoss)
 			if flags.printJSON {
 				return errors.Join(err, writeJSON(command.OutOrStdout(), map[string]any{"confirmed_replicas": confirmedCounts}))
 			}
@@ -46,11 +49,12 @@ It uses the admin certificate in the security directory, and works without a con
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the disks were not rolled back")
+	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "continue with stores that are known to lack acknowledged writes")
 	return command
 }
 
 // attestNodes returns the number of confirmed replicas of each node that answered.
-func attestNodes(ctx context.Context, configPath string, names []string) (map[string]int, error) {
+func attestNodes(ctx context.Context, configPath string, names []string, acceptDataLoss bool) (map[string]int, error) {
 	cluster, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
@@ -75,7 +79,7 @@ func attestNodes(ctx context.Context, configPath string, names []string) (map[st
 	var errs []error
 	for _, node := range nodes {
 		ctx, cancel := context.WithTimeout(ctx, attestTimeout)
-		count, err := admin.Attest(ctx, transport, node.ID())
+		count, err := admin.Attest(ctx, transport, node.ID(), acceptDataLoss)
 		cancel()
 		if err != nil {
 			errs = append(errs, fmt.Errorf("attest %s: %w", node.Name, err))

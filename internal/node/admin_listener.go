@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -43,18 +42,6 @@ func (n *Node) startAdmin() {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.adminService.RunMonitor(ctx, n.registry) })
 	n.addCloser(cancel)
-}
-
-func (n *Node) attestStores() (int, error) {
-	var indexCount, controlCount int
-	var indexErr, controlErr error
-	if server := n.IndexServer(); server != nil {
-		indexCount, indexErr = server.Host().AttestStore()
-	}
-	if server, _ := n.controlStore.load(); server != nil {
-		controlCount, controlErr = server.AttestStore()
-	}
-	return indexCount + controlCount, errors.Join(indexErr, controlErr)
 }
 
 func (n *Node) startAdminListener() error {

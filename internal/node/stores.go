@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tristore/tristore/internal/config"
@@ -34,4 +35,16 @@ func (n *Node) findContradiction() controlpb.Contradiction {
 		return controlpb.Contradiction_CONTRADICTION_UNKNOWN
 	}
 	return controlpb.Contradiction_CONTRADICTION_NONE
+}
+
+func (n *Node) attestStores(acceptDataLoss bool) (confirmedCount int, err error) {
+	for _, host := range n.listHosts() {
+		if acceptDataLoss {
+			err = errors.Join(err, host.AcceptDataLoss())
+		}
+		count, attestError := host.AttestStore()
+		confirmedCount += count
+		err = errors.Join(err, attestError)
+	}
+	return confirmedCount, err
 }

@@ -253,7 +253,7 @@ func (h *Host) recordConfirmations() {
 // attestEvidence proves the store on an operator's word, unless a witness has contradicted it.
 func (h *Host) attestEvidence() error {
 	if h.evidence.state.IsRolledBack {
-		return fmt.Errorf("the %s store of node %d is older than a witness remembers it, and may lack acknowledged writes", h.config.Name, h.nodeID)
+		return fmt.Errorf("%s %w, and may lack acknowledged writes", h.config.Name, ErrRolledBack)
 	}
 	h.evidence.isProved.Store(true)
 	return nil

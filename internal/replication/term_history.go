@@ -17,8 +17,9 @@ func (l *raftLog) extendTermHistory(lastIndex uint64) *pb.TermHistory {
 	if len(known) > 0 {
 		firstIndex = max(firstIndex, known[len(known)-1].Index)
 	}
+	lastTerm := l.findTerm(lastIndex)
 	positions := slices.Clip(known)
-	for index := firstIndex; index < lastIndex; index++ {
+	for index := firstIndex; index < lastIndex && l.findTerm(index) != lastTerm; index++ {
 		if term, nextTerm := l.findTerm(index), l.findTerm(index+1); term != nextTerm {
 			positions = append(positions, logPosition{index, term}.encode(), logPosition{index + 1, nextTerm}.encode())
 		}

@@ -1,0 +1,232 @@
+package replication_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationtest"
+)
+
+// evidenceDelay suffices for stores to record an absent peer, and for witnesses to sync a later counter.
+const evidenceDelay = 3 * time.Second
+
+type diskCopies map[uint32]*vfs.MemFS
+
+func (c *testCluster) copyDisks(nodeIDs ...uint32) diskCopies {
+	copies := diskCopies{}
+	for _, nodeID := range nodeIDs {
+		copies[nodeID] = c.CopyDisk(nodeID)
+	}
+	return copies
+}
+
+// crashAndRestore cuts the power of all nodes, and restores copies.
+func (c *testCluster) crashAndRestore(copies diskCopies) {
+	c.Crash(c.ListNodeIDs()...)
+	for nodeID, disk := range copies {
+		c.ReplaceDisk(nodeID, disk)
+	}
+}
+
+func (c *testCluster) requireNoLeader() {
+	c.t.Helper()
+	for range 100 {
+		time.Sleep(100 * time.Millisecond)
+		requireEqual(c.t, "leader", c.FindLeader(rootGroupID), 0)
+	}
+}
+
+func listNodesOfSites(first, second uint32) []uint32 {
+	return slices.Concat(listSiteNodes(first), listSiteNodes(second))
+}
+
+// Before it meets a witness, the restored store passes the witnessed run number and sync count.
+func TestRolledBackStoreIsMovedAsideAfterRunningAlone(t *testing.T) {
+	for name, lostRunCount := range map[string]int{"same run": 0, "earlier run": 1} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				storeID, copies := c.Host(5).StoreID(), c.copyDisks(5)
+				for range lostRunCount {
+					c.Crash(5)
+					c.Start(5)
+				}
+				c.put("key", "committed")
+				time.Sleep(evidenceDelay)
+				c.crashAndRestore(copies)
+				for range 3 {
+					c.Start(5)
+					time.Sleep(time.Minute)
+					c.Crash(5)
+				}
+				c.Start(c.ListNodeIDs()...)
+				c.requireConvergence(rootGroupID)
+				c.requireValue("key", "committed")
+				requireEqual(t, "the store is new", c.Host(5).StoreID() != storeID, true)
+				_, err := c.Disk(5).Stat(replicationtest.Directory + "/corrupt")
+				requireNoError(t, err)
+			})
+		})
+	}
+}
+
+// The voters that missed the write agree with the copies, and so do the restored ones with each other.
+func TestRestoredVotersWaitForIntactOnes(t *testing.T) {
+	for name, test := range map[string]struct{ absent, restored []uint32 }{
+		"site":                {listSiteNodes(2), listSiteNodes(0)},
+		"site of five voters": {[]uint32{3, 6, 8, 9}, listSiteNodes(0)},
+		"two of five voters":  {[]uint32{6, 7, 8, 9}, []uint32{1, 2}},
+		"three of six voters": {listSiteNodes(2), []uint32{1, 2, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				c.Crash(test.absent...)
+				time.Sleep(evidenceDelay)
+				copies := c.copyDisks(test.restored...)
+				c.put("key", "committed")
+				time.Sleep(evidenceDelay)
+				c.crashAndRestore(copies)
+				for range 2 { // A restart must not prove them.
+					c.Crash(c.ListNodeIDs()...)
+					c.Start(slices.Concat(test.absent, test.restored)...)
+					c.requireNoLeader()
+				}
+				c.Start(c.ListNodeIDs()...)
+				c.requireValue("key", "committed")
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
+}
+
+func TestPeerThatCannotHearStoreIsNoWitness(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Network.PartitionOneWay(listNodesOfSites(0, 1), listSiteNodes(2))
+		time.Sleep(3 * evidenceDelay)
+		copies := c.copyDisks(listSiteNodes(0)...)
+		c.put("key", "committed")
+		c.crashAndRestore(copies)
+		c.Network.Heal()
+		c.Start(listNodesOfSites(0, 2)...)
+		c.requireNoLeader()
+	})
+}
+
+func TestRollbackIsRememberedWithoutItsWitness(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		restored := listNodesOfSites(0, 1)
+		copies := c.copyDisks(restored...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.crashAndRestore(copies)
+		c.Start(1, 3)
+		time.Sleep(evidenceDelay)
+		c.Crash(1, 3)
+		c.Start(restored...)
+		c.requireNoLeader()
+	})
+}
+
+// The same copies are restored twice, so only the witnesses can remember the rollback.
+func TestWitnessKeepsCounterThatContradictsStore(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		backups := []diskCopies{c.copyDisks(listSiteNodes(0)...), c.copyDisks(listSiteNodes(0)...)}
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(2)...)
+		c.put("key", "committed")
+		for _, copies := range backups {
+			c.crashAndRestore(copies)
+			c.Start(listNodesOfSites(0, 2)...)
+			c.requireNoLeader()
+		}
+	})
+}
+
+// No entry is written between the copies and the failure of their witnesses.
+func TestCopyOfIdleStoreIsContradicted(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(listSiteNodes(0)...)
+		time.Sleep(evidenceDelay)
+		c.Crash(listSiteNodes(2)...)
+		c.put("key", "committed")
+		c.crashAndRestore(copies)
+		c.Start(listNodesOfSites(0, 2)...)
+		c.requireNoLeader()
+	})
+}
+
+func TestCopiesOfDifferentAgesAreKeptForOperator(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "copied")
+		copies := diskCopies{}
+		for _, nodeID := range c.ListNodeIDs() {
+			time.Sleep(evidenceDelay)
+			copies[nodeID] = c.CopyDisk(nodeID)
+		}
+		c.crashAndRestore(copies)
+		c.Start(c.ListNodeIDs()...)
+		c.requireNoLeader()
+		for _, nodeID := range c.ListNodeIDs()[:8] {
+			_, err := c.Host(nodeID).AttestStore()
+			requireErrorIs(t, err, replication.ErrRolledBack)
+			requireNoError(t, c.Host(nodeID).AcceptDataLoss())
+			_, err = c.Host(nodeID).AttestStore()
+			requireNoError(t, err)
+		}
+		c.requireValue("key", "copied")
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+func TestPowerLossesDuringRecoveryNeedNoAttestation(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.Crash(c.ListNodeIDs()...)
+		for _, site := range []uint32{0, 2} {
+			c.Start(listSiteNodes(site)...)
+			time.Sleep(3 * evidenceDelay)
+			c.Crash(listSiteNodes(site)...)
+		}
+		survivors := listNodesOfSites(0, 2)
+		for uptime := 10 * time.Millisecond; uptime < 2*evidenceDelay; uptime *= 2 {
+			c.Start(survivors...)
+			time.Sleep(uptime)
+			c.Crash(survivors...)
+		}
+		c.Start(survivors...)
+		c.requireValue("key", "committed")
+	})
+}
+
+func TestReturnedAndNewVotersBecomeWitnesses(t *testing.T) {
+	for name, change := range map[string]func(*testCluster){
+		"returned": func(*testCluster) {},
+		"emptied": func(c *testCluster) {
+			for _, nodeID := range listSiteNodes(2) {
+				c.ReplaceDisk(nodeID, vfs.NewCrashableMem())
+			}
+		},
+		"swapped": func(c *testCluster) { c.setDesiredVoters(1, 2, 4, 5, 7, 8, 12, 15, 18) },
+		"moved":   func(c *testCluster) { c.setDesiredVoters(c.ListNodeIDs()[9:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
+				c.Crash(listSiteNodes(2)...)
+				c.put("key", "committed")
+				time.Sleep(evidenceDelay)
+				change(c)
+				c.Start(listSiteNodes(2)...)
+				c.requireConvergence(rootGroupID)
+				time.Sleep(evidenceDelay)
+				c.Crash(c.ListNodeIDs()...)
+				c.Start(slices.DeleteFunc(c.ListNodeIDs(), func(nodeID uint32) bool { return replicationtest.GetSite(nodeID) == 1 })...)
+				c.requireValue("key", "committed")
+			})
+		})
+	}
+}
