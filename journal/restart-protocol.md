@@ -3,7 +3,8 @@
 ## Problem
 
 Raft assumes that a replica never forgets. A restored volume, a drive that lies about syncs or a damaged
-WAL breaks that, and the replica cannot tell. One such replica per group must cost no committed write and
+WAL breaks that, and the replica cannot tell. Rollbacks are correlated, since an operator restores a whole site. Any number of
+replicas whose stores are not proved current, and one more that appears proved, must cost no committed write and
 cause no stale read.
 
 The damaged WAL is not hypothetical. Pebble 2.1.7 records a synced offset in each chunk to tell damage from
@@ -13,12 +14,14 @@ after it were dropped.
 
 ## Protocol
 
+The rules are in `internal/replication/election`. A replica is *proved* if its store is, or if it is confirmed.
+*Enough witnesses* are six proved voters or five confirmed ones, the asking replica included.
+
 1. A replica that was loaded from disk, created from a snapshot, or split from an unconfirmed parent
-   ignores Raft until five other voters have reported their terms. It adopts the highest and casts no vote
-   in it. Five of eight intersect the four others of any majority that it was part of.
+   ignores Raft until enough witnesses have reported their terms. It adopts the highest and holds no vote in it.
 2. It is *unconfirmed* until it applies an entry that contains its random nonce.
-3. A candidate wins with six votes. With five, it asks those voters again, and wins if all five are
-   confirmed and still hold their votes.
+3. Votes repeat the candidate's nonce. Once it has a majority, its own durable vote included, it asks each voter
+   whether it still holds its vote, and wins when enough witnesses do.
 4. A heartbeat names an entry, by index and term, that the follower has acknowledged. A follower that lacks
    it says so, and the leader transfers the leadership.
 
@@ -40,7 +43,7 @@ themselves, so six restarted nodes recover without the third site.
 | Always require six votes | No election after a site plus a drive |
 | Adopt the highest term plus one | Every restart deposes every leader, and terms can run further ahead unless pre-votes change too |
 | Votes carry the incarnations that the voter has seen | Incarnations are random, because a counter rolls back too; a delayed old one cannot be told from a new one |
-| Ask the five again after all have voted | Chosen. If R restarts before it answers, it does not answer; if afterwards, its poll meets one of the other four in term T. It costs one round trip, and only when exactly five voters are left |
+| Ask the five again after all have voted | Chosen. If R restarts before it answers, it does not answer; if afterwards, its poll meets one of the other four in term T. It costs one round trip. At first, six votes skipped it |
 
 **Comparing the heartbeat's commit index with the log's length is not enough.** A rollback can restore an
 uncommitted suffix of an older term. The log is then long enough, and Raft commits the wrong entries. Hence
@@ -53,22 +56,85 @@ also needs neither a snapshot nor two replicas of one group on one store.
 **Children inherit the doubt.** A store rolled back to before a split applies it again, and would start
 children that have already voted or led. Children of an unconfirmed parent start at step 1.
 
-## Evidence
+## Several rollbacks
 
-Each rule was removed in turn, to see which tests notice.
+The first protocol masked one rollback: five responses ended a poll, and six votes an election.
+
+| Rule | Result |
+| --- | --- |
+| Five proved voters; or six present, of which five are proved | A commit on three absent voters, one unproved and one wrongly proved is lost. |
+| Six proved or five confirmed | Chosen. It keeps the restart of two sites, elections with a site and a voter down, and the return of a restored site. An unproved voter counts like a dead one. |
+| Six votes of proved, or even confirmed, voters skip the second round | Unsafe. Voters vote and are rolled back one after another, so that no poll meets the new term. With votes from confirmed replicas only, the search found nothing at five voters, and a lost commit at seven, with two rollbacks, in 13 steps and 7.9 million states. |
+| A second round in every election | Chosen. With 20 ms between sites, a leadership transfer takes 51 ms and not 31, in virtual time. |
+| Start the second round again at each further vote | Unnecessary, and removed. Once a majority has reached the term, every later poll finds it. |
+
+Writing the model exposed two defects of the first protocol, and the search reproduces both:
+
+- **Votes of an earlier run.** A campaigns for term T with a committed entry, and its requests are delayed. It is rolled
+  back, polls T-1, and campaigns for T again without the entry. The old requests arrive, and their votes elect it.
+  One rollback suffices. Votes now repeat the nonce of the run.
+- **A stored vote of the highest term was kept.** A replica votes for B, is rolled back, votes for A, and is restored to the
+  first copy. A's entry confirms it, and it then passes B's check: two leaders. The poll now withdraws the vote.
+
+## Model checking
+
+`model_test.go` searches breadth first over the production `Machine`, with an abstract log and terms 1 to 3. A TLA+
+specification would have been a second copy of the rules. A restart is a crash, or a rollback to any term, vote and log
+that exist; one rollback may appear proved. Replicas are renumbered by a key that ignores their IDs.
+
+The first model delivered each term and check response in a step of its own. Leaving them in the network until one step
+delivers enough of them reduced five voters with one restart from 161,883 states to 28,223, and seven from 1,582,230 to
+108,412. Five voters with two restarts had not finished in 300 s, and now take 29 s.
+
+| Voters | Campaigns | Entries | Restarts | Also | States | In every test run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 3 | 0 | 0 | | 786 | yes |
+| 3 | 2 | 0 | 1 | attestation, slow syncs | 10,788 | yes |
+| 3 | 2 | 1 | 1 | | 55,835 | yes |
+| 3 | 1 | 1 | 2 | | 87,432 | yes |
+| 3 | 1 | 1 | 1 | entering, and leaving, a joint configuration | 58,777 each | yes |
+| 5 | 1 | 1 | 1 | | 28,223 | yes |
+| 3 | 2 | 2 | 1 | attestation, slow syncs | 583,088 | |
+| 3 | 1 | 1 | 3 | | 1,074,667 | |
+| 3 | 2 | 1 | 2 | | 2,677,527 | |
+| 5 | 1 | 1 | 1 | joint configuration | 731,715 | |
+| 5 | 2 | 1 | 1 | | 2,365,748 | |
+| 5 | 1 | 1 | 2 | | 1,879,785 | |
+| 9 | 1 | 1 | 1 | | 316,102 | |
+
+None has a violation. `scripts/check-mutations` removes each rule:
+
+| Removed | Voters | Steps | Counterexample |
+| --- | --- | --- | --- |
+| The term poll, the nonce of its responses, or adopting the highest term | 3 | 11 | A rolled-back leader is elected again in its term. With the other invariants off, not adopting the term gives a stale read in 7 steps. |
+| No vote in the adopted term | 3 | 11 | A restarted voter elects a second leader. |
+| Withdrawing a stored vote | 3 | 11 | Two leaders, as above. |
+| The nonce of a confirmation | 3 | 8 | An old entry confirms a rolled-back replica, which wins without a commit. |
+| Excluding unproved voters | 3 | 8 | Two rolled-back replicas are each other's witnesses, and the deposed leader commits. |
+| The sixth proved voter | 3 | 10 | A wrongly proved voter ends its poll early, and wins the term in which it voted. |
+| The second round after more votes than a majority | 5 | 11 | Two rolled-back voters hide a commit. |
+| A majority before the second round | 5 | 9 | A voter is checked, rolled back, and helps the old leader before the others vote. |
+| Checking that the vote is held | 5 | 10 | The case under "Five confirmed votes are not enough". |
+| The candidate's own durable vote | 3 | 9 | It wins, crashes, is attested truthfully, and wins the same term. |
+| The term of a vote | 5 | 10 | Votes of term 2 elect a second leader of term 3. |
+| The nonce of a vote | 3 | 9 | A lost commit, as above. |
+| Either half of a joint configuration | 3 | 8 | A commit by a leader that counts only that half is lost. |
+
+The last row first gave no counterexample: while every leader counts both halves, either half intersects every commit.
+The model's first leader therefore counts one half.
+
+The model has no splits, snapshots, heartbeats or changing descriptors. Scripted tests cover those rules:
 
 | Removed | Failing tests |
 | --- | --- |
-| The term poll | `TestRolledBackReplicaGivesNoMajorityToDeposedLeader`, `TestRestartedReplicaPollsFiveTermsAndCastsNoVoteInHighest` |
-| Six votes or a second round | `TestFiveVotesElectOnlyAfterAllAreCheckedAgain` |
+| The newest descriptor in a poll | `TestPollCountsVotersOfNewestDescriptor` |
 | The term in heartbeats | `TestHeartbeatDoesNotCommitSuffixOfOlderTerm` |
 | Doubt inherited by children | At first none. With a check for one leader per term in every test: `TestRollbackToBeforeSplitRecoversChildren`, `TestCrashDuringSplitLeavesParentOrAllChildren` |
 
-The three-seed random simulation noticed none of these removals: the interleavings are too narrow. It is
-evidence about convergence and ordinary faults; the scripted tests and the argument above are the evidence
-for the protocol. There is no model-checked proof.
+A three-seed random simulation of the first protocol noticed no removal of a rule: the interleavings are too narrow.
 
 ## Limits
 
-With a site and a voter gone, a restarted survivor can reach only four others, and the group stops.
-`Host.AttestStore` lets an operator vouch for the disk. Two rolled-back replicas in one group can lose writes.
+With a site and a voter gone or unproved, a restart of a survivor stops the group. `Host.AttestStore` lets an operator
+vouch for the disk. Two rolled-back replicas of one group that both appear proved can lose writes. The search is
+exhaustive only within its bounds.
