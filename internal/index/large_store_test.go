@@ -96,17 +96,17 @@ func (c *benchmarkCell) addIdleRangesAndRows(templateDirectory string) {
 	check(c.b, template.Close())
 	start := time.Now()
 	c.openDuration = c.openStores()
-	for !c.areAllReplicasConfirmed() {
+	for !c.areAllReplicasReady() {
 		time.Sleep(100 * time.Millisecond)
 	}
 	c.restartDuration = time.Since(start)
 	time.Sleep(3 * time.Second) // The ranges become quiescent.
 }
 
-func (c *benchmarkCell) areAllReplicasConfirmed() bool {
+func (c *benchmarkCell) areAllReplicasReady() bool {
 	for _, server := range c.servers {
 		for _, status := range server.Host().ListReplicas() {
-			if !status.IsConfirmed {
+			if !status.IsConfirmed || !status.IsVerified {
 				return false
 			}
 		}

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tristore/tristore/test/storedamage"
 )
 
 var crashSeedCount = flag.Int("crash.seed-count", 3, "number of seeds of TestCrashedStoreIsNeverTakenForCorrupt")
@@ -334,4 +336,51 @@ func TestLossOfNewestWALLeavesNoMissingRowBeforeIngestion(t *testing.T) {
 	image.requireNoError(writeRow(opened, 0, writeSynced), writeRow(opened, 1, ingestDirectly), opened.Close())
 	newestWAL, _ := image.readFile(".log")
 	image.requireNoMissingRow("emptied", image.cloneWithFile(newestWAL, nil))
+}
+
+func TestLedgerRequiresExactlyTheCommitsThatHadReturned(t *testing.T) {
+	// The commits a and b are concurrent, and c follows both.
+	writer := ledger{commitWeight: 1}
+	firstStream, a := writer.beginCommit()
+	secondStream, b := writer.beginCommit()
+	writer.endCommit(firstStream)
+	writer.endCommit(secondStream)
+	_, c := writer.beginCommit()
+	operands := map[rune][]byte{'a': a, 'b': b, 'c': c}
+	for survivors, expected := range map[string]error{
+		"": nil, "a": nil, "b": nil, "ba": nil, "abc": nil, "c": ErrCorrupt, "ac": ErrCorrupt, "bc": ErrCorrupt, "abbc": ErrCorrupt,
+	} {
+		database, err := pebble.Open("", MakeOptions(Config{FS: vfs.NewMem()}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range survivors {
+			err = errors.Join(err, database.Merge([]byte(batchLedgerKey), operands[name], nil))
+		}
+		_, actual := new(ledger).load(database)
+		if err := errors.Join(err, database.Close()); err != nil || !errors.Is(actual, expected) {
+			t.Errorf("commits %q: result %v, expected %v (database error %v)", survivors, actual, expected, err)
+		}
+	}
+}
+
+func TestLedgerCoversTablesThatPredateIt(t *testing.T) {
+	image := newStoreImage(t)
+	var olderFiles storedamage.Image
+	for index := range 2 { // Two runs of a release without a ledger.
+		var err error
+		olderFiles, err = storedamage.Read(image.disk, testDatabasePath)
+		image.requireNoError(err)
+		database, err := pebble.Open(testDatabasePath, MakeOptions(Config{FS: image.disk}))
+		image.requireNoError(err)
+		image.requireNoError(database.DeleteRange([]byte{0}, []byte{MinKeyByte}, nil), database.Set(makeRowKey(index), nil, nil))
+		image.requireNoError(database.Flush(), database.Close())
+	}
+	opened, err := image.open(image.disk)
+	image.requireNoError(err)
+	image.requireNoError(writeRow(opened, 2, writeSynced), opened.Close())
+	newestWAL, contents := image.readFile(".log")
+	olderFiles[path.Base(newestWAL)] = contents
+	image.requireNoError(olderFiles.Write(image.disk, testDatabasePath))
+	image.requireNoMissingRow("older tables with the newest WAL", image.disk)
 }

@@ -9,14 +9,14 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tristore/tristore/internal/pebblestore/pebblestoretest"
+	"github.com/tristore/tristore/test/storedamage"
 )
 
 var damageSeedCount = flag.Int("damage.seed-count", 4, "number of seeds of TestStoreWithDamagedFilesHasNoMissingRow")
 
 // recordVersions writes rows in every way, in several runs, and returns the files at intervals. Each run
 // starts from a random earlier version, so the same file name can belong to different histories.
-func (i *storeImage) recordVersions(random *rand.Rand) (versions []pebblestoretest.Files) {
+func (i *storeImage) recordVersions(random *rand.Rand) (versions []storedamage.Image) {
 	const runCount, versionsPerRun = 3, 4
 	for range runCount {
 		opened, err := i.open(i.disk)
@@ -29,10 +29,12 @@ func (i *storeImage) recordVersions(random *rand.Rand) (versions []pebblestorete
 				rowCount++
 			}
 			synctest.Wait()
-			versions = append(versions, pebblestoretest.ReadFiles(i.t, i.disk, testDatabasePath))
+			files, err := storedamage.Read(i.disk, testDatabasePath)
+			i.requireNoError(err)
+			versions = append(versions, files)
 		}
 		i.requireNoError(opened.Close())
-		pebblestoretest.WriteFiles(i.t, i.disk, testDatabasePath, versions[random.IntN(len(versions))])
+		i.requireNoError(versions[random.IntN(len(versions))].Write(i.disk, testDatabasePath))
 	}
 	return versions
 }
@@ -47,14 +49,14 @@ func TestStoreWithDamagedFilesHasNoMissingRow(t *testing.T) {
 				versions := image.recordVersions(random)
 				for range variantCount {
 					current := 1 + random.IntN(len(versions)-1)
-					files, changes := pebblestoretest.DamageFiles(random, versions[current], versions[random.IntN(current)])
-					pebblestoretest.WriteFiles(t, image.disk, testDatabasePath, files)
+					files, changes := storedamage.Damage(random, versions[current], versions[:current], "")
+					image.requireNoError(files.Write(image.disk, testDatabasePath))
 					err := image.checkRows()
 					if err != nil && !errors.Is(err, errMissingRow) { // The node opens a failed store again.
 						err = image.checkRows()
 					}
 					if err != nil {
-						t.Errorf("%q: %v", changes, err)
+						t.Errorf("%s: %v", changes, err)
 					}
 				}
 			})
