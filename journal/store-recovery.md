@@ -45,6 +45,8 @@ at every start without moving it aside. Opening the table reads that block first
 
 ## Lost synced data
 
+The [ledger](replica-verification.md) has since replaced the sync markers and the parsing of the MANIFEST.
+
 A MANIFEST without its end looks like one whose append was interrupted, and Pebble notices neither a missing WAL nor one that ends
 at a record boundary. It replays the later WALs, so rows are missing below the applied indexes. A false positive is worse than the
 defect, because after a power loss of all sites every store opens at once. The first three options were rejected from Pebble's
