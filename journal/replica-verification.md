@@ -1,0 +1,71 @@
+# Verifying a restarted replica
+
+## The problem
+
+Pebble opens a store whose second-newest WAL is missing, or whose MANIFEST is older than its newest WAL. The store then has
+current applied indexes and lacks rows below them. [Sync markers](store-recovery.md#lost-synced-data) found that unless the
+marker was lost too. With both gone, a leader reported acknowledged keys as absent, the collector deleted their shards, and a
+range move copied the damage to nine replicas. Any evidence in a separate file has that weakness.
+
+A store has up to 0.9 TB and 10,000 ranges, and must serve within a minute, so the check cannot scan rows.
+
+## What the drive holds
+
+The first five options were rejected by reasoning, without a prototype.
+
+| Option | Verdict |
+| --- | --- |
+| A running digest, written with `Set` | The newest batch restores it over the gap. |
+| A digest of the live rows | Every overwrite must read the old row, and followers only write. |
+| A merged digest of each range's effects | Effects depend on where batches end. It also misses dependencies between ranges: a child whose parent lost a batch before the split, a snapshot over a lost deletion, and a lost vote or tombstone. |
+| One merged counter for the store | Concurrent commits reach the WAL in any order, so a crash leaves a false gap. A lock around them would serialize memtable insertion, which is 27% of the CPU. |
+| That counter with a watermark of completed commits | No false gap, but one slow commit holds the watermark back and hides the loss of later ones. |
+| **One merged counter for each stream of serial commits, and in every commit the values that it has seen** | It is a vector clock. The store is corrupt exactly if a commit survived and one that had returned before it did not. |
+
+It needs no peer, so replicas that were damaged alike cannot confirm each other. It covers the Raft log and hard state too, and it made
+the sync markers and the parser of the MANIFEST unnecessary. Its cost is granularity: one gap replaces the whole store, as a corrupt table does.
+
+What the tests with random damage found:
+
+| Finding | Fix |
+| --- | --- |
+| WALs from before and after a rollback share sequence numbers, and the flush inside `Open` panics. | The ledger is checked in a read-only `Open` first. That also keeps Pebble from deleting the tables of a store that is about to be moved aside. |
+| Without the MANIFEST's marker, the read-only `Open` finds no database, and the writable one replays the WALs and panics. | A WAL without a MANIFEST is corruption. |
+| Two such WALs in one memtable fail every `Open` with an error that is not marked as corruption. | That error counts as damage. |
+
+Tables from earlier releases have no ledger, so their MANIFEST could be rolled back under the first new WAL unnoticed. The first
+start therefore makes an empty ingestion, which only the MANIFEST records.
+
+## Agreement with peers
+
+Given a complete store, the rows follow from the log, so replicas compare a hash chain over its entries.
+
+The first plan compared digests at the entry that confirms a restarted replica. It can deadlock: after a power loss with a site down, two
+survivors can be current while four need snapshots. No entry commits before the snapshots, and no snapshot is sent before the
+verification. Requiring five equal digests at one index deadlocks in the same way. The poll therefore runs without a leader, and a voter
+that is behind agrees if the history that it shares is equal. One that shares none counts as agreeing, so in that case the ledger is the only evidence.
+
+Wrong guess: that a replica with another history should be refilled. Damage cannot produce another history with valid checksums. Only a
+majority that lost committed entries can, and the refill would destroy their last copy. Such a replica is contradicted instead.
+
+## Rows from earlier releases
+
+| Option | Verdict |
+| --- | --- |
+| Serve at once, and compare in the background | A store that was damaged before or during the upgrade gives wrong answers until then. |
+| **Compare each range once before it serves** | The upgrade takes one scan of each store. 1,000 empty ranges took 3.1 s of virtual time at a round trip of 20 ms. Large ranges were not measured. |
+
+The consistency check changed for this. The leader sends the majority's digest instead of a verdict for each replica, because a slow replica
+was otherwise never compared. The result also marks children that split off during the check, and the check no longer waits for dead stores.
+
+## Measurements
+
+All ran on 32 cores that other tests kept busy, once each.
+
+| Test | Result |
+| --- | --- |
+| 200 seeds of 100 random subsets of files | No store opened with a missing row, and none failed to open. |
+| 20 seeds of the crash test for each of four kinds of disk | All 27,865 copies opened with their identity and acknowledged rows. |
+| CPU profile of `BenchmarkPropose/groups=18/rate=80000` | The hash chain takes 0.25% and building operands 0.15%. The memtable insertion of one more key in each batch cannot be separated in the profile. |
+| 1,000 ranges restart on six of nine stores | All are verified after 60 ms of virtual time, before any election. |
+| `BenchmarkLargeStore/large/idle` with 10,071 ranges and 200,000 entries | All replicas are ready after 11.2 s, and after 17.7 s in 0.2.0. The load differed between the runs, so this shows no gain. |
