@@ -68,7 +68,7 @@ The first protocol masked one rollback: five responses ended a poll, and six vot
 | A second round in every election | Chosen. With 20 ms between sites, a leadership transfer takes 51 ms and not 31, in virtual time. |
 | Start the second round again at each further vote | Unnecessary, and removed. Once a majority has reached the term, every later poll finds it. |
 
-Writing the model exposed two defects of the first protocol, and the search reproduces both:
+Writing the model exposed two defects of the first protocol, and the search reproduces each without its fix:
 
 - **Votes of an earlier run.** A campaigns for term T with a committed entry, and its requests are delayed. It is rolled
   back, polls T-1, and campaigns for T again without the entry. The old requests arrive, and their votes elect it.
@@ -100,9 +100,10 @@ delivers enough of them reduced five voters with one restart from 161,883 states
 | 5 | 1 | 1 | 1 | joint configuration | 731,715 | |
 | 5 | 2 | 1 | 1 | | 2,365,748 | |
 | 5 | 1 | 1 | 2 | | 1,879,785 | |
+| 7 | 1 | 1 | 2 | | 11,742,838 | |
 | 9 | 1 | 1 | 1 | | 316,102 | |
 
-None has a violation. `scripts/check-mutations` removes each rule:
+None has a violation. The largest takes 271 s. `scripts/check-mutations` removes each rule:
 
 | Removed | Voters | Steps | Counterexample |
 | --- | --- | --- | --- |
