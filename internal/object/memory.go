@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tristore/tristore/internal/flow"
 )
 
 const (
@@ -67,7 +69,7 @@ func (b *memoryBudget) reserve(ctx context.Context, size int, isNewRequest bool)
 	var delay time.Duration
 	if !share.TryAcquire(int64(size)) {
 		if isNewRequest && share.isOverloaded.Load() {
-			return reservation{}, fmt.Errorf("%w: requests wait more than %v for buffer memory", ErrSlowDown, overloadDelay)
+			return reservation{}, fmt.Errorf("%w: requests wait more than %v for buffer memory", flow.ErrMemoryExhausted, overloadDelay)
 		}
 		if b.beginWait != nil {
 			defer b.beginWait()()
@@ -76,7 +78,7 @@ func (b *memoryBudget) reserve(ctx context.Context, size int, isNewRequest bool)
 		ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 		defer cancel()
 		if err := share.Acquire(ctx, int64(size)); err != nil {
-			return reservation{}, fmt.Errorf("%w: wait for %d bytes of buffer memory: %w", ErrSlowDown, size, err)
+			return reservation{}, fmt.Errorf("%w: wait for %d bytes of buffer memory: %w", flow.ErrMemoryExhausted, size, err)
 		}
 		delay = time.Since(startTime)
 	}

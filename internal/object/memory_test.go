@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // offerLoad sends requestsPerSecond for 10 s to a budget that holds 10 requests, each for the duration
@@ -22,8 +24,8 @@ func offerLoad(t *testing.T, requestsPerSecond int, computeHoldTime func() time.
 			longestWait = max(longestWait, time.Since(startTime))
 			if err == nil {
 				servedCount++
-			} else if refusedCount++; !errors.Is(err, ErrSlowDown) {
-				t.Errorf("error %v, expected ErrSlowDown", err)
+			} else if refusedCount++; !errors.Is(err, flow.ErrMemoryExhausted) {
+				t.Errorf("error %v, expected ErrMemoryExhausted", err)
 			}
 			mutex.Unlock()
 			if err == nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
 )
 
@@ -95,7 +96,7 @@ func (s *Store) callIndex(ctx context.Context, bucketID uint64, call func(contex
 	err := call(ctx)
 	if errors.Is(err, index.ErrBucketDeleted) {
 		if finishErr := s.finishBucketDeletion(ctx, bucketID); finishErr != nil {
-			return fmt.Errorf("%w: finish deletion of bucket %d: %w", ErrSlowDown, bucketID, finishErr)
+			return fmt.Errorf("%w: finish deletion of bucket %d: %w", flow.ErrControlUnavailable, bucketID, finishErr)
 		}
 	}
 	return translateError(err)
@@ -136,14 +137,14 @@ var errorTranslations = []struct{ cause, result error }{
 	{index.ErrPartChanged, ErrInvalidPart},
 	{index.ErrBucketDeleted, ErrNoSuchBucket},
 	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
-	{index.ErrUnavailable, ErrSlowDown},
-	{index.ErrOverloaded, ErrSlowDown},
-	{extent.ErrOverloaded, ErrSlowDown},
-	{index.ErrBelowEpochFloor, ErrSlowDown},
-	{extent.ErrUnavailable, ErrSlowDown},
-	{extent.ErrNoSpace, ErrSlowDown},
-	{extent.ErrClosed, ErrSlowDown},
-	{context.DeadlineExceeded, ErrSlowDown},
+	{index.ErrUnavailable, flow.ErrRangeUnavailable},
+	{index.ErrOverloaded, flow.ErrRangeOverloaded},
+	{extent.ErrOverloaded, flow.ErrStorageOverloaded},
+	{index.ErrBelowEpochFloor, flow.ErrLeaseExpired},
+	{extent.ErrUnavailable, flow.ErrDrivesUnavailable},
+	{extent.ErrNoSpace, flow.ErrDrivesFull},
+	{extent.ErrClosed, flow.ErrShuttingDown},
+	{context.DeadlineExceeded, flow.ErrTimeout},
 }
 
 // translateError adds this package's error to an error of the index or of extents.

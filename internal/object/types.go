@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // Size limits, in bytes.
@@ -15,7 +16,7 @@ const (
 	MinPartSize   = 5 << 20
 )
 
-// Errors that leave the object unchanged. Errors of a Body are returned wrapped, and also change
+// These errors and every flow.Refusal leave the object unchanged. Errors of a Body are returned wrapped, and also change
 // nothing. Any other error of a mutation leaves its outcome unknown.
 var (
 	ErrNoSuchBucket       = errors.New("bucket does not exist")
@@ -31,8 +32,8 @@ var (
 	ErrInvalidPart        = errors.New("part is absent or has another ETag or checksum")
 	ErrPartTooSmall       = errors.New("part other than the last is smaller than 5 MiB")
 	ErrSizeMismatch       = errors.New("parts do not add up to the declared object size")
-	// ErrSlowDown means overload, full drives, or too few reachable drives or voters.
-	ErrSlowDown = errors.New("request cannot be served now")
+	// ErrSlowDown is the refusal of a request that needs control.
+	ErrSlowDown = flow.ErrControlUnavailable
 )
 
 // Address names an object. BucketID is a clusterpb.Bucket ID.

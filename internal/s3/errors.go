@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
@@ -74,7 +75,7 @@ var (
 	errRequestTimeout         = &apiError{400, "RequestTimeout", "The client sent the body too slowly."}
 	errClockSkew              = &apiError{403, "RequestTimeTooSkewed", ""}
 	errSignatureMismatch      = &apiError{403, "SignatureDoesNotMatch", ""}
-	errSlowDown               = &apiError{503, "SlowDown", "The cluster is overloaded, full or partly unreachable. Send the request again later."}
+	errSlowDown               = &apiError{503, "SlowDown", ""}
 	errTooManyBuckets         = &apiError{400, "TooManyBuckets", "The cluster has reached its limit on the number of buckets or on the total size of their configurations."}
 	errPayloadHashMismatch    = &apiError{400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256."}
 )
@@ -85,7 +86,6 @@ var errorTranslations = [...]struct {
 	response *apiError
 }{
 	{object.ErrNoSuchKey, errNoSuchKey},
-	{object.ErrSlowDown, errSlowDown},
 	{object.ErrNoSuchBucket, errNoSuchBucket},
 	{object.ErrBucketNotEmpty, errBucketNotEmpty},
 	{object.ErrNoSuchUpload, errNoSuchUpload},
@@ -118,6 +118,9 @@ var errorTranslations = [...]struct {
 func findTranslation(err error) *apiError {
 	if response, isAPIError := errors.AsType[*apiError](err); isAPIError {
 		return response
+	}
+	if refusal, isRefusal := errors.AsType[*flow.Refusal](err); isRefusal {
+		return errSlowDown.withMessage("The request was refused: %v. Send it again later.", refusal)
 	}
 	for _, translation := range errorTranslations {
 		if !errors.Is(err, translation.cause) {
@@ -152,7 +155,7 @@ func translateBodyError(err error) *apiError {
 	return errIncompleteBody
 }
 
-func translateRefusal(refusal *http1.Refusal) *apiError {
+func translateRefusal(refusal *http1.Refusal) error {
 	response := errBadRequest
 	switch refusal.Status {
 	case http.StatusRequestTimeout:
@@ -162,7 +165,7 @@ func translateRefusal(refusal *http1.Refusal) *apiError {
 	case http.StatusNotImplemented:
 		response = errNotImplemented
 	case http.StatusServiceUnavailable:
-		response = errSlowDown
+		return flow.ErrConnectionLimit
 	}
 	return response.withMessage("%s", refusal.Message)
 }
@@ -172,6 +175,7 @@ func (r *request) writeError(err error) {
 	if response.status == http.StatusServiceUnavailable {
 		r.setHeader("Retry-After", "1")
 	}
+	r.metrics.countRefusal(err)
 	document := newXMLDocumentWithoutNamespace("Error")
 	document.addText("Code", response.code)
 	document.addText("Message", response.message)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -37,7 +38,7 @@ func (r *request) getObject() error {
 			return err
 		}
 	}
-	return errSlowDown
+	return flow.ErrConcurrentChange
 }
 
 func (r *request) sendObject(overrides []object.Header) error {

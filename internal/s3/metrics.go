@@ -1,15 +1,19 @@
 package s3
 
 import (
+	"errors"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/flow"
 )
 
 type metrics struct {
 	requests       *prometheus.CounterVec
+	refusals       *prometheus.CounterVec
 	durations      *prometheus.HistogramVec
 	activeRequests prometheus.Gauge
 	receivedBytes  prometheus.Counter
@@ -24,6 +28,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		requests: factory.NewCounterVec(prometheus.CounterOpts{Name: "tristore_s3_requests_total",
 			Help: `S3 requests by operation and HTTP status; "aborted" is a response that failed after its headers.`},
 			[]string{"operation", "status"}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{Name: "tristore_s3_refusals_total",
+			Help: "S3 requests answered with SlowDown, by reason."}, []string{"reason"}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{Name: "tristore_s3_request_duration_seconds",
 			Help:    "Time from the end of the request headers to the end of the response.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 10, 60}}, []string{"operation"}),
@@ -34,7 +40,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	for status := range m.statusLabels {
 		m.statusLabels[status] = strconv.Itoa(status)
 	}
+	for _, refusal := range flow.Refusals {
+		m.refusals.WithLabelValues(refusal.Reason)
+	}
 	return m
+}
+
+// countRefusal ignores other errors than a flow.Refusal.
+func (m *metrics) countRefusal(err error) {
+	if refusal, isRefusal := errors.AsType[*flow.Refusal](err); isRefusal {
+		m.refusals.WithLabelValues(refusal.Reason).Inc()
+	}
 }
 
 func (m *metrics) observeRequest(r *request, isAborted bool, duration time.Duration) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // readXML reads and verifies a body of at most maxBytes, and calls parse with it. expected is the
@@ -33,7 +34,7 @@ func (r *request) readXML(maxBytes int64, expected checksumRequest, parse func(d
 		ctx, cancel := context.WithTimeout(r.ctx, xmlBudgetTimeout)
 		defer cancel()
 		if r.xmlBudget.Acquire(ctx, reservedBytes) != nil {
-			return errSlowDown
+			return flow.ErrMemoryExhausted
 		}
 		defer r.xmlBudget.Release(reservedBytes)
 	}
