@@ -128,11 +128,12 @@ func checkEndpoint(endpoint string) error {
 	return fmt.Errorf("--endpoint is %q, expected https://HOST:PORT; http:// is allowed only on loopback, because requests carry the secret key", endpoint)
 }
 
-// listAdminURLs alternates between the sites, so that a dark site costs one connection timeout.
+// listAdminURLs lists the control nodes, which alone may change the cluster.
+// It alternates between the sites, so that a dark site costs one connection timeout.
 func listAdminURLs(cluster *config.Cluster) []string {
 	urlsBySite := map[string][]string{}
 	for _, node := range cluster.Nodes {
-		if node.AdminAddress != "" {
+		if node.AdminAddress != "" && node.HasRole(config.RoleControl) {
 			urlsBySite[node.Site] = append(urlsBySite[node.Site], "https://"+node.AdminAddress)
 		}
 	}

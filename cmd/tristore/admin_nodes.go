@@ -19,7 +19,7 @@ func newNodesCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[adminapi.NodeList]{
 		fetch: fetchEndpoint(adminapi.ListNodes),
 		print: func(output io.Writer, list adminapi.NodeList) {
-			rows := newTable(output, "NODE", "SITE", "ADDRESS", "STATE", "ROLES", "VOTES IN", "DRIVES", "NOTE")
+			rows := newTable(output, "NODE", "SITE", "ADDRESS", "STATE", "ROLES", "RELEASE", "VOTES IN", "DRIVES", "NOTE")
 			for _, node := range list.Nodes {
 				var votes, notes []string
 				if node.ControlVoter {
@@ -39,7 +39,7 @@ func newNodesCommand(flags *adminFlags) *cobra.Command {
 				if node.StoreFailure != "" {
 					notes = append(notes, node.StoreFailure)
 				}
-				rows.addRow(node.Name, node.Site, node.Address, node.State, strings.Join(node.Roles, ","),
+				rows.addRow(node.Name, node.Site, node.Address, node.State, strings.Join(node.Roles, ","), cmp.Or(node.Release, unknownText),
 					cmp.Or(strings.Join(votes, ", "), "-"), len(node.Drives), strings.Join(notes, "; "))
 			}
 			rows.flush()

@@ -55,6 +55,7 @@ func printStatus(output io.Writer, report statusReport) {
 	redundancy, capacity := report.Redundancy, report.Capacity
 	fields := newTable(output)
 	fields.addField("Health", "%s", report.Health)
+	fields.addField("Version", "%s", describeClusterVersion(report.Version))
 	if report.Control.Reachable {
 		fields.addField("Redundancy", "%s", describeMargins(redundancy))
 		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)

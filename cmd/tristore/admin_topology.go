@@ -100,12 +100,16 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 }
 
 func newActivateCommand(flags *adminFlags) *cobra.Command {
-	return adminAction[adminapi.Change]{
+	var restoreCertificate bool
+	command := adminAction[adminapi.Change]{
 		fetch: func(ctx context.Context, client *adminapi.Client, targets []string) (adminapi.Change, error) {
-			return adminapi.Activate.Call(ctx, client, adminapi.TargetRequest{Targets: targets})
+			return adminapi.Activate.Call(ctx, client, adminapi.ActivateRequest{Targets: targets, RestoreCertificate: restoreCertificate})
 		},
 		print: newChangePrinter("activated"),
-	}.attach(flags, newTargetCommand(flags, "activate", "Cancel a drain, or put removed hardware back in use", "Rebalancing gives it slots again."))
+	}.attach(flags, newTargetCommand(flags, "activate", "Cancel a drain, or put removed hardware back in use",
+		"Rebalancing gives it slots again. A removed node also needs a new certificate, or --restore-certificate."))
+	command.Flags().BoolVar(&restoreCertificate, "restore-certificate", false, "accept again the certificate that a node had at its removal")
+	return command
 }
 
 func registerDataLossFlag(command *cobra.Command, acceptDataLoss *bool) {

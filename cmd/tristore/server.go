@@ -86,7 +86,10 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 		return err
 	}
 	logger.Info("node started", "node", self.Name, "node_id", self.ID(), "roles", self.Roles, "version", describeVersion())
-	<-ctx.Done()
+	if err := running.WaitForVersionError(ctx); err != nil {
+		running.Close()
+		return err
+	}
 	logger.Info("node is shutting down")
 	if err := running.Shutdown(values.drainTimeout); err != nil {
 		return err

@@ -2,9 +2,14 @@ package main
 
 import (
 	"fmt"
-	"runtime/debug"
+	"maps"
+	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -18,11 +23,17 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// describeVersion returns the version that the Go toolchain derived from the tag or commit.
 func describeVersion() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return "unknown"
+	return fmt.Sprintf("%s (cluster version %v, %s)", release.Name, release.SupportedVersions(), runtime.Version())
+}
+
+func describeClusterVersion(status adminapi.VersionStatus) string {
+	description := fmt.Sprint(status.ClusterVersion)
+	if status.Held {
+		description += " (held)"
 	}
-	return info.Main.Version + " " + info.GoVersion
+	for _, name := range slices.Sorted(maps.Keys(status.NodeCounts)) {
+		description += fmt.Sprintf(", %d nodes on release %s", status.NodeCounts[name], name)
+	}
+	return description
 }

@@ -179,7 +179,7 @@ func TestDrainKeepsFullRedundancyUntilRemoval(t *testing.T) {
 
 		f.Start(1)
 		time.Sleep(5 * time.Second)
-		call(f, adminapi.Activate, adminapi.TargetRequest{Targets: targets})
+		call(f, adminapi.Activate, adminapi.ActivateRequest{Targets: targets})
 		f.waitForStatus("rebalancing", func(status adminapi.Status) bool {
 			return status.Converged && len(call(f, adminapi.CheckRemove, adminapi.TargetRequest{Targets: targets}).Reasons) == 3
 		})

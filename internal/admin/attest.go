@@ -2,10 +2,8 @@ package admin
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
-	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -19,10 +17,7 @@ func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32, accept
 	return int(response.GetConfirmedReplicaCount()), err
 }
 
-func (s *Service) attestStores(ctx context.Context, request *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
-	if peer := rpc.PeerFromContext(ctx); peer != pki.AdminNodeID {
-		return nil, fmt.Errorf("attest stores: the caller is node %d, expected the %q certificate", peer, pki.AdminName)
-	}
+func (s *Service) attestStores(_ context.Context, request *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
 	confirmedCount, err := s.AttestStores(request.AcceptDataLoss)
 	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "accept_data_loss", request.AcceptDataLoss, "error", err)
 	return &adminpb.AttestResponse{ConfirmedReplicaCount: uint32(confirmedCount)}, err

@@ -1,5 +1,6 @@
 // Package admin serves the operator API that package adminapi defines. It keeps no state: every
-// answer comes from control, the index, the drives and the gateways, so any node can give it.
+// answer comes from control, the index, the drives and the gateways, so any control node can give it.
+// The other nodes answer as far as the rights of their roles reach.
 //
 // Invariants:
 //  1. The caller authenticates requests before Handler sees them.
@@ -178,6 +179,8 @@ func chooseHTTPStatus(err error) int {
 	switch {
 	case errors.Is(err, errInvalid):
 		return http.StatusBadRequest
+	case errors.Is(err, control.ErrForbidden):
+		return http.StatusForbidden
 	case errors.Is(err, errNotFound):
 		return http.StatusNotFound
 	case errors.Is(err, errRefused):

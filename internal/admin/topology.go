@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
+	"github.com/tristore/tristore/internal/pki"
 )
 
 // maxMaintenance bounds the time for which repair can be deferred by one request.
@@ -74,13 +76,16 @@ func (s *Service) setMaintenance(ctx context.Context, request adminapi.Maintenan
 }
 
 // activate cancels a drain, or takes back a removal. The slots that were given up stay where they are.
-func (s *Service) activate(ctx context.Context, request adminapi.TargetRequest) (adminapi.Change, error) {
+func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest) (adminapi.Change, error) {
 	return s.changeTargets(ctx, resolveNames(request.Targets), func(current *health.Snapshot, resolved health.Targets) error {
 		resolved.IncludeNodeDrives(current.Map, func(entity *clusterpb.Drive) bool {
 			return entity.State != clusterpb.Drive_ACTIVE && current.IsDriveReported(entity)
 		})
 		for _, node := range resolved.Nodes {
 			node.State = clusterpb.Node_ACTIVE
+			if request.RestoreCertificate {
+				cluster.RestoreCertificate(node, getLastCertificateID(node))
+			}
 		}
 		for _, entity := range resolved.Drives {
 			switch entity.State {
@@ -92,6 +97,11 @@ func (s *Service) activate(ctx context.Context, request adminapi.TargetRequest) 
 		}
 		return nil
 	})
+}
+
+// getLastCertificateID assumes that a node that has reported no certificate has one of an earlier release.
+func getLastCertificateID(node *clusterpb.Node) uint64 {
+	return cmp.Or(node.CertificateId, pki.RolelessCertificateID)
 }
 
 func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (adminapi.Change, error) {
@@ -129,6 +139,7 @@ func markRemoved(current *health.Snapshot, removed health.Targets, acceptDataLos
 	}
 	for _, node := range removed.Nodes {
 		node.State = clusterpb.Node_REMOVED
+		cluster.WithdrawCertificate(node, getLastCertificateID(node))
 		node.MaintenanceUntilMs = 0
 	}
 	for _, entity := range removed.Drives {

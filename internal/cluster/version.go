@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -15,11 +16,11 @@ func (m *Map) ClusterVersion() release.Version {
 // Supports reports whether every node understands what version introduced. Once true, it stays true.
 func (m *Map) Supports(version release.Version) bool { return m.ClusterVersion() >= version }
 
-// FindCommonVersion returns the newest version that every node that is not removed supports, and at least
-// the cluster version. A node that is down counts with the binary that it last reported.
-func (m *Map) FindCommonVersion() release.Version {
+// FindCommonVersion returns the newest version that the nodes of m and changedNodes support, and at least the
+// cluster version. A removed node does not count. One that is down counts with the binary that it last reported.
+func (m *Map) FindCommonVersion(changedNodes []*clusterpb.Node) release.Version {
 	var newestVersions []uint32
-	for _, node := range m.Nodes {
+	for _, node := range slices.AppendSeq(slices.Clone(changedNodes), maps.Values(m.Nodes)) {
 		if node.State != clusterpb.Node_REMOVED {
 			newestVersions = append(newestVersions, node.Binary.GetNewestVersion())
 		}

@@ -15,7 +15,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/identity"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -65,6 +67,8 @@ type Client struct {
 	currentMap   atomic.Pointer[cluster.Map]
 	report       atomic.Pointer[func() Report]
 	isRepairIdle atomic.Bool
+	refusal      atomic.Pointer[error]
+	localMachine atomic.Pointer[state.Machine] // nil without a local control replica
 	updates      updateCache
 
 	requestOrigin   uint64
@@ -135,6 +139,13 @@ func NewClient(config ClientConfig) (*Client, error) {
 // Start begins the heartbeats. It precedes every call that contacts control.
 func (c *Client) Start(transport *rpc.Transport) {
 	c.transport = transport
+	local := transport.LocalIdentity()
+	c.config.Node = c.config.Node.CloneVT()
+	c.config.Node.CertificateId = local.Certificate.ID
+	c.config.Node.Binary = &clusterpb.Binary{
+		Release: release.Name, OldestVersion: uint32(local.Versions.Oldest), NewestVersion: uint32(local.Versions.Newest),
+	}
+	c.registerVersionMetrics()
 	getCachedMapMethod.Handle(transport, c.serveCachedMap)
 	c.goroutines.Go(c.runHeartbeats)
 	c.goroutines.Go(c.runMapRefreshes)

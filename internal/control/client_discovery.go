@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -159,6 +160,7 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 			}
 			if presumed := received.response.GetPresumedLeader(); presumed != nil {
 				c.rememberAddress(presumed)
+				c.recheckWithdrawal(presumed.Id, received.nodeID)
 				queue = slices.Insert(queue, 0, presumed.Id)
 			}
 		case <-nextProbe:
@@ -199,11 +201,24 @@ func callLeader[Request, Response rpc.Message](
 	defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
 	for {
 		response, err := attemptCall(ctx, c, method, request, attemptTimeout)
-		if err == nil || errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrForeignCluster) {
+		if err == nil || isPermanentError(err) {
 			return response, err
 		}
 		if !timing.Sleep(ctx, retryInterval) {
 			return response, fmt.Errorf("call the control leader: %w (last attempt: %s)", context.Cause(ctx), err.Error())
 		}
+	}
+}
+
+func isPermanentError(err error) bool {
+	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrForeignCluster) || errors.Is(err, ErrForbidden)
+}
+
+// recheckWithdrawal fetches the map of sourceID if the local one forbids contact with the leader that sourceID
+// names. A node that missed the activation of that leader could otherwise never learn of it.
+func (c *Client) recheckWithdrawal(leaderID, sourceID uint32) {
+	node := c.getNewestMap().Nodes[leaderID]
+	if node.GetState() == clusterpb.Node_REMOVED || slices.Contains(node.GetWithdrawnCertificateIds(), node.GetCertificateId()) {
+		c.requestPeerMap(sourceID)
 	}
 }

@@ -29,6 +29,15 @@ func (c *Client) HeartbeatError() error {
 	return c.heartbeatError
 }
 
+// Refusal returns the error with which the leader has withdrawn the node's authority or refused its binary,
+// until it accepts a heartbeat again. The node serves no client meanwhile.
+func (c *Client) Refusal() error {
+	if refusal := c.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
 func (c *Client) runHeartbeats() {
 	for failureCount := 0; ; {
 		err := c.sendHeartbeat()
@@ -64,7 +73,10 @@ func (c *Client) recordHeartbeatResult(err error) {
 	previous := c.heartbeatError
 	c.heartbeatError = err
 	c.mutex.Unlock()
-	isRefusal := func(err error) bool { return errors.Is(err, ErrForeignCluster) || errors.Is(err, ErrInvalidRequest) }
+	if err == nil || errors.Is(err, ErrWithdrawn) || errors.Is(err, ErrUnsupportedVersion) {
+		c.refusal.Store(&err)
+	}
+	isRefusal := func(err error) bool { return isPermanentError(err) || errors.Is(err, ErrWithdrawn) }
 	switch {
 	case isRefusal(err) && !isRefusal(previous):
 		c.logger.Error("the control leader refuses this node", "error", err)

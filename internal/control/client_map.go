@@ -165,12 +165,17 @@ func (c *Client) readCommittedMap() error {
 func (c *Client) acceptResponse(response *controlpb.MapResponse) error {
 	if source := response.MapSource; source != nil {
 		c.rememberAddress(source)
-		select {
-		case c.mapSources <- source.Id:
-		default:
-		}
+		c.requestPeerMap(source.Id)
 	}
 	return c.applyUpdate(response.MapUpdate)
+}
+
+// requestPeerMap starts a fetch from nodeID, unless one is already queued.
+func (c *Client) requestPeerMap(nodeID uint32) {
+	select {
+	case c.mapSources <- nodeID:
+	default:
+	}
 }
 
 // runPeerMapFetches reads large updates from the nodes that the leader names.
@@ -193,12 +198,12 @@ func (c *Client) runPeerMapFetches() {
 	}
 }
 
-func (c *Client) serveCachedMap(_ context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+func (c *Client) serveCachedMap(ctx context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
 	m := c.Map()
 	if err := checkClusterID(m, request.ClusterId); err != nil {
 		return nil, err
 	}
-	encoded, err := c.updates.encodeUpdate(m, request.BaseVersion)
+	encoded, err := c.updates.encodeUpdate(m, request.BaseVersion, cluster.NeedsSecrets(c.config.Node.Roles) && mayReadSecrets(ctx))
 	return &controlpb.MapResponse{Version: m.Version, MapUpdate: encoded}, err
 }
 
@@ -210,6 +215,9 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	update := &clusterpb.MapUpdate{}
 	if err := update.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode a map update of %d bytes: %w", len(encoded), err)
+	}
+	if update.LacksSecrets && cluster.NeedsSecrets(c.config.Node.Roles) {
+		return fmt.Errorf("map version %d lacks the secrets that the roles of this node need: %w", update.Version, ErrForbidden)
 	}
 	if update.Header != nil {
 		if err := c.config.Identity.AcceptMap(update); err != nil {

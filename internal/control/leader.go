@@ -119,6 +119,9 @@ func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*cont
 	if err != nil {
 		return nil, fmt.Errorf("encode a control command: %w", err)
 	}
+	if _, err := state.DecodeCommand(encoded); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
 	result, err := l.host.Propose(ctx, controlGroupID, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("propose a control command of %d bytes: %w", len(encoded), err)

@@ -157,8 +157,8 @@ func (l *liveness) observe(m *cluster.Map) *schedule.Observation {
 }
 
 // chooseMapSource returns a live node with the newest map above version, preferably in the site of
-// requesterID, or nil.
-func (l *liveness) chooseMapSource(m *cluster.Map, requesterID uint32, version uint64) *clusterpb.Node {
+// requesterID, or nil. If needsSecrets, it is a node that has them.
+func (l *liveness) chooseMapSource(m *cluster.Map, requesterID uint32, version uint64, needsSecrets bool) *clusterpb.Node {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	site, cutoff := m.Nodes[requesterID].GetSite(), time.Now().Add(-2*maxHeartbeatInterval)
@@ -167,6 +167,9 @@ func (l *liveness) chooseMapSource(m *cluster.Map, requesterID uint32, version u
 	for nodeID, record := range l.nodes {
 		node := m.Nodes[nodeID]
 		if record.heartbeat.MapVersion <= version || record.referralCount >= referralsPerHeartbeat || node == nil || record.receivedAt.Before(cutoff) {
+			continue
+		}
+		if node.State == clusterpb.Node_REMOVED || needsSecrets && !cluster.NeedsSecrets(node.Roles) {
 			continue
 		}
 		score := 2 * record.heartbeat.MapVersion

@@ -38,6 +38,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		change := &clusterpb.MapUpdate{
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
+		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
 		if !header.EqualVT(current) {
 			change.Header = header
 		}

@@ -44,6 +44,12 @@ var (
 	ErrForeignCluster = identity.ErrForeignCluster
 	// ErrInvalidRequest reports a request that control rejects whenever it is sent.
 	ErrInvalidRequest = rpc.NewError(502, "invalid control request")
+	// ErrForbidden reports a request that the roles of the caller do not allow.
+	ErrForbidden = rpc.NewError(510, "permission denied")
+	// ErrWithdrawn reports a caller whose node was removed, or whose certificate was withdrawn.
+	ErrWithdrawn = rpc.NewError(511, "certificate withdrawn")
+	// ErrUnsupportedVersion reports a binary that cannot run at the cluster version.
+	ErrUnsupportedVersion = rpc.NewError(512, "unsupported cluster version")
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed = errors.New("control client is closed")
 

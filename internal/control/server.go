@@ -231,6 +231,7 @@ func (a application) NewStateMachine(view *replication.View) (replication.StateM
 		return nil, err
 	}
 	a.server.machine.Store(machine)
+	a.server.config.Client.localMachine.Store(machine)
 	return machine, nil
 }
 

@@ -72,6 +72,9 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if err := checkRegistration(m, nodeID, request); err != nil {
 		return nil, err
 	}
+	if err := l.authorizeHeartbeat(m, rpc.IdentityFromContext(ctx), request); err != nil {
+		return nil, err
+	}
 	l.timeSource.recordHeartbeat(m, nodeID, request)
 	if l.liveness.recordHeartbeat(nodeID, request) {
 		// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
@@ -80,7 +83,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		timing.Notify(l.membershipWake)
 	}
-	response, err := l.offerUpdate(m, nodeID, request.MapVersion)
+	response, err := l.offerUpdate(ctx, m, request.MapVersion)
 	response.ClusterTimeNs = l.timeSource.readNs()
 	busyMaintainers := l.busyMaintainers.Load()
 	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]
@@ -88,15 +91,17 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 }
 
 // offerUpdate returns the update from baseVersion to m or, beyond the budget, a peer to ask for it.
-func (l *leader) offerUpdate(m *cluster.Map, nodeID uint32, baseVersion uint64) (*controlpb.MapResponse, error) {
-	update, err := l.updates.encodeUpdate(m, baseVersion)
+func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion uint64) (*controlpb.MapResponse, error) {
+	nodeID := rpc.PeerFromContext(ctx)
+	hasSecrets := mayReadSecrets(ctx) // on a map at least as new as m, so no removed node gets a later secret
+	update, err := l.updates.encodeUpdate(m, baseVersion, hasSecrets)
 	if update == nil {
 		return &controlpb.MapResponse{}, err
 	}
 	response := &controlpb.MapResponse{Version: m.Version}
 	if l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
 		response.MapUpdate = update
-	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion); source != nil {
+	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion, hasSecrets); source != nil {
 		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
 	}
 	return response, nil
@@ -127,10 +132,13 @@ func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*c
 	if err := l.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	return l.offerUpdate(l.getMap(), rpc.PeerFromContext(ctx), request.BaseVersion)
+	return l.offerUpdate(ctx, l.getMap(), request.BaseVersion)
 }
 
 func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	if err := rpc.Authorize(ctx, getCommandCallers(l.getMap(), command)); err != nil {
+		return nil, err
+	}
 	if command.GetUpdate() != nil { // It can start a quarantine.
 		if _, err := l.timeSource.waitForTime(ctx); err != nil {
 			return nil, err

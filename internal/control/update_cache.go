@@ -6,32 +6,42 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 )
 
-// maxCachedUpdates bounds the number of base versions in an updateCache.
+// maxCachedUpdates bounds the number of updates in an updateCache.
 const maxCachedUpdates = 32
+
+type updateKey struct {
+	baseVersion uint64
+	hasSecrets  bool
+}
 
 // updateCache encodes each map update once, however many nodes ask for it.
 type updateCache struct {
-	mutex         sync.Mutex
-	version       uint64
-	byBaseVersion map[uint64][]byte
+	mutex   sync.Mutex
+	version uint64
+	updates map[updateKey][]byte
 }
 
 // encodeUpdate returns the encoded update from baseVersion to m, or nil if m is not newer.
-func (c *updateCache) encodeUpdate(m *cluster.Map, baseVersion uint64) ([]byte, error) {
+func (c *updateCache) encodeUpdate(m *cluster.Map, baseVersion uint64, hasSecrets bool) ([]byte, error) {
 	if baseVersion >= m.Version {
 		return nil, nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.version != m.Version || len(c.byBaseVersion) >= maxCachedUpdates {
-		c.version, c.byBaseVersion = m.Version, map[uint64][]byte{}
+	if c.version != m.Version || len(c.updates) >= maxCachedUpdates {
+		c.version, c.updates = m.Version, map[updateKey][]byte{}
 	}
-	if encoded, found := c.byBaseVersion[baseVersion]; found {
+	key := updateKey{baseVersion, hasSecrets}
+	if encoded, found := c.updates[key]; found {
 		return encoded, nil
 	}
-	encoded, err := m.BuildUpdate(baseVersion).MarshalVT()
+	update := m.BuildUpdate(baseVersion)
+	if !hasSecrets {
+		cluster.RemoveSecrets(update)
+	}
+	encoded, err := update.MarshalVT()
 	if err == nil {
-		c.byBaseVersion[baseVersion] = encoded
+		c.updates[key] = encoded
 	}
 	return encoded, err
 }

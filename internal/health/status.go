@@ -11,7 +11,7 @@ import (
 func (s *Snapshot) DescribeStatus() adminapi.Status {
 	nodes := s.DescribeNodes()
 	status := adminapi.Status{
-		Time: s.Now.UTC(), Sites: s.describeSites(nodes), Index: s.describeIndex(),
+		Time: s.Now.UTC(), Version: s.describeVersions(), Sites: s.describeSites(nodes), Index: s.describeIndex(),
 		Redundancy: s.describeRedundancy(), Repair: s.describeRepair(), Moves: s.describeMoves(), Scrub: s.describeScrub(),
 		Control: adminapi.ControlStatus{
 			Reachable: s.Status != nil, Leader: s.Nodes[s.Status.GetLeaderNodeId()].GetName(),

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"crypto/subtle"
 	"log/slog"
 	"net/http"
 	"net/netip"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
@@ -30,6 +30,10 @@ func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 // requireAdministrator admits requests whose basic authentication is an administrator's access key.
 func (n *Node) requireAdministrator(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := n.Control.Refusal(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		if n.Control.Map().Version == 0 {
 			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
 			return
@@ -54,7 +58,7 @@ func findRefusalReason(key *clusterpb.AccessKey, secret string) string {
 	switch {
 	case key == nil:
 		return "unknown access key"
-	case subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1:
+	case !cluster.MatchesSecret(key, secret):
 		return "wrong secret key"
 	case key.Revoked:
 		return "revoked access key"

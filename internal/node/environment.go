@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/tcp"
 )
 
@@ -24,6 +25,8 @@ type Environment struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Credentials are nil only on a simulated network.
 	Credentials *pki.Credentials
+	// Versions, if not zero, replaces release.SupportedVersions. Tests set it to simulate another release.
+	Versions release.Range
 	// RootKey is required on nodes with the control role.
 	RootKey config.RootKey
 	// IndexFS holds the node's index directory.

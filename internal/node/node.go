@@ -67,6 +67,8 @@ type Node struct {
 	adminService  *admin.Service
 	traceRecorder trace.Recorder
 
+	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
+
 	isStopping atomic.Bool
 	closers    []func() // run in reverse order
 	closeOnce  sync.Once
@@ -114,6 +116,9 @@ func (n *Node) start() (err error) {
 	if n.self.HasRole(config.RoleIndex) {
 		n.startIndex()
 	}
+	if err := n.checkVersion(); err != nil {
+		return err
+	}
 	n.upgradeLabel()
 	if n.self.HasRole(config.RoleStorage) {
 		n.startStorage()
@@ -153,6 +158,7 @@ func (n *Node) startClients() (err error) {
 	}
 	transportConfig := rpc.Config{
 		NodeID: n.self.ID(), Listener: listener, Resolve: n.Control.ResolveAddress, Dial: n.environment.Dial,
+		Authorize: n.Control.Authorize, Versions: n.environment.Versions,
 		Credentials: n.environment.Credentials, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.faults != nil {
@@ -201,6 +207,8 @@ func (n *Node) buildReport() control.Report {
 	if n.driveService != nil {
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports
+		} else if stored := n.storedDrives.Load(); stored != nil && n.Control.Refusal() != nil {
+			report.Drives = *stored
 		}
 	}
 	for i, writer := range n.writers {
@@ -219,9 +227,12 @@ func (n *Node) buildReport() control.Report {
 // CheckReady returns nil if the node has joined a cluster that can serve, and is not stopping.
 func (n *Node) CheckReady() error {
 	clusterMap := n.Control.Map()
+	refusal := n.Control.Refusal()
 	switch {
 	case n.isStopping.Load():
 		return errors.New("the node is shutting down")
+	case refusal != nil:
+		return refusal
 	case clusterMap.Version == 0:
 		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
 	case !n.Control.IsTimeKnown():

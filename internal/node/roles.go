@@ -112,6 +112,7 @@ func (n *Node) upgradeLabel() {
 }
 
 func (n *Node) startStorage() {
+	n.goroutines.Go(func() { n.storedDrives.Store(new(drive.ReadStoredIDs(n.environment.Drives))) })
 	n.driveService = drive.NewService(drive.Config{
 		OmitsDeviceIDs: n.cluster.Development != nil,
 		Transport:      n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
@@ -150,6 +151,7 @@ func (n *Node) startGateway() error {
 	})
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
+		CheckAuthority: n.Control.Refusal,
 		MaxConnections: int(n.cluster.S3.MaxConnections),
 		Now:            n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// ErrUnknownEncoding reports a field or an enum value that this binary's schema lacks.
+// ErrUnknownEncoding reports a field, an enum value or a format version that this binary lacks.
 var ErrUnknownEncoding = errors.New("unknown to release " + Name)
 
 // CheckEncoding returns nil if encoded is a well-formed message of the type of message, which may be

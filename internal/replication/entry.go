@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tristore/tristore/internal/release"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -51,6 +52,9 @@ func decodeHostCommand(entry *raftpb.Entry) (command *pb.HostCommand, proposalID
 		return nil, 0, fmt.Errorf("entry %d has an unknown format", entry.GetIndex())
 	}
 	command = &pb.HostCommand{}
+	if err := release.CheckEncoding(command, data[entryHeaderLength:]); err != nil {
+		return nil, 0, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+	}
 	return command, getProposalID(data), command.UnmarshalVT(data[entryHeaderLength:])
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/pebblestore"
+	"github.com/tristore/tristore/internal/release"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -64,7 +65,7 @@ func (s *store) loadIdentity() error {
 	case err != nil:
 		return err
 	case identity.FormatVersion == 0 || identity.FormatVersion > storeFormatVersion:
-		return fmt.Errorf("format version %d, expected 1 to %d", identity.FormatVersion, storeFormatVersion)
+		return fmt.Errorf("store format version %d, expected 1 to %d: %w", identity.FormatVersion, storeFormatVersion, release.ErrUnknownEncoding)
 	}
 	s.id = identity.StoreId
 	return s.checkOwnership(key, identity)

@@ -89,7 +89,8 @@ func (t *Transport) authorize(peer Identity, callers Callers) error {
 	return t.config.Authorize(peer, callers)
 }
 
-func (t *Transport) getLocalIdentity() Identity {
+// LocalIdentity returns the local node as its peers see it.
+func (t *Transport) LocalIdentity() Identity {
 	identity := Identity{NodeID: t.config.NodeID, Versions: t.config.Versions}
 	if t.config.Credentials != nil {
 		identity.Certificate = t.config.Credentials.DescribeCertificate()

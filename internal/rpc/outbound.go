@@ -87,7 +87,7 @@ func (c *outboundConnection) run() {
 
 // runLocally joins the connection to an inboundConnection, passing frames by reference.
 func (c *outboundConnection) runLocally() {
-	server := newInboundConnection(c.ctx, c.cancel, c.peer.transport, c.peer.transport.getLocalIdentity())
+	server := newInboundConnection(c.ctx, c.cancel, c.peer.transport, c.peer.transport.LocalIdentity())
 	forward := func(queue *sendQueue, handle func(frame) error) {
 		c.cancel(queue.drain(c.ctx, func(batch []frame) (err error) {
 			for _, received := range batch {

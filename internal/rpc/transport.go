@@ -110,9 +110,6 @@ func New(config Config) *Transport {
 // NodeID returns the ID of the local node.
 func (t *Transport) NodeID() uint32 { return t.config.NodeID }
 
-// Versions returns the protocol versions of the local node.
-func (t *Transport) Versions() release.Range { return t.config.Versions }
-
 // Close fails the outstanding calls, cancels the handlers' contexts and waits for the handlers.
 // It may be called more than once, but not from a handler or a callback.
 func (t *Transport) Close() {

@@ -33,10 +33,11 @@ type handler struct {
 	metrics  *metrics
 	recorder *trace.Recorder
 
-	verifier      sigv4.Verifier
-	corsCache     corsCache
-	xmlBudget     *semaphore.Weighted
-	lastRequestID atomic.Uint64
+	checkAuthority func() error
+	verifier       sigv4.Verifier
+	corsCache      corsCache
+	xmlBudget      *semaphore.Weighted
+	lastRequestID  atomic.Uint64
 }
 
 func newHandler(options Options) *handler {
@@ -52,6 +53,7 @@ func newHandler(options Options) *handler {
 		recorder:  options.Recorder,
 		xmlBudget: semaphore.NewWeighted(xmlBudgetBytes),
 	}
+	h.checkAuthority = options.CheckAuthority
 	if h.now == nil {
 		h.now = time.Now
 	}
@@ -83,6 +85,9 @@ func (h *handler) writeRefusal(writer http.ResponseWriter, refusal *http1.Refusa
 }
 
 func (r *request) execute() error {
+	if r.checkAuthority != nil && r.checkAuthority() != nil {
+		return errSlowDown.withMessage("This gateway is no longer a member of the cluster. Send the request to another one.")
+	}
 	if err := r.route(); err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	Store   *object.Store
 	Source  cluster.Source
 	Buckets cluster.BucketTable
+	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
+	CheckAuthority func() error
 	// Region is reported to clients. The default is us-east-1.
 	Region string
 	// Domains enable virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket.

@@ -63,6 +63,10 @@ type Options struct {
 	RestoreDisks func(member *config.Node, disks Disks) error
 	// IsIndexMounted, if set, reports whether a filesystem is mounted at the index directory of a node.
 	IsIndexMounted func(nodeIndex int) bool
+	// ModifyConfig, if set, edits the cluster file before it is validated.
+	ModifyConfig func(file *config.Cluster)
+	// ModifyEnvironment, if set, edits a node's environment before each start.
+	ModifyEnvironment func(nodeIndex int, environment *node.Environment)
 	// Hook, if set, is called at the fault points of running nodes. It may call Crash. If it blocks,
 	// it must return when ctx ends, which happens when that node stops.
 	Hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -95,6 +99,9 @@ func New(t testing.TB, options Options) *Cluster {
 		Settings: options.Settings, MemoryLimit: config.MinMemoryLimit,
 	}
 	file, err := layout.BuildConfig()
+	if err == nil && options.ModifyConfig != nil {
+		options.ModifyConfig(file)
+	}
 	if err == nil {
 		err = file.Complete("/")
 	}
@@ -273,6 +280,9 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 				c.options.Hook(ctx, index, point)
 			}
 		}
+	}
+	if c.options.ModifyEnvironment != nil {
+		c.options.ModifyEnvironment(index, &environment)
 	}
 	return environment
 }

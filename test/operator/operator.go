@@ -56,7 +56,7 @@ func (o *Operator) Finish() error {
 		o.startNode(0)
 	}
 	for _, target := range slices.Sorted(maps.Keys(o.inactiveTargets)) {
-		if _, err := call(o.NewClient(), adminapi.Activate, adminapi.TargetRequest{Targets: []string{target}}); err != nil {
+		if _, err := call(o.NewClient(), adminapi.Activate, adminapi.ActivateRequest{RestoreCertificate: true, Targets: []string{target}}); err != nil {
 			return fmt.Errorf("activate %s: %w", target, err)
 		}
 		delete(o.inactiveTargets, target)

@@ -50,7 +50,7 @@ var (
 	CheckRemove    = Endpoint[TargetRequest, Verdict]{http.MethodPost, "safe-to-remove", notAudited}
 	SetMaintenance = Endpoint[MaintenanceRequest, Change]{http.MethodPost, "maintenance", audited}
 	Drain          = Endpoint[DrainRequest, DrainResponse]{http.MethodPost, "drain", audited}
-	Activate       = Endpoint[TargetRequest, Change]{http.MethodPost, "activate", audited}
+	Activate       = Endpoint[ActivateRequest, Change]{http.MethodPost, "activate", audited}
 	Remove         = Endpoint[RemoveRequest, Change]{http.MethodPost, "remove", audited}
 	DeclareLost    = Endpoint[SiteLostRequest, Change]{http.MethodPost, "site-lost", audited}
 

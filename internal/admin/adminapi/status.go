@@ -22,6 +22,7 @@ type Status struct {
 	// Converged means healthy, with no abandoned or two-site extent, no fence and no move.
 	Converged  bool          `json:"converged"`
 	Findings   []Finding     `json:"findings"`
+	Version    VersionStatus `json:"version"`
 	Sites      []SiteStatus  `json:"sites"`
 	Control    ControlStatus `json:"control"`
 	Index      IndexStatus   `json:"index"`
@@ -30,6 +31,15 @@ type Status struct {
 	Repair     Progress      `json:"repair"`
 	Moves      Progress      `json:"moves"`
 	Scrub      ScrubStatus   `json:"scrub"`
+}
+
+// VersionStatus is the progress of an upgrade.
+type VersionStatus struct {
+	ClusterVersion uint32 `json:"cluster_version"`
+	// Held is the setting hold_cluster_version.
+	Held bool `json:"held"`
+	// NodeCounts counts the nodes that are not removed by their last reported release, or "unknown".
+	NodeCounts map[string]int `json:"node_counts"`
 }
 
 // Finding is one problem. Its ID is stable across versions.

@@ -16,6 +16,9 @@ type Node struct {
 	Rack    string   `json:"rack"`
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
+	// Release and NewestVersion describe the binary that the node last reported, if any.
+	Release       string `json:"release,omitempty"`
+	NewestVersion uint32 `json:"newest_version,omitempty"`
 	// State is "active", "draining" or "removed".
 	State string `json:"state"`
 	Up    bool   `json:"up"`
@@ -77,6 +80,13 @@ type DrainResponse struct {
 	Bytes      uint64   `json:"bytes"`
 	VoterCount int      `json:"voter_count"`
 	Obstacles  []string `json:"obstacles"`
+}
+
+// ActivateRequest cancels a drain or a removal. A removed node then needs a new certificate.
+type ActivateRequest struct {
+	Targets []string `json:"targets"`
+	// RestoreCertificate instead accepts again the certificate that each node had at its removal.
+	RestoreCertificate bool `json:"restore_certificate,omitempty"`
 }
 
 // RemoveRequest gives up targets that are drained or offline. Their slots are rebuilt at once.

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
@@ -12,7 +14,7 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 	for nodeID, observed := range o.Nodes {
 		current := o.Map.Nodes[nodeID]
 		next := current
-		if configured := observed.Heartbeat.GetNode(); configured != nil {
+		if configured := observed.Heartbeat.GetNode(); configured != nil && current.GetState() != clusterpb.Node_REMOVED {
 			next = MergeConfiguration(current, configured)
 		}
 		if mountPoint := observed.Heartbeat.GetIndexMountPoint(); next != nil && mountPoint != "" && mountPoint != next.IndexMountPoint {
@@ -44,5 +46,19 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
+	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
+	if replacedID := current.GetCertificateId(); replacedID != 0 && replacedID != merged.CertificateId {
+		cluster.WithdrawCertificate(merged, replacedID)
+	}
 	return merged
+}
+
+// PlanClusterVersion returns the header's cluster version after a change of changedNodes: the newest that
+// all nodes support both before and after it, unless the operator holds the current one.
+func PlanClusterVersion(m *cluster.Map, changedNodes []*clusterpb.Node) uint32 {
+	common := m.FindCommonVersion(changedNodes)
+	if m.Supports(common) || m.Settings().HoldClusterVersion {
+		return m.Header.ClusterVersion
+	}
+	return uint32(common)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -126,11 +127,20 @@ func (m *Machine) Snapshot() (*cluster.Map, map[uint32]*clusterpb.GroupSummary) 
 
 // Apply implements replication.StateMachine. The result is a *controlpb.Result.
 func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
-	command := &controlpb.Command{}
-	if err := command.UnmarshalVT(encoded); err != nil {
+	command, err := DecodeCommand(encoded)
+	if err != nil {
 		return nil, fmt.Errorf("decode the control command at index %d: %w", batch.Index(), err)
 	}
 	return m.Execute(batch, command)
+}
+
+// DecodeCommand refuses a command with an operation, a field or an enum value that this release lacks.
+func DecodeCommand(encoded []byte) (*controlpb.Command, error) {
+	command := &controlpb.Command{}
+	if err := release.CheckEncoding(command, encoded); err != nil {
+		return nil, err
+	}
+	return command, command.UnmarshalVT(encoded)
 }
 
 // Flush implements replication.StateMachine.
@@ -171,7 +181,7 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 	case *controlpb.Command_Hints:
 		result, err = &controlpb.Result{}, m.applyHints(writer, operation.Hints)
 	default:
-		result = reject(controlpb.Result_INVALID, "the command has no known operation")
+		result = reject(controlpb.Result_INVALID, "the command has no operation")
 	}
 	if err != nil {
 		return nil, err

@@ -17,18 +17,26 @@ type commandOutcome struct {
 }
 
 func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch) (*indexpb.Response, error) {
+	if authorizeMutations(ctx, request.Mutations) != nil {
+		response := newResponse(len(request.Mutations))
+		for _, result := range response.Results {
+			result.Status = indexpb.Status_INVALID
+		}
+		return response, nil
+	}
 	if leaderID := request.RelayToNodeId; leaderID != 0 {
 		request.RelayToNodeId = 0
 		return relay(ctx, s, indexpb.MutateMethod, leaderID, request, request.Mutations), nil
 	}
 	response := newResponse(len(request.Mutations))
 	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Mutations)
-	if len(request.Mutations) == 1 && len(shares) == 1 && request.Mutations[0].Kind >= indexpb.Mutation_SPLIT {
+	if len(request.Mutations) == 1 && len(shares) == 1 && isRangeChange(request.Mutations[0]) {
 		s.executeRangeChange(ctx, shares[0].descriptor, request.Mutations[0], response.Results[0])
 		addRoutes(s, request.Mutations, response)
 		return response, nil
 	}
 
+	shares = dropUnknownMutations(request.Mutations, shares, response)
 	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
 		s.countRequest(ctx, shares)
 	}

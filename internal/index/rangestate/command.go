@@ -63,5 +63,8 @@ func (c *command) decodeNext(mutation *indexpb.Mutation) error {
 		row = nil
 	}
 	*mutation = indexpb.Mutation{Key: mutation.Key[:0], Row: row}
-	return mutation.UnmarshalVT(encoded)
+	if err := mutation.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	return checkEncodedMutation(mutation, encoded)
 }
