@@ -24,7 +24,7 @@ func (r *replica) tickFollower() bool {
 		return true
 	}
 	r.campaignTicks--
-	if r.campaignTicks <= 0 {
+	if r.campaignTicks <= 0 && !r.deferCampaign() {
 		r.campaign()
 	}
 	return true

@@ -281,5 +281,5 @@ func (h *Host) tickEvidence() {
 	h.evaluateEvidence()
 	h.recordConfirmations()
 	h.recordAbsentPeers()
-	h.submitEvidence()
+	h.syncEvidence()
 }

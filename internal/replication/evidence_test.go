@@ -2,13 +2,16 @@ package replication_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/replication"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // evidenceDelay suffices for stores to record an absent peer, and for witnesses to sync a later counter.
@@ -104,7 +107,9 @@ func TestRestoredVotersWaitForIntactOnes(t *testing.T) {
 
 func TestPeerThatCannotHearStoreIsNoWitness(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		c.Network.PartitionOneWay(listNodesOfSites(0, 1), listSiteNodes(2))
+		for _, nodeID := range listSiteNodes(2) {
+			envelopeMethod.Unregister(c.Transport(nodeID))
+		}
 		time.Sleep(3 * evidenceDelay)
 		copies := c.copyDisks(listSiteNodes(0)...)
 		c.put("key", "committed")
@@ -130,17 +135,27 @@ func TestRollbackIsRememberedWithoutItsWitness(t *testing.T) {
 	})
 }
 
-// The same copies are restored twice, so only the witnesses can remember the rollback.
-func TestWitnessKeepsCounterThatContradictsStore(t *testing.T) {
+// The restored store may crash before it has recorded the rollback.
+func TestWitnessKeepsCounterUntilItIsReleased(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		backups := []diskCopies{c.copyDisks(listSiteNodes(0)...), c.copyDisks(listSiteNodes(0)...)}
-		time.Sleep(evidenceDelay)
-		c.Crash(listSiteNodes(2)...)
-		c.put("key", "committed")
-		for _, copies := range backups {
-			c.crashAndRestore(copies)
-			c.Start(listNodesOfSites(0, 2)...)
-			c.requireNoLeader()
+		peers := newScriptedPeers(c)
+		var witnessed atomic.Pointer[pb.Evidence]
+		envelopeMethod.Unregister(peers.transports[1])
+		envelopeMethod.HandleInline(peers.transports[1], func(envelope *pb.Envelope, _ rpc.ServerCall[*rpc.Empty]) {
+			if envelope.Liveness != nil {
+				witnessed.Store(envelope.Liveness.Evidence)
+			}
+		})
+		time.Sleep(500 * time.Millisecond)
+		sender := &pb.Sender{ProtocolVersion: 1, ClusterId: peers.descriptor.ClusterId, StoreId: peers.descriptor.FindReplica(1).StoreId, Incarnation: 1}
+		for _, isReleased := range []bool{false, true} {
+			envelope := &pb.Envelope{Sender: sender, Liveness: &pb.Liveness{Evidence: &pb.Evidence{
+				Counter:              &pb.SyncCounter{StoreId: sender.StoreId, RunNumber: 2, Incarnation: sender.Incarnation, SyncCount: 1000},
+				RecipientIncarnation: witnessed.Load().Counter.Incarnation, ReleasesCounter: isReleased,
+			}}}
+			requireNoError(t, envelopeMethod.Send(peers.transports[1], subjectNodeID, rpc.LaneRaft, envelope, rpc.Payload{}))
+			time.Sleep(500 * time.Millisecond)
+			requireEqual(t, "the counter is replaced", witnessed.Load().WitnessedCounter.Incarnation == sender.Incarnation, isReleased)
 		}
 	})
 }
@@ -229,4 +244,31 @@ func TestReturnedAndNewVotersBecomeWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The power fails within the lag of the witnesses, so the intact voters can prove the restored ones.
+func TestLongestLogWinsAfterRestoreOfRecentCopies(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(3, 4, 5, 6)
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(1, 2)
+		c.put("key", "committed")
+		c.crashAndRestore(copies)
+		c.Start(c.ListNodeIDs()...)
+		c.requireValue("key", "committed")
+		c.requireConvergence(rootGroupID)
+	})
+}
+
+func TestWitnessedCountersAreSyncedWithLog(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(1)
+		c.putMany("key", 3, 1)
+		c.crashAndRestore(copies)
+		c.Start(1, 2, 3)
+		time.Sleep(time.Second)
+		_, err := c.Host(1).AttestStore()
+		requireErrorIs(t, err, replication.ErrRolledBack)
+	})
 }

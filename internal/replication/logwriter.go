@@ -64,7 +64,7 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 	for i := range writes {
 		if evidence := writes[i].evidence; evidence != nil {
 			evidence.addRows(batch)
-			needsEvidenceSync = needsEvidenceSync || evidence.needsSync
+			needsEvidenceSync = needsEvidenceSync || evidence.state != nil
 			continue
 		}
 		write, groupID := &writes[i], writes[i].replica.groupID

@@ -139,6 +139,7 @@ func (h *Host) processReplicas() {
 // flushOutput sends before it writes, so that the leader's sync overlaps the round trip.
 func (h *Host) flushOutput() {
 	h.sendEnvelopes()
+	h.attachEvidence()
 	if len(h.logWrites) > 0 {
 		h.pendingLogWriteCount += len(h.logWrites)
 		h.logQueue.push(h.logWrites...)

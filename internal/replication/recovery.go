@@ -24,7 +24,11 @@ func (r *replica) pollMember(member *pb.Replica) {
 }
 
 func (r *replica) handleTermRequest(request *pb.Message) {
-	r.send(request.FromReplicaId, r.election.HandleTermRequest(request, r.getLocalState()))
+	response := r.election.HandleTermRequest(request, r.getLocalState())
+	last := r.log.lastPosition()
+	response.Index = last.index
+	response.LogTerm = last.term
+	r.send(request.FromReplicaId, response)
 	member := r.descriptor.FindReplica(request.FromReplicaId)
 	if member != nil && r.election.NeedsTermResponse(member.ReplicaId, request.ProofLevel) {
 		r.pollMember(member)
@@ -32,6 +36,7 @@ func (r *replica) handleTermRequest(request *pb.Message) {
 }
 
 func (r *replica) handleTermResponse(response *pb.Message) {
+	r.recordLongerLog(response)
 	isCurrent := r.election.HandleTermResponse(response)
 	if isCurrent {
 		r.learnDescriptor(response.GroupDescriptor)

@@ -64,6 +64,7 @@ type replica struct {
 
 	// campaignTicks counts down to the next campaign while there is no leader.
 	campaignTicks int
+	longerLog     longerLog
 	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
 	suspicionTicks int
 	// nextRetryTick is when to repeat a term, confirmation or snapshot request.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// evidenceIntervalTicks separate the writes of witnessed counters, and the syncs of an idle store.
+	// evidenceIntervalTicks separate the writes to the data drives, and the syncs of an idle store.
 	evidenceIntervalTicks = 10
 	// witnessTimeoutTicks without an advance of its witnessed counter make a live peer absent: it does
 	// not hear this store.
@@ -45,19 +45,21 @@ type peerEvidence struct {
 	isCurrent              bool
 	hasServedAfterRollback bool
 	witnessedSyncCount     uint64
-	// witnessedTick is when witnessedSyncCount changed, or the peer became live.
+	// witnessedTick is when witnessedSyncCount changed, or when the peer became live.
 	witnessedTick uint64
 }
 
 // evidenceWrite is the part of a logWrite that holds evidence.
 type evidenceWrite struct {
+	// state is written, and synced, unless it is nil.
 	state        *pb.EvidenceState
 	peerCounters map[uint64]*pb.SyncCounter
-	needsSync    bool
 }
 
 func (w *evidenceWrite) addRows(batch *Batch) {
-	batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
+	if w.state != nil {
+		batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
+	}
 	for storeID, counter := range w.peerCounters {
 		batch.setMessage(makeEvidenceKey(kindPeerCounter, storeID), counter)
 	}
@@ -157,21 +159,29 @@ func (r *replica) hasWitnessedQuorum() bool {
 	})
 }
 
-// submitEvidence queues the evidence for the log writer. On a busy store, the next log sync makes it durable.
-func (h *Host) submitEvidence() {
-	e := &h.evidence
+// syncEvidence makes a changed state durable, and advances the counter of an idle store.
+func (h *Host) syncEvidence() {
 	isDue := h.tickCount%evidenceIntervalTicks == 0
-	if !isDue && !e.needsSync {
-		return
+	isIdle := h.tickCount-h.lastSyncTick >= evidenceIntervalTicks && h.pendingLogWriteCount == 0
+	if h.evidence.needsSync || (isDue && isIdle) {
+		h.evidence.needsSync = false
+		h.submitEvidence(h.evidence.state.CloneVT())
 	}
-	isIdle := h.tickCount > h.lastSyncTick+1 && h.pendingLogWriteCount == 0
-	write := &evidenceWrite{state: e.state.CloneVT(), peerCounters: e.unwrittenCounters, needsSync: e.needsSync || isIdle}
-	h.logWrites = append(h.logWrites, logWrite{evidence: write})
-	e.unwrittenCounters = map[uint64]*pb.SyncCounter{}
-	e.needsSync = false
 	if isDue {
 		h.startDriveWrite()
 	}
+}
+
+// attachEvidence adds the witnessed counters to a queued log sync.
+func (h *Host) attachEvidence() {
+	if len(h.evidence.unwrittenCounters) > 0 && slices.ContainsFunc(h.logWrites, logWrite.needsSync) {
+		h.submitEvidence(nil)
+	}
+}
+
+func (h *Host) submitEvidence(state *pb.EvidenceState) {
+	h.logWrites = append(h.logWrites, logWrite{evidence: &evidenceWrite{state: state, peerCounters: h.evidence.unwrittenCounters}})
+	h.evidence.unwrittenCounters = map[uint64]*pb.SyncCounter{}
 }
 
 // checkDriveCounters runs on its own goroutine, because a drive may hang.

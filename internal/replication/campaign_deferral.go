@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"cmp"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// longerLog is the most advanced log that a term response has reported, if it is ahead of the replica's.
+//
+// Witnesses lag, so they can prove stores that were restored from copies taken just before a power loss.
+// Those could elect a leader without a live voter that has the later entries. An unconfirmed replica
+// therefore leaves that voter time to campaign first. This is a preference; no safety rule depends on it.
+type longerLog struct {
+	nodeID uint32
+	last   logPosition
+	// remainingTicks counts down the deferral, because the voter may be unable to win.
+	remainingTicks int
+}
+
+func (l *raftLog) lastPosition() logPosition {
+	return logPosition{l.lastIndex(), l.findTerm(l.lastIndex())}
+}
+
+func (p logPosition) isAheadOf(other logPosition) bool {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index)) > 0
+}
+
+func (r *replica) recordLongerLog(response *pb.Message) {
+	last := logPosition{response.Index, response.LogTerm}
+	if last.isAheadOf(r.log.lastPosition()) && !r.longerLog.last.isAheadOf(last) {
+		r.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
+	}
+}
+
+// deferCampaign reports whether a campaign that is due waits for another tick.
+func (r *replica) deferCampaign() bool {
+	longer := &r.longerLog
+	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.isPeerSilent(longer.nodeID) || !longer.last.isAheadOf(r.log.lastPosition()) {
+		return false
+	}
+	longer.remainingTicks--
+	return true
+}
