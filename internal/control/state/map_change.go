@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // MaxBucketCount limits the undeleted buckets, because every node caches all of them.
@@ -35,6 +36,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("bucket", current.Buckets, change.Buckets),
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
 		checkHeader(current.Header, change.Header, current.Version),
+		checkClusterVersion(current, change),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),
 		checkBucketBytes(current, change.Buckets),
@@ -79,6 +81,18 @@ func checkHeader(current, next *clusterpb.Header, mapVersion uint64) *controlpb.
 		return reject(controlpb.Result_INVALID, "the header changes the cluster ID, lacks settings, or reverts the epoch or the index bootstrap")
 	case next.TombstoneFloor < current.TombstoneFloor || next.TombstoneFloor > mapVersion:
 		return reject(controlpb.Result_INVALID, "the tombstone floor is %d, expected %d to %d", next.TombstoneFloor, current.TombstoneFloor, mapVersion)
+	}
+	return nil
+}
+
+func checkClusterVersion(current *cluster.Map, change *clusterpb.MapUpdate) *controlpb.Result {
+	if change.Header == nil || change.Header.ClusterVersion == current.Header.ClusterVersion {
+		return nil
+	}
+	next := release.Version(change.Header.ClusterVersion)
+	allowed := release.Range{Oldest: current.ClusterVersion(), Newest: current.FindCommonVersion(change.Nodes)}
+	if !allowed.Contains(next) {
+		return reject(controlpb.Result_INVALID, "the cluster version is %d, expected %v", next, allowed)
 	}
 	return nil
 }

@@ -30,3 +30,22 @@ func TestReplicaStopsAtAnUnknownCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterVersionOnlyRisesToWhatEveryNodeSupports(t *testing.T) {
+	const next = uint32(release.Baseline + 1)
+	s := newSmallStore(t)
+	buildVersionChange := func(version uint32, nodes ...*clusterpb.Node) *controlpb.Command {
+		header := s.workingMap.Header.CloneVT()
+		header.ClusterVersion = version
+		return buildMapChange(&clusterpb.MapUpdate{Header: header, Nodes: nodes})
+	}
+	for _, current := range s.workingMap.Nodes {
+		s.expectCode(controlpb.Result_INVALID, buildVersionChange(next))
+		node := current.CloneVT()
+		node.Binary = &clusterpb.Binary{NewestVersion: next}
+		s.expectCode(controlpb.Result_OK, buildMapChange(&clusterpb.MapUpdate{Nodes: []*clusterpb.Node{node}}))
+	}
+	s.expectCode(controlpb.Result_INVALID, buildVersionChange(next, &clusterpb.Node{Id: 1 << 20}))
+	s.expectCode(controlpb.Result_OK, buildVersionChange(next))
+	s.expectCode(controlpb.Result_INVALID, buildVersionChange(next-1))
+}
