@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -24,6 +25,7 @@ type entry struct {
 	path        string
 	isDirectory bool
 	contents    []byte
+	modifiedAt  time.Time // only in an archive of real processes
 }
 
 func encodeArchive(t *testing.T, entries []entry) []byte {
@@ -56,7 +58,7 @@ func decodeArchive(t *testing.T, archive []byte) (entries []entry) {
 		requireNoError(t, err)
 		contents, err := io.ReadAll(reader)
 		requireNoError(t, err)
-		entries = append(entries, entry{"/" + header.Name, header.Typeflag == tar.TypeDir, contents})
+		entries = append(entries, entry{"/" + header.Name, header.Typeflag == tar.TypeDir, contents, header.ModTime})
 	}
 }
 

@@ -51,7 +51,8 @@ func checkArchive(t *testing.T, archive []byte) {
 	entries, options := decodeArchive(t, archive), newClusterOptions()
 	options.RestoreDisks = func(member *config.Node, disks testcluster.Disks) error { return importDisks(entries, member, disks) }
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Hour) // Every bubble starts at the same time, and the files must be in the past.
+		// Every bubble starts at the same time, and the files must be in the past.
+		time.Sleep(max(time.Until(entries[0].modifiedAt), 0) + time.Hour)
 		cluster := testcluster.New(t, options)
 		objects := append(slices.Clone(sealedObjects), twoSiteObject)
 		checkListing(t, cluster, objects)
