@@ -113,6 +113,28 @@ func TestEntryNotKnownToBeCommittedIsKeptAfterRestore(t *testing.T) {
 	})
 }
 
+// The rollback is found before the stores serve, so the suffix of the deposed leader is not committed.
+func TestUncommittedEntryIsOverwrittenAfterWitnessedRestore(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		copies := c.copyDisks(listSiteNodes(1)...)
+		time.Sleep(evidenceDelay)
+		c.Network.Isolate(1)
+		_, err := proposeCommand(t.Context(), c.Host(1), rootGroupID, "key=uncommitted")
+		requireErrorIs(t, err, replication.ErrOutcomeUnknown)
+		c.Crash(1)
+		c.Network.ResetConnections(1)
+		c.Network.Heal()
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		c.Start(listSiteNodes(1)...)
+		c.requireConvergence(rootGroupID)
+		c.Start(1)
+		c.requireConvergence(rootGroupID)
+		c.requireValue("key", "")
+	})
+}
+
 // The intact site has the higher term and wins an election, so replicas of the majority are contradicted.
 func TestOperatorReleasesContradictedMajority(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {

@@ -62,7 +62,7 @@ const (
 	counterUnknown counterComparison = iota
 	counterAgrees
 	counterContradicts
-	// counterContradictsAfterService means that the store has served since the rollback.
+	// counterContradictsAfterService means that the store has served without knowing of the rollback.
 	counterContradictsAfterService
 )
 
@@ -141,22 +141,32 @@ func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) cou
 		return counterAgrees
 	}
 	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
+	// This run, at the latest, started from the restored copy.
+	restoredRunNumber := min(witnessed.RunNumber, e.runNumber)
+	if isKnownRun {
+		restoredRunNumber++
+	}
+	return h.recordRollback(restoredRunNumber, cause)
+}
+
+func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComparison {
+	e := &h.evidence
+	h.recordConfirmations()
+	hasServed := e.state.LastServingRunNumber >= restoredRunNumber
+	if hasServed && e.state.MaskedRollbackRunNumber >= restoredRunNumber {
+		return counterContradicts // a late witness of a known rollback
+	}
 	if !e.state.IsRolledBack {
 		h.config.Logger.Error("store is older than a witness remembers it", "error", cause)
 	}
-	h.recordConfirmations()
 	e.isProved.Store(false)
 	e.isFullyConfirmed = false
 	e.state.IsRolledBack = true
 	e.needsSync = true
-
-	runAfterRollback := min(witnessed.RunNumber, e.runNumber)
-	if isKnownRun {
-		runAfterRollback++
-	}
-	if e.state.LastServingRunNumber >= runAfterRollback {
+	if hasServed {
 		return counterContradictsAfterService
 	}
+	e.state.MaskedRollbackRunNumber = e.runNumber
 	e.pendingFailure = cause
 	return counterContradicts
 }
@@ -264,6 +274,7 @@ func (h *Host) attestEvidence() error {
 func (h *Host) AcceptDataLoss() error {
 	_, err := callOnLoop(h, func() (struct{}, error) {
 		h.evidence.state.IsRolledBack = false
+		h.evidence.state.MaskedRollbackRunNumber = 0
 		h.evidence.pendingFailure = nil
 		h.evidence.needsSync = true
 		for _, r := range h.directory.ordered {

@@ -101,8 +101,10 @@ type EvidenceState struct {
 	IsRolledBack bool `protobuf:"varint,2,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The last run in which a replica was confirmed.
 	LastServingRunNumber uint64 `protobuf:"varint,3,opt,name=last_serving_run_number,json=lastServingRunNumber,proto3" json:"last_serving_run_number,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last run that found a rollback before the store served. Such a rollback has lost no commit.
+	MaskedRollbackRunNumber uint64 `protobuf:"varint,4,opt,name=masked_rollback_run_number,json=maskedRollbackRunNumber,proto3" json:"masked_rollback_run_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *EvidenceState) Reset() {
@@ -152,6 +154,13 @@ func (x *EvidenceState) GetIsRolledBack() bool {
 func (x *EvidenceState) GetLastServingRunNumber() uint64 {
 	if x != nil {
 		return x.LastServingRunNumber
+	}
+	return 0
+}
+
+func (x *EvidenceState) GetMaskedRollbackRunNumber() uint64 {
+	if x != nil {
+		return x.MaskedRollbackRunNumber
 	}
 	return 0
 }
@@ -258,11 +267,12 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"run_number\x18\x02 \x01(\x04R\trunNumber\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\x94\x01\n" +
+	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\xd1\x01\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
-	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\"\xd1\x02\n" +
+	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\x12;\n" +
+	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\xd1\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x123\n" +

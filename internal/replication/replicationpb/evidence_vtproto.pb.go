@@ -47,6 +47,7 @@ func (m *EvidenceState) CloneVT() *EvidenceState {
 	r := new(EvidenceState)
 	r.IsRolledBack = m.IsRolledBack
 	r.LastServingRunNumber = m.LastServingRunNumber
+	r.MaskedRollbackRunNumber = m.MaskedRollbackRunNumber
 	if rhs := m.AbsentNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -132,6 +133,9 @@ func (this *EvidenceState) EqualVT(that *EvidenceState) bool {
 		return false
 	}
 	if this.LastServingRunNumber != that.LastServingRunNumber {
+		return false
+	}
+	if this.MaskedRollbackRunNumber != that.MaskedRollbackRunNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -262,6 +266,11 @@ func (m *EvidenceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaskedRollbackRunNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaskedRollbackRunNumber))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LastServingRunNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastServingRunNumber))
@@ -430,6 +439,9 @@ func (m *EvidenceState) SizeVT() (n int) {
 	}
 	if m.LastServingRunNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastServingRunNumber))
+	}
+	if m.MaskedRollbackRunNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaskedRollbackRunNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -714,6 +726,25 @@ func (m *EvidenceState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastServingRunNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaskedRollbackRunNumber", wireType)
+			}
+			m.MaskedRollbackRunNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaskedRollbackRunNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
