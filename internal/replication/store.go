@@ -71,8 +71,8 @@ func (s *store) loadIdentity() error {
 	return s.checkOwnership(key, identity)
 }
 
-// writeIdentity requires an empty database. If the marker of the MANIFEST is lost, Pebble creates a
-// new database and replays the old WAL into it.
+// writeIdentity requires an empty database. One from before 0.3.0 has no ledger, and can have lost the
+// table with its identity.
 func (s *store) writeIdentity(key []byte, identity *pb.StoreIdentity) error {
 	err := scanSpan(s.newIterator, Span{Start: []byte{pebblestore.MinKeyByte}}, func(rowKey, _ []byte) error {
 		return fmt.Errorf("%w: it has key %x but no identity", ErrCorrupt, rowKey)
