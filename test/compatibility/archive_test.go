@@ -58,7 +58,7 @@ func decodeArchive(t *testing.T, archive []byte) (entries []entry) {
 		requireNoError(t, err)
 		contents, err := io.ReadAll(reader)
 		requireNoError(t, err)
-		entries = append(entries, entry{"/" + header.Name, header.Typeflag == tar.TypeDir, contents, header.ModTime})
+		entries = append(entries, entry{path.Join("/", header.Name), header.Typeflag == tar.TypeDir, contents, header.ModTime})
 	}
 }
 
