@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/health"
-	"github.com/tristore/tristore/internal/pki"
 )
 
 // maxMaintenance bounds the time for which repair can be deferred by one request.
@@ -84,7 +82,7 @@ func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest
 		for _, node := range resolved.Nodes {
 			node.State = clusterpb.Node_ACTIVE
 			if request.RestoreCertificate {
-				cluster.RestoreCertificate(node, getLastCertificateID(node))
+				cluster.RestoreCertificate(node, cluster.GetLastCertificateID(node))
 			}
 		}
 		for _, entity := range resolved.Drives {
@@ -97,11 +95,6 @@ func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest
 		}
 		return nil
 	})
-}
-
-// getLastCertificateID assumes that a node that has reported no certificate has one of an earlier release.
-func getLastCertificateID(node *clusterpb.Node) uint64 {
-	return cmp.Or(node.CertificateId, pki.RolelessCertificateID)
 }
 
 func (s *Service) remove(ctx context.Context, request adminapi.RemoveRequest) (adminapi.Change, error) {
@@ -139,7 +132,7 @@ func markRemoved(current *health.Snapshot, removed health.Targets, acceptDataLos
 	}
 	for _, node := range removed.Nodes {
 		node.State = clusterpb.Node_REMOVED
-		cluster.WithdrawCertificate(node, getLastCertificateID(node))
+		cluster.WithdrawCertificate(node, cluster.GetLastCertificateID(node))
 		node.MaintenanceUntilMs = 0
 	}
 	for _, entity := range removed.Drives {

@@ -169,32 +169,24 @@ func TestOnlyGatewaysAndControlNodesReceiveSecrets(t *testing.T) {
 
 func TestRolesComeFromTheCertificate(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		member := &f.Config.Nodes[storageOnly]
-		f.Shutdown(storageOnly)
-		member.Roles = append(member.Roles, config.RoleGateway)
-		member.S3Address = "127.0.0.1:15000"
-		expectRefusal := func(certificate string) {
-			f.restartNode(storageOnly)
-			f.expectError("a heartbeat with "+certificate, f.Node(storageOnly).Control.HeartbeatError(), control.ErrForbidden)
-			_, err := f.Node(storageOnly).Control.RefreshMap(f.ctx)
-			f.expectError("a map refresh with "+certificate, err, control.ErrForbidden)
+		for _, nodeIndex := range []int{storageOnly, indexOnly} {
+			member := &f.Config.Nodes[nodeIndex]
+			f.Shutdown(nodeIndex)
+			member.Roles = append(member.Roles, config.RoleGateway)
+			member.S3Address = fmt.Sprint("127.0.0.1:", 15000+nodeIndex)
+			f.restartNode(nodeIndex)
+			f.expectError("a heartbeat of "+member.Name, f.Node(nodeIndex).Control.HeartbeatError(), control.ErrForbidden)
+			_, err := f.Node(nodeIndex).Control.RefreshMap(f.ctx)
+			f.expectError("a map refresh of "+member.Name, err, control.ErrForbidden)
 			if f.Node(0).Control.Map().Nodes[member.ID()].Roles.Gateway {
-				f.t.Fatalf("the node registered the gateway role with %s", certificate)
+				f.t.Fatalf("node %s registered the gateway role with its old certificate", member.Name)
 			}
-		}
-		expectRefusal("a storage certificate")
 
-		f.deleteCertificate(storageOnly)
-		authority, err := pki.OpenAuthority(f.Config.SecurityDirectory)
-		f.requireNoError(err)
-		_, err = authority.IssueCertificate(member.Name, member.ID(), nil)
-		f.requireNoError(err)
-		expectRefusal("a certificate of an earlier release")
-
-		f.deleteCertificate(storageOnly)
-		f.restartNode(storageOnly)
-		if response := f.NewS3Client(storageOnly).Put("photo", 1, 100); response.Outcome != history.OK {
-			f.t.Errorf("PUT with a certificate for both roles returned %+v", response)
+			f.deleteCertificate(nodeIndex)
+			f.restartNode(nodeIndex)
+			if response := f.NewS3Client(nodeIndex).Put("photo", 1, 100); response.Outcome != history.OK {
+				f.t.Errorf("PUT through %s with a certificate for both roles returned %+v", member.Name, response)
+			}
 		}
 	})
 }
@@ -207,5 +199,14 @@ func TestNewCertificateWithdrawsThePreviousOne(t *testing.T) {
 		restoreOldCertificate()
 		f.restartNode(gatewayOnly)
 		f.expectError("readiness with the previous certificate", f.Node(gatewayOnly).CheckReady(), control.ErrWithdrawn)
+
+		member := &f.Config.Nodes[storageOnly]
+		f.deleteCertificate(storageOnly)
+		authority, err := pki.OpenAuthority(f.Config.SecurityDirectory)
+		f.requireNoError(err)
+		_, err = authority.IssueCertificate(member.Name, member.ID(), nil)
+		f.requireNoError(err)
+		f.restartNode(storageOnly)
+		f.expectError("readiness with an earlier release's certificate that control never saw", f.Node(storageOnly).CheckReady(), control.ErrWithdrawn)
 	})
 }

@@ -24,7 +24,7 @@ import (
 // The nodes with one role. The twelve before them have all roles.
 const (
 	gatewayOnly = 12 + iota
-	indexOnly
+	indexOnly   // Its certificate names no role, like those of release 0.2.0.
 	storageOnly
 )
 
@@ -61,6 +61,11 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 				restrictToRole(&file.Nodes[gatewayOnly], config.RoleGateway)
 				restrictToRole(&file.Nodes[indexOnly], config.RoleIndex)
 				restrictToRole(&file.Nodes[storageOnly], config.RoleStorage)
+				authority, err := pki.OpenAuthority(securityDirectory)
+				f.requireNoError(err)
+				upgraded := &file.Nodes[indexOnly]
+				_, err = authority.IssueCertificate(upgraded.Name, upgraded.ID(), nil, upgraded.AdminHost())
+				f.requireNoError(err)
 			},
 			ModifyEnvironment: func(nodeIndex int, environment *node.Environment) {
 				_, err := clusterFile.InitializeSecurity()
@@ -81,7 +86,7 @@ func restrictToRole(member *config.Node, role config.Role) {
 	if role != config.RoleGateway {
 		member.S3Address = ""
 	}
-	if role != config.RoleIndex {
+	if role != config.RoleIndex && role != config.RoleControl {
 		member.IndexDirectory = ""
 	}
 	if role != config.RoleStorage {

@@ -47,7 +47,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
 	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
-	if replacedID := current.GetCertificateId(); replacedID != 0 && replacedID != merged.CertificateId {
+	if replacedID := cluster.GetLastCertificateID(current); merged.CertificateId != 0 && replacedID != merged.CertificateId {
 		cluster.WithdrawCertificate(merged, replacedID)
 	}
 	return merged
