@@ -101,6 +101,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	}
 	batch := newBatch(h.store.database, task.descriptor)
 	batch.filters = &h.store.filters
+	batch.skips = h.skips
 	defer batch.closeIterator()
 	for i, entry := range task.entries {
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil

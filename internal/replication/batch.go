@@ -2,7 +2,6 @@ package replication
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -19,8 +18,10 @@ type Batch struct {
 	index      uint64
 	isProposer bool
 	// committedRows serves PeekCommitted, and is nil until then.
-	committedRows *pebble.Iterator
-	filters       *filterBudget // Set in the batches of StateMachine.Apply.
+	committedRows *Iterator
+	// The budgets are set in the batches of StateMachine.Apply.
+	filters *filterBudget
+	skips   *skipBudget
 	// writeError is the first failed write; it fails the commit.
 	writeError error
 }
@@ -55,15 +56,14 @@ func (b *Batch) SetLocal(key, value []byte) { b.Set(makeLocalRowKey(b.descriptor
 // Get returns a copy of the row at key.
 func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
 	b.buildIndex()
-	value, closer, err := b.writes.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	}
+	// Pebble's Get would not report the entries that it skips.
+	iterator, err := openIterator(b.writes, nil, b.skips)
 	if err != nil {
 		return nil, false, err
 	}
-	value = bytes.Clone(value)
-	return value, true, closer.Close()
+	defer iterator.Close()
+	value, found, err = iterator.seekRow(key)
+	return bytes.Clone(value), found, err
 }
 
 // PeekCommitted returns the row at key as it was before the batch, for a key that is expected to
@@ -72,11 +72,12 @@ func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
 // results but not rows. It is valid until the next call. Only StateMachine.Apply may call it.
 func (b *Batch) PeekCommitted(key []byte) (value []byte, found bool, err error) {
 	if b.committedRows == nil {
-		if b.committedRows, err = b.database.NewIter(&pebble.IterOptions{UseL6Filters: b.filters.isAvailable()}); err != nil {
+		b.committedRows, err = openIterator(b.database, &pebble.IterOptions{UseL6Filters: b.filters.isAvailable()}, b.skips)
+		if err != nil {
 			return nil, false, err
 		}
 	}
-	return seekRow(b.committedRows, key)
+	return b.committedRows.seekRow(key)
 }
 
 // GetLocal is Get for a group-local row.
@@ -86,9 +87,9 @@ func (b *Batch) GetLocal(key []byte) (value []byte, found bool, err error) {
 
 // NewIterator returns an iterator over the rows in span. It does not see later writes, and must be
 // closed before Apply returns.
-func (b *Batch) NewIterator(span Span) (*pebble.Iterator, error) {
+func (b *Batch) NewIterator(span Span) (*Iterator, error) {
 	b.buildIndex()
-	return b.writes.NewIter(span.makeIterOptions())
+	return openIterator(b.writes, span.makeIterOptions(), b.skips)
 }
 
 // Scan is View.Scan over the batch; visit may write to the batch.
@@ -133,7 +134,7 @@ type sizedMessage interface {
 // every one of them makes the next read rebuild the memtable's tombstone fragments.
 func (b *Batch) clearSpan(span Span) {
 	const maxPointDeletes = 256
-	iterator, err := b.database.NewIter(span.makeIterOptions())
+	iterator, err := openIterator(b.database, span.makeIterOptions(), b.skips)
 	if err != nil {
 		b.recordError(err)
 		return

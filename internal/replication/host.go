@@ -39,6 +39,7 @@ type Host struct {
 	nodeID   uint32
 	identity *pb.Sender
 	store    *store
+	skips    *skipBudget
 	methods  methods
 	metrics  *metrics
 
@@ -70,6 +71,7 @@ func Open(config Config) (*Host, error) {
 		config:        config,
 		nodeID:        config.Transport.NodeID(),
 		methods:       newMethods(config.Name, config.FirstMethod, config.Callers),
+		skips:         newSkipBudget(),
 		databaseUsers: usageCounter{drained: make(chan struct{})},
 		stopped:       make(chan struct{}),
 		inbox:         inbox{wakeup: make(chan struct{}, 1)},
@@ -99,6 +101,11 @@ func Open(config Config) (*Host, error) {
 	h.goroutines.Go(h.runLogWriter)
 	h.goroutines.Go(h.checkDriveCounters)
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
+	h.goroutines.Go(func() {
+		if err := h.skips.runFlushes(h.ctx, h.store.database); err != nil {
+			h.store.Fail(err)
+		}
+	})
 	h.registerHandlers()
 	go func() {
 		h.runEventLoop()

@@ -66,7 +66,7 @@ func (h *Host) openView(descriptor *Descriptor) (*View, error) {
 	if h.Err() != nil || !h.databaseUsers.acquire() {
 		return nil, ErrClosed
 	}
-	iterator, err := h.store.database.NewIter(nil)
+	iterator, err := openIterator(h.store.database, nil, h.skips)
 	if err != nil {
 		h.databaseUsers.release()
 		return nil, err

@@ -93,8 +93,8 @@ func (s *store) readMessage(key []byte, message interface{ UnmarshalVT([]byte) e
 	return errors.Join(message.UnmarshalVT(value), closer.Close())
 }
 
-func (s *store) newIterator(span Span) (*pebble.Iterator, error) {
-	return s.database.NewIter(span.makeIterOptions())
+func (s *store) newIterator(span Span) (*Iterator, error) {
+	return openIterator(s.database, span.makeIterOptions(), nil)
 }
 
 // commit applies and releases batch. An error has failed the store.

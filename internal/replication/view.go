@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"bytes"
-
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -12,7 +10,7 @@ import (
 type View struct {
 	descriptor *Descriptor
 	// iterator pins the state. Unlike a Pebble snapshot, it takes no store-wide mutex.
-	iterator *pebble.Iterator
+	iterator *Iterator
 	users    *usageCounter
 }
 
@@ -21,15 +19,7 @@ func (v *View) Descriptor() *Descriptor { return v.descriptor }
 
 // Get returns the row at key. The value is valid until the next Get, GetLocal or Close.
 func (v *View) Get(key []byte) (value []byte, found bool, err error) {
-	return seekRow(v.iterator, key)
-}
-
-func seekRow(iterator *pebble.Iterator, key []byte) (value []byte, found bool, err error) {
-	if !iterator.SeekPrefixGE(key) || !bytes.Equal(iterator.Key(), key) {
-		return nil, false, iterator.Error()
-	}
-	value, err = iterator.ValueAndErr()
-	return value, err == nil, err
+	return v.iterator.seekRow(key)
 }
 
 // GetLocal is Get for a group-local row.
@@ -38,8 +28,12 @@ func (v *View) GetLocal(key []byte) (value []byte, found bool, err error) {
 }
 
 // NewIterator returns an iterator over the rows in span, which must be closed before the view.
-func (v *View) NewIterator(span Span) (*pebble.Iterator, error) {
-	return v.iterator.Clone(pebble.CloneOptions{IterOptions: span.makeIterOptions()})
+func (v *View) NewIterator(span Span) (*Iterator, error) {
+	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: span.makeIterOptions()})
+	if err != nil {
+		return nil, err
+	}
+	return &Iterator{Iterator: clone, budget: v.iterator.budget}, nil
 }
 
 // Scan calls visit, in key order, for each row in span, until visit returns an error.
@@ -64,7 +58,7 @@ func (s Span) makeIterOptions() *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}
 }
 
-type iteratorFactory func(Span) (*pebble.Iterator, error)
+type iteratorFactory func(Span) (*Iterator, error)
 
 func scanSpan(newIterator iteratorFactory, span Span, visit func(key, value []byte) error) error {
 	iterator, err := newIterator(span)

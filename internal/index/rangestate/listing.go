@@ -3,14 +3,13 @@ package rangestate
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-func decodeIteratorRow(iterator *pebble.Iterator, message rpc.Message) error {
+func decodeIteratorRow(iterator *replication.Iterator, message rpc.Message) error {
 	row, err := iterator.ValueAndErr()
 	if err != nil {
 		return err

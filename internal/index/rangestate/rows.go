@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -41,7 +39,7 @@ type rowReader interface {
 	Descriptor() *replication.Descriptor
 	Get(key []byte) (value []byte, found bool, err error)
 	GetLocal(key []byte) (value []byte, found bool, err error)
-	NewIterator(span replication.Span) (*pebble.Iterator, error)
+	NewIterator(span replication.Span) (*replication.Iterator, error)
 	Scan(span replication.Span, visit func(key, value []byte) error) error
 }
 
