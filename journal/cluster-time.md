@@ -20,6 +20,8 @@ Only the last option was built. The others were rejected by argument, so they ha
 
 - With a site down, the two remaining votes have no median. The current cluster time, carried by the monotonic clock, takes
   the third vote. The time then follows a correction of both sites and ignores a jump of one.
+- The first version took the lower of a site's two middle clocks. Two slow clocks in each of two sites, a third of the
+  nodes, then moved the time and made every gateway refuse signatures. The current time now breaks that tie too.
 - After a total power loss with a site down there is no current time either. The two sites must then agree within a minute.
   Otherwise the time is unknown: gateways are unready, uploads get `SlowDown`, and no quarantine starts or ends.
 - A leader that resumes after a pause reads queued heartbeats, in which all clocks seem to be behind by the length of the

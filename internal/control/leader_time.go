@@ -119,6 +119,9 @@ func chooseClusterTime(siteClocks [][]int64, currentNs int64) int64 {
 	}
 	var votes []int64
 	for _, clocks := range siteClocks {
+		if len(clocks)%2 == 0 && currentNs != 0 {
+			clocks = append(slices.Clone(clocks), currentNs) // Half of a site's clocks cannot move its vote.
+		}
 		votes = append(votes, findMedian(clocks))
 	}
 	if len(votes) < cluster.SiteCount && currentNs != 0 {

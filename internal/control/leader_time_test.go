@@ -16,6 +16,7 @@ func TestChooseClusterTime(t *testing.T) {
 	}{
 		"the largest site is fast":           {[][]int64{{fast, fast, fast}, {correct}, {correct}}, 0, correct},
 		"one node of each site is wrong":     {[][]int64{{fast, correct, correct}, {correct, fast, correct}, {correct, correct, slow}}, 0, correct},
+		"half of two sites is slow":          {[][]int64{{slow, correct}, {correct, slow}, {correct}}, correct, correct},
 		"one of two sites is slow":           {[][]int64{{slow, slow}, {correct}}, correct, correct},
 		"both of two sites move":             {[][]int64{{fast}, {fast}}, correct, fast},
 		"one site is alone":                  {[][]int64{{fast}}, correct, 0},
