@@ -22,17 +22,21 @@ var (
 	workDirectory = flag.String("faults.directory", "", "parent of the clusters' directories, in which those of failed tests are kept (default: a temporary directory)")
 )
 
-// executable is the tristore binary. TestMain sets it.
+// executable is the tristore binary.
 var executable string
 
 func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "tristore-faults-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		executable, err = fixture.BuildExecutable(directory)
-	}
-	if err != nil {
-		panic(err)
+	flag.StringVar(&executable, "faults.executable", "", "absolute path of the tristore binary (default: a build of the working tree)")
+	flag.Parse()
+	if executable == "" {
+		directory, err := os.MkdirTemp("", "tristore-faults-")
+		if err == nil {
+			defer os.RemoveAll(directory)
+			executable, err = fixture.BuildExecutable(directory)
+		}
+		if err != nil {
+			panic(err)
+		}
 	}
 	m.Run()
 }

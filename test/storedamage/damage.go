@@ -28,7 +28,6 @@ func Damage(random *rand.Rand, current Image, olderImages []Image, prefix string
 			}
 		}
 	case 3:
-		d.rollBack("sync markers", func(name string) bool { return classifyFile(name) == syncMarkerClass })
 		d.damageFiles(0.5, func(name string) bool { return classifyFile(name) == walClass })
 	case 4:
 		class := fileClasses[random.IntN(len(fileClasses))]
@@ -40,13 +39,12 @@ func Damage(random *rand.Rand, current Image, olderImages []Image, prefix string
 }
 
 const (
-	walClass        = ".log"
-	syncMarkerClass = "sync"
-	otherClass      = "other"
+	walClass   = ".log"
+	otherClass = "other"
 )
 
 // fileClasses are parts of file names. The first one that matches is a file's class.
-var fileClasses = []string{syncMarkerClass, "marker.", walClass, ".sst", "MANIFEST", otherClass}
+var fileClasses = []string{"marker.", walClass, ".sst", "MANIFEST", otherClass}
 
 func classifyFile(name string) string {
 	for _, class := range fileClasses {
