@@ -45,8 +45,15 @@ func TestRolledBackReplicaGivesNoMajorityToDeposedLeader(t *testing.T) {
 		requireNoError(t, err)
 
 		c.ReplaceDisk(2, oldDisk)
+		// Without the pause, held messages could pass between the two partitions.
+		for _, nodeID := range newSide {
+			c.Network.Pause(nodeID)
+		}
 		c.Network.Heal()
 		c.Network.Partition(append(oldSide, 2), newSide)
+		for _, nodeID := range newSide {
+			c.Network.Resume(nodeID)
+		}
 		c.Start(2)
 		requireEqual(t, "node 1 believes that it leads", c.getStatus(1, rootGroupID).IsLeader, true)
 		for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
