@@ -11,10 +11,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance/audit"
 )
 
 const (
@@ -25,9 +25,12 @@ const (
 )
 
 func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.AuditReport, error) {
-	audit, err := gc.Audit(ctx, s.Index, s.Control, nil, nil)
-	report := adminapi.AuditReport{KeyCount: audit.KeyCount, ReferencedBytes: audit.ReferencedBytes, DanglingCount: audit.DanglingCount, Dangling: []adminapi.ObjectFault{}}
-	for _, entry := range audit.Dangling {
+	result, err := audit.Run(ctx, s.Index, s.Control, nil, nil)
+	if err == nil {
+		err = audit.Record(ctx, s.Control, result)
+	}
+	report := adminapi.AuditReport{KeyCount: result.KeyCount, ReferencedBytes: result.ReferencedBytes, DanglingCount: result.DanglingCount, Dangling: []adminapi.ObjectFault{}}
+	for _, entry := range result.Dangling {
 		report.Dangling = append(report.Dangling, s.describeFault(entry.BucketID, entry.Key, entry.ExtentID, entry.Reason))
 	}
 	return report, err

@@ -66,7 +66,7 @@ const (
 	UnscrubbedExtents
 	// UncopiedExtents are sealed, not empty, and in a group with a move that they have not completed.
 	UncopiedExtents
-	// UnrecoverableExtents are sealed and marked unrecoverable, with an epoch at or below the collectable epoch.
+	// UnrecoverableExtents are sealed or quarantined and marked unrecoverable, with an epoch at or below the collectable epoch.
 	UnrecoverableExtents
 )
 
@@ -98,6 +98,9 @@ type ExtentTable interface {
 	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and
 	// returns the new row. The epoch, geometry and block count cannot change.
 	UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error)
+	// ReadDeletionState reads a group and at most MaxDeletionStateExtents of its extents at replicas in
+	// two sites. It fails with ErrDeletionsSuspended while no shard file may be deleted.
+	ReadDeletionState(ctx context.Context, groupID uint32, extentIDs []uint64) (DeletionState, error)
 	// DeleteExtent removes a quarantined row. An absent row is not an error.
 	DeleteExtent(ctx context.Context, extentID uint64) error
 	// ReportDamage queues repair of those slots. It does not block, and a report may be lost.

@@ -115,25 +115,36 @@ func getCommandCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers {
 	}
 }
 
-// getMapChangeCallers lets gateways change buckets, and index nodes record the index's creation.
-// Every other change needs the control role.
+// getMapChangeCallers lets gateways change buckets, index nodes record the index's creation, and
+// storage nodes record audits. Every other change needs the control role.
 func getMapChangeCallers(m *cluster.Map, change *clusterpb.MapUpdate) rpc.Callers {
 	if change.EqualVT(&clusterpb.MapUpdate{Buckets: change.GetBuckets()}) {
 		return rpc.ControlNodes | rpc.GatewayNodes
 	}
-	if header := change.GetHeader(); change.EqualVT(&clusterpb.MapUpdate{Header: header}) && isIndexHeaderChange(m.Header, header) {
-		return rpc.ControlNodes | rpc.IndexNodes
+	if header := change.GetHeader(); change.EqualVT(&clusterpb.MapUpdate{Header: header}) {
+		return rpc.ControlNodes | getHeaderChangeCallers(m.Header, header)
 	}
 	return rpc.ControlNodes
 }
 
-func isIndexHeaderChange(current, next *clusterpb.Header) bool {
-	if next.ModifiedVersion < current.ModifiedVersion {
-		return true // The state machine rejects it as a conflict, after which the caller tries again.
+// getHeaderChangeCallers returns the roles, apart from control, that may replace current with next.
+func getHeaderChangeCallers(current, next *clusterpb.Header) rpc.Callers {
+	bootstrapped := current.CloneVT()
+	bootstrapped.IndexBootstrapped = true
+	audited := current.CloneVT()
+	audited.AuditedUntilMs = next.AuditedUntilMs
+	audited.DanglingEntries = next.DanglingEntries
+	switch {
+	case next.ModifiedVersion < current.ModifiedVersion:
+		// The state machine rejects it as a conflict, after which the caller tries again.
+		return rpc.IndexNodes | rpc.StorageNodes
+	case bootstrapped.EqualVT(next):
+		return rpc.IndexNodes
+	case audited.EqualVT(next):
+		return rpc.StorageNodes
+	default:
+		return 0
 	}
-	allowed := current.CloneVT()
-	allowed.IndexBootstrapped = true
-	return allowed.EqualVT(next)
 }
 
 // authorizeHeartbeat refuses a heartbeat that claims more than the handshake and the grants prove, and

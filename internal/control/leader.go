@@ -65,7 +65,6 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })
-		goroutines.Go(func() { l.runConsistencyChecks(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {
@@ -77,14 +76,6 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 }
 
 func (l *leader) getMap() *cluster.Map { return l.machine.Load().Map() }
-
-// runConsistencyChecks compares the replicas of the control group once per audit period.
-func (l *leader) runConsistencyChecks(ctx context.Context) {
-	l.host.RunConsistencyChecks(ctx, replication.ConsistencySchedule{
-		GetPeriod: func() time.Duration { return cluster.Duration(l.getMap().Settings().AuditPeriodMs) },
-		Now:       l.timeSource.now,
-	})
-}
 
 // confirmLeadership returns once the local map includes every command committed before the call.
 func (l *leader) confirmLeadership(ctx context.Context) error {

@@ -81,6 +81,8 @@ type Server struct {
 	host    atomic.Pointer[replication.Host]
 	leader  atomic.Pointer[leader]
 	failure atomic.Pointer[error]
+	// deletionStateReader belongs to host, and is set before a leader starts.
+	deletionStateReader atomic.Pointer[deletionStateReader]
 }
 
 // OpenServer opens the control store, creates the control group if the cluster is new, and serves.
@@ -188,14 +190,26 @@ func (s *Server) reopenHost(ctx context.Context) bool {
 	return false
 }
 
+// runConsistencyChecks compares the replicas of the control group once per audit period.
+func (s *Server) runConsistencyChecks(ctx context.Context, host *replication.Host) {
+	host.RunConsistencyChecks(ctx, replication.ConsistencySchedule{
+		GetPeriod: func() time.Duration { return cluster.Duration(s.config.Client.Map().Settings().AuditPeriodMs) },
+		Now:       s.config.Client.Now,
+	})
+}
+
 // serveHost runs one leader for each term in which the local replica leads, until ctx ends or the store fails.
 func (s *Server) serveHost(ctx context.Context, host *replication.Host) {
+	reader := replication.NewTwoSiteReader(host, deletionStateQuery)
+	defer reader.Close()
+	s.deletionStateReader.Store(reader)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	goroutines.Go(func() { s.bootstrapGroup(ctx, host) })
 	goroutines.Go(func() { s.followConnectivity(ctx, host) })
+	goroutines.Go(func() { s.runConsistencyChecks(ctx, host) })
 
 	var leaderTerm uint64
 	stopLeader := func() {}

@@ -41,6 +41,7 @@ func (s *Server) registerHandlers() {
 	handleOnLeader(s, getMapMethod, (*leader).readMap)
 	handleOnLeader(s, executeMethod, (*leader).executeRequest)
 	handleOnLeader(s, listExtentsMethod, (*leader).listExtents)
+	handleOnLeader(s, readDeletionStateMethod, (*leader).readDeletionState)
 	handleOnLeader(s, getStatusMethod, (*leader).getStatus)
 }
 
@@ -50,6 +51,7 @@ func (s *Server) unregisterHandlers() {
 	getMapMethod.Unregister(s.transport)
 	executeMethod.Unregister(s.transport)
 	listExtentsMethod.Unregister(s.transport)
+	readDeletionStateMethod.Unregister(s.transport)
 	getStatusMethod.Unregister(s.transport)
 }
 
@@ -176,16 +178,8 @@ func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequ
 			})
 			return err
 		}
-		for _, extentID := range request.ExtentIds {
-			row, err := state.ReadExtent(lister.Reader, extentID)
-			if err != nil {
-				return err
-			}
-			if row != nil {
-				response.Extents = append(response.Extents, row)
-			}
-		}
-		return nil
+		response.Extents, err = state.ReadExtents(lister.Reader, request.ExtentIds)
+		return err
 	})
 	return response, err
 }

@@ -215,6 +215,9 @@ func recordSeal(ctx context.Context, dependencies Dependencies, seal cluster.Sea
 		return nil, fmt.Errorf("record the seal of extent %#x at %d blocks: %w", seal.ExtentID, seal.BlockCount, err)
 	}
 	dependencies.Hook.Reach(PointAfterSeal)
+	if row.BlockCount == 0 { // A trim would delete the files without a quarantine.
+		return row, nil
+	}
 
 	trimContext, cancelTrim := context.WithTimeout(ctx, trimTimeout)
 	defer cancelTrim()

@@ -379,12 +379,12 @@ func TestFullDrivesSealExtentAndRefuseWritesUntilSpaceReturns(t *testing.T) {
 	})
 }
 
-func TestStripeThatFullDrivesRefuseLeavesNoShardFile(t *testing.T) {
+func TestStripeThatFullDrivesRefuseLeavesOnlyFilesOfEmptyExtents(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		for _, node := range f.Nodes[1:] {
 			node.Throttled.SetFull(true)
 		}
-		// The unit for the one drive with space is slower than the trim, which uses another lane.
+		// The unit for the one drive with space arrives after the others were refused.
 		slow := f.Nodes[0]
 		f.dependencies.Hook = func(point fault.Point) {
 			switch point {
@@ -394,11 +394,18 @@ func TestStripeThatFullDrivesRefuseLeavesNoShardFile(t *testing.T) {
 				f.setLatency(nil)
 			}
 		}
-		expectedFiles := slow.Memory.ListFiles()
 		_, err := f.startWrite(f.startWriter(WriterConfig{Background: true}).NewUpload(), 1000)()
 		requireError(t, err, ErrNoSpace)
 		time.Sleep(5 * time.Second)
-		requireEqual(t, "files", fmt.Sprint(slow.Memory.ListFiles()), fmt.Sprint(expectedFiles))
+		files, err := f.Client.ListShardFiles(t.Context(), slow.Address(), 1)
+		requireNoError(t, err)
+		requireEqual(t, "files left for the quarantine", len(files) > 0, true)
+		for _, file := range files {
+			row, err := f.table.GetExtent(t.Context(), file.ExtentID)
+			requireNoError(t, err)
+			requireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
+			requireEqual(t, "sealed length", row.BlockCount, 0)
+		}
 	})
 }
 

@@ -36,7 +36,8 @@ const (
 //
 // It is a two-phase commit whose record is the marker in the range of the bucket's lowest key:
 //  1. Begin a numbered attempt there, or join the one in progress.
-//  2. Close the bucket in every range under that number, learning whether each has an object.
+//  2. Close the bucket in every range under that number, and then ask replicas in two sites
+//     whether it has an object there.
 //  3. Decide, in the first range, between DELETED and OPEN. The first decision of an attempt wins.
 //  4. Copy the decision to every range. A range stays closed until then, so DELETED proves that
 //     all ranges were empty at one time.
@@ -70,23 +71,37 @@ func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (re
 	decision := &indexpb.BucketMarker{State: indexpb.BucketMarker_DELETED, Attempt: closing.GetAttempt()}
 	if closing.GetState() == indexpb.BucketMarker_CLOSING {
 		c.config.FaultHook.Reach(PointBucketBeforeClose)
-		var mustReopen atomic.Bool
-		err := c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-			result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
-			if details := result.GetDetails(); details.GetHasObjects() || !details.GetMarker().EqualVT(closing) {
-				mustReopen.Store(true)
-			}
-			return result.GetDetails().GetNextKey(), err
-		})
+		isEmpty, err := c.closeBucket(ctx, span, closing)
 		if err != nil {
 			return nil, false, err
 		}
-		if mustReopen.Load() {
+		if !isEmpty {
 			decision.State = indexpb.BucketMarker_OPEN
 		}
 	}
 	c.config.FaultHook.Reach(PointBucketBeforeDecision)
 	return c.decideBucketDeletion(ctx, bucketID, decision)
+}
+
+// closeBucket stores the marker closing in every range of span. It reports whether all of them then have
+// that marker and no object.
+func (c *Client) closeBucket(ctx context.Context, span indexkey.Span, closing *indexpb.BucketMarker) (isEmpty bool, err error) {
+	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
+		result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
+		return result.GetDetails().GetNextKey(), err
+	})
+	if err != nil {
+		return false, err
+	}
+	var mustReopen atomic.Bool
+	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
+		result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_BUCKET_STATE, Key: key})
+		if details := result.GetDetails(); details.GetHasObjects() || !details.GetMarker().EqualVT(closing) {
+			mustReopen.Store(true)
+		}
+		return result.GetDetails().GetNextKey(), err
+	})
+	return !mustReopen.Load(), err
 }
 
 // decideBucketDeletion proposes a decision for one attempt, and copies the one that wins to every range.

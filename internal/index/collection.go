@@ -40,7 +40,7 @@ type References struct {
 
 // GetReferences returns one value per key, or an error. A deleted bucket is not an error. If
 // extentIDs, which is sorted, is not empty, only the locators in those extents are returned. All
-// locators of a key can exceed a message.
+// locators of a key can exceed a message. Replicas in two sites agree on each value.
 func (c *Client) GetReferences(ctx context.Context, keys []Key, extentIDs ...uint64) ([]References, error) {
 	const maxConcurrentReads = 4096
 	references := make([]References, 0, len(keys))
@@ -65,7 +65,8 @@ func (c *Client) GetReferences(ctx context.Context, keys []Key, extentIDs ...uin
 
 // ScanReferences returns, in order, about limit keys that have rows, from cursor on, and the
 // next cursor. The first cursor is nil, and so is the one after the last page. A page can be empty.
-// If extentIDs, which is sorted, is not empty, the page has only the keys and locators that refer to those extents.
+// If extentIDs, which is sorted, is not empty, the page has only the keys and locators that refer to those extents,
+// and replicas in two sites agree on it.
 func (c *Client) ScanReferences(ctx context.Context, cursor []byte, limit int, extentIDs ...uint64) (keys []*indexpb.KeyReferences, nextCursor []byte, err error) {
 	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_SCAN_REFERENCES, Key: cursor, Limit: uint32(limit), ExtentIds: extentIDs})
 	if err != nil {

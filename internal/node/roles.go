@@ -12,8 +12,11 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
-	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/audit"
+	"github.com/tristore/tristore/internal/maintenance/expiry"
+	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/s3"
@@ -121,11 +124,13 @@ func (n *Node) startStorage() {
 	dependencies := n.buildExtentDependencies("background")
 	reader := n.startReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
 	writer := n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
-	collector := gc.Start(gc.Config{
-		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Drives: n.Drives, Reader: reader, Writer: writer,
-		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
+	runner := maintenance.NewRunner(maintenance.Dependencies{
+		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
-	n.addCloser(collector.Close)
+	n.addCloser(runner.Close)
+	gc.Start(runner, gc.Config{Drives: n.Drives, Reader: reader, Writer: writer, Hook: n.environment.Hook})
+	audit.Start(runner, n.Control)
+	expiry.Start(runner)
 	scrubber := scrub.Start(scrub.Config{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Drives: n.Drives, Reader: reader,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
@@ -133,7 +138,7 @@ func (n *Node) startStorage() {
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: extent.NewSealer(dependencies),
-		Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
+		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
 }
 

@@ -120,7 +120,7 @@ func (d *dispatcher) startTasks(ctx context.Context) {
 		}
 		d.isRunning[next.row.Id] = true
 		d.driveTasks[next.destination.DriveID]++
-		d.service.workers.Go(func() {
+		d.service.workers.Go(func(context.Context) {
 			row, err := d.service.runTask(ctx, next)
 			d.results <- taskResult{next, row, err}
 		})

@@ -37,6 +37,13 @@ type fixture struct {
 	random   *rand.ChaCha8
 }
 
+// virtualClock is the time of the test's bubble.
+type virtualClock struct{}
+
+func (virtualClock) Now() time.Time { return time.Now() }
+
+func (virtualClock) IsTimeKnown() bool { return true }
+
 // storedExtent is an extent and its shard files as the writer wrote them.
 type storedExtent struct {
 	*clusterpb.Extent
@@ -48,6 +55,7 @@ func runWithCluster(t *testing.T, width, groupCount int, test func(f *fixture)) 
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, Cluster: drivetest.NewCluster(t, 1, width, groupCount), services: map[uint32]*Service{}, random: rand.NewChaCha8([32]byte{})}
 		f.table = extenttest.NewTable(f.Source)
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.QuarantinePeriodMs = sweepInterval.Milliseconds() })
 		for _, node := range f.Nodes {
 			f.startRepair(node)
 		}
@@ -61,6 +69,7 @@ func (f *fixture) startRepair(node *drivetest.Node) {
 	f.Cleanup(reader.Close)
 	f.services[node.ID] = Start(Config{
 		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: extent.NewSealer(dependencies), Reader: reader,
+		Clock: virtualClock{},
 		Hook: func(point fault.Point) {
 			if hook := f.hook.Load(); hook != nil {
 				hook.Reach(point)

@@ -23,17 +23,16 @@ func needsFormerDrives(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
 
 // restoreShard copies the valid blocks of a former drive's file that the slot's current drive
 // lacks. Readers, the sealer and rebuilds then find them, because they use any valid block.
-func (s *Service) restoreShard(ctx context.Context, former, current drive.Shard, blockCount uint32) error {
+func (s *Service) restoreShard(ctx context.Context, class drive.Class, former, current drive.Shard, blockCount uint32) error {
 	for start := uint32(0); start < blockCount; start += windowBlocks {
-		if err := s.restoreBlocks(ctx, former, current, start, min(blockCount-start, windowBlocks)); err != nil {
+		if err := s.restoreBlocks(ctx, class, former, current, start, min(blockCount-start, windowBlocks)); err != nil {
 			return fmt.Errorf("restore %v from drive %016x: %w", current, former.DriveID, err)
 		}
 	}
 	return nil
 }
 
-func (s *Service) restoreBlocks(ctx context.Context, former, current drive.Shard, firstBlock, blockCount uint32) error {
-	const class = drive.ClassRepairCritical
+func (s *Service) restoreBlocks(ctx context.Context, class drive.Class, former, current drive.Shard, firstBlock, blockCount uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	present, err := s.drives.Verify(ctx, class, current, firstBlock, blockCount)

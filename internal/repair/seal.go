@@ -27,7 +27,7 @@ func (s *Service) runSeals(ctx context.Context) {
 				continue
 			}
 			tokens <- struct{}{}
-			s.workers.Go(func() {
+			s.workers.Go(func(context.Context) {
 				err := s.sealExtent(ctx, row.Id)
 				<-tokens
 				if err != nil {

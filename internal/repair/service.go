@@ -9,7 +9,8 @@
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
 //  2. A missing bit is cleared, or a copy recorded, only after every unit of the file was verified and
 //     synced, and only if the group still has the generation and the drive that the rebuild used.
-//  3. A stale file is deleted only while its slot is complete elsewhere, and only at a generation at
+//  3. A stale file is deleted only after a quarantine, while control replicas in two sites and the
+//     current drive show that its slot is complete there, and only at a generation at
 //     which its drive does not hold the slot. A rebuild first fences its destination at the current
 //     generation, so a delayed deletion cannot remove a file that has become current again.
 //  4. Every step is idempotent, so any number of nodes may believe that they are the maintainer.
@@ -20,7 +21,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +31,10 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/repair/repairpb"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // Crash and pause points of repair.
@@ -69,6 +71,7 @@ type Config struct {
 	Table      cluster.ExtentTable
 	Sealer     *extent.Sealer
 	Reader     *extent.Reader
+	Clock      maintenance.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
@@ -80,8 +83,7 @@ type Service struct {
 	drives                        *drive.Client
 	metrics                       *metrics
 	rebuildLimit, partialSumLimit *prioritySemaphore
-	cancel                        context.CancelFunc
-	workers                       sync.WaitGroup
+	workers                       *worker.Group
 	maintained                    atomic.Pointer[maintainedGroups]
 }
 
@@ -94,16 +96,15 @@ type maintainedGroups struct {
 // Start registers the RPC handlers and starts the background work.
 func Start(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	ctx, cancel := context.WithCancel(context.Background())
 	s := &Service{
 		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
-		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), cancel: cancel,
+		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), workers: worker.NewGroup(),
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)
 	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)
-	s.workers.Go(func() { newDispatcher(s).run(ctx) })
-	s.workers.Go(func() { s.runSeals(ctx) })
-	s.workers.Go(func() { s.runSweeps(ctx) })
+	s.workers.Go(newDispatcher(s).run)
+	s.workers.Go(s.runSeals)
+	s.workers.Repeat(waitForSweep, (&sweeper{Service: s, quarantine: maintenance.FileQuarantine{}}).sweepDrives)
 	return s
 }
 
@@ -111,8 +112,7 @@ func Start(config Config) *Service {
 func (s *Service) Close() {
 	rebuildMethod.Unregister(s.config.Transport)
 	partialSumMethod.Unregister(s.config.Transport)
-	s.cancel()
-	s.workers.Wait()
+	s.workers.Close()
 }
 
 // listGroupsToPoll returns the groups that the node maintains, unless none can have work.

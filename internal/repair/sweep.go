@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,12 +12,15 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
 	sweepInterval = 20 * time.Second
 	sweepTimeout  = 10 * time.Minute
+	// sweepsPerRecheck spaces the reads of control for files that only wait for the end of their quarantine.
+	sweepsPerRecheck = 15
 )
 
 // membership is the relation of a drive to a group at one generation.
@@ -27,26 +30,41 @@ type membership struct {
 	generation uint64
 }
 
-// runSweeps deletes the files on this node's drives whose slots have moved to other drives.
-func (s *Service) runSweeps(ctx context.Context) {
+// sweeper deletes the files on this node's drives whose slots have moved to other drives.
+type sweeper struct {
+	*Service
 	// Listing a group that the drive belongs to is expensive, so that is done once per generation.
-	var cleanMemberships map[membership]bool
-	for timing.Sleep(ctx, sweepInterval) {
-		clusterMap, previous := s.config.Source.Map(), cleanMemberships
-		cleanMemberships = map[membership]bool{}
-		for _, local := range clusterMap.Drives {
-			if local.NodeId != s.config.Transport.NodeID() {
-				continue
-			}
-			err := s.sweepDrive(ctx, drive.LocateDrive(clusterMap, local.Id), previous, cleanMemberships)
-			if !errors.Is(err, drive.ErrUnavailable) {
-				s.logFailure(ctx, "stale shard files could not be deleted", err, "path", local.Path)
-			}
-		}
-	}
+	cleanMemberships map[membership]bool
+	quarantine       maintenance.FileQuarantine
+	// staleFiles holds the files that the current sweep has found.
+	staleFiles map[drive.Shard]bool
+	sweepCount int
 }
 
-func (s *Service) sweepDrive(ctx context.Context, address drive.Address, wasClean, isClean map[membership]bool) error {
+func waitForSweep(ctx context.Context) bool { return timing.Sleep(ctx, sweepInterval) }
+
+func (s *sweeper) sweepDrives(ctx context.Context) {
+	if !s.config.Clock.IsTimeKnown() {
+		return
+	}
+	clusterMap := s.config.Source.Map()
+	wasClean := s.cleanMemberships
+	s.cleanMemberships = map[membership]bool{}
+	s.staleFiles = map[drive.Shard]bool{}
+	s.sweepCount++
+	for _, local := range clusterMap.Drives {
+		if local.NodeId != s.config.Transport.NodeID() {
+			continue
+		}
+		err := s.sweepDrive(ctx, drive.LocateDrive(clusterMap, local.Id), wasClean)
+		if !errors.Is(err, drive.ErrUnavailable) && !errors.Is(err, cluster.ErrDeletionsSuspended) {
+			s.logFailure(ctx, "stale shard files could not be deleted", err, "path", local.Path)
+		}
+	}
+	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return !s.staleFiles[shard] })
+}
+
+func (s *sweeper) sweepDrive(ctx context.Context, address drive.Address, wasClean map[membership]bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	groupIDs, err := s.drives.ListGroups(ctx, address)
@@ -58,15 +76,17 @@ func (s *Service) sweepDrive(ctx context.Context, address drive.Address, wasClea
 		current := membership{address.DriveID, groupID, group.Generation}
 		isMember := slices.Contains(group.DriveIds, address.DriveID)
 		if isMember && wasClean[current] {
-			isClean[current] = true
+			s.cleanMemberships[current] = true
 			continue
 		}
 		files, listErr := s.drives.ListShardFiles(ctx, address, groupID)
 		err = errors.Join(err, listErr)
-		if files = selectStaleFiles(files, group, address.DriveID); len(files) > 0 {
-			err = errors.Join(err, s.deleteStaleFiles(ctx, address, groupID, files))
-		} else if listErr == nil && isMember {
-			isClean[current] = true
+		files = selectStaleFiles(files, group, address.DriveID)
+		for batch := range slices.Chunk(files, cluster.MaxDeletionStateExtents) {
+			err = errors.Join(err, s.sweepFiles(ctx, address, groupID, batch))
+		}
+		if len(files) == 0 && listErr == nil && isMember {
+			s.cleanMemberships[current] = true
 		}
 	}
 	return err
@@ -79,45 +99,74 @@ func selectStaleFiles(files []drive.ShardFile, group *clusterpb.Group, driveID u
 	})
 }
 
-// deleteStaleFiles keeps a file for as long as the slot's current drive may lack its blocks,
-// and copies them there if they cannot be rebuilt. The destination of a move keeps its files, and
-// copies them too: it may have held the slot before, and the move cannot finish without them.
-func (s *Service) deleteStaleFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
-	clusterMap, err := s.config.Source.RefreshMap(ctx)
-	if err != nil {
-		return fmt.Errorf("refresh map: %w", err)
+// sweepFiles quarantines the files that control shows to be unneeded, and deletes those for which it
+// shows that again after the quarantine. It keeps a file for as long as the slot's current drive may lack
+// its blocks, and copies them there if they cannot be rebuilt. The destination of a move keeps its files,
+// and copies them too: it may have held the slot before, and the move cannot finish without them.
+func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
+	now := s.config.Clock.Now()
+	clusterMap := s.config.Source.Map()
+	isDue := s.sweepCount%sweepsPerRecheck == 0 || clusterMap.Groups[groupID].RebuildingSlots != 0
+	var extentIDs []uint64
+	for _, file := range files {
+		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
+		s.staleFiles[shard] = true
+		extentIDs = append(extentIDs, file.ExtentID)
+		_, isQuarantined := s.quarantine[shard]
+		isDue = isDue || !isQuarantined || s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
 	}
-	group := clusterMap.Groups[groupID]
-	if group.State == clusterpb.Group_FENCING { // The drive may join the group at this generation.
+	if !isDue {
 		return nil
 	}
-	rows, err := s.listExtents(ctx, []uint32{groupID}, cluster.AllExtents)
-	if err != nil {
-		return fmt.Errorf("list extents of group %d: %w", groupID, err)
+	state, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (cluster.DeletionState, error) {
+		return s.config.Table.ReadDeletionState(ctx, groupID, extentIDs)
+	})
+	// A drive may join a group that is being fenced. A map of another generation locates other drives.
+	if err != nil || state.Group.State == clusterpb.Group_FENCING || !slices.Equal(state.Group.DriveIds, clusterMap.Groups[groupID].DriveIds) {
+		return err
 	}
-	rowsByID := map[uint64]*clusterpb.Extent{}
-	for _, row := range rows {
-		rowsByID[row.Id] = row
-	}
-	var restoreErr error
-	for _, file := range selectStaleFiles(files, group, address.DriveID) {
+	var firstErr error
+	for _, file := range files {
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
-		if row := rowsByID[file.ExtentID]; erasure.SlotSet(row.GetMissingSlots()).Contains(file.Slot) {
+		row := state.Extents[file.ExtentID]
+		blockCount := min(file.BlockCount, cmp.Or(row.GetBlockCount(), file.BlockCount))
+		switch {
+		case erasure.SlotSet(row.GetMissingSlots()).Contains(file.Slot):
+			delete(s.quarantine, shard)
 			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); needsFormerDrives(clusterMap, row) && clusterMap.IsDriveOnline(current.DriveID) {
-				restoreErr = cmp.Or(s.restoreShard(ctx, shard, current, min(file.BlockCount, cmp.Or(row.BlockCount, file.BlockCount))), restoreErr)
+				firstErr = cmp.Or(firstErr, s.restoreShard(ctx, drive.ClassRepairCritical, shard, current, blockCount))
 			}
-			continue
+		case state.Group.Move.GetDestinationDriveId() == address.DriveID && int(state.Group.Move.GetSlot()) == file.Slot:
+			delete(s.quarantine, shard)
+		case s.quarantine.HasEnded(shard, now, state.QuarantinePeriod):
+			firstErr = cmp.Or(firstErr, s.deleteStaleFile(ctx, clusterMap, state, shard, blockCount))
+		default:
+			s.quarantine.Add(shard, s.config.Clock.Now())
 		}
-		if group.Move.GetDestinationDriveId() == address.DriveID && int(group.Move.GetSlot()) == file.Slot {
-			continue
+	}
+	return firstErr
+}
+
+// deleteStaleFile deletes shard once the slot's current drive has shown that it holds every valid block
+// among the first blockCount. A row calls a slot complete until a failure of that drive is noticed.
+func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, state cluster.DeletionState, shard drive.Shard, blockCount uint32) error {
+	if state.Extents[shard.ExtentID] != nil && shard.Slot < len(state.Group.DriveIds) {
+		current := drive.LocateShard(clusterMap, shard.ExtentID, shard.Slot)
+		if !clusterMap.IsDriveOnline(current.DriveID) {
+			return nil
 		}
-		s.config.Hook.Reach(PointBeforeStaleDelete)
-		if err := s.drives.DeleteStale(ctx, shard, group.Generation); errors.Is(err, drive.ErrFenced) {
-			return restoreErr // The group has changed. The next sweep judges the files again.
-		} else if err != nil {
+		if err := s.restoreShard(ctx, drive.ClassRepair, shard, current, blockCount); err != nil {
 			return err
 		}
+	}
+	s.config.Hook.Reach(PointBeforeStaleDelete)
+	err := s.drives.DeleteStale(ctx, shard, state.Group.Generation)
+	if errors.Is(err, drive.ErrFenced) {
+		return nil // The group has changed. The next sweep examines the file again.
+	}
+	if err == nil {
+		delete(s.quarantine, shard)
 		s.metrics.staleFiles.Inc()
 	}
-	return restoreErr
+	return err
 }

@@ -2,7 +2,10 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -11,39 +14,82 @@ const (
 	minConsistencyPollInterval = time.Second
 	maxConsistencyPollInterval = time.Minute
 	consistencyCheckTimeout    = 10 * time.Minute
+	// kindComparisonTime is the second byte of the keys under prefixStore that hold comparison times.
+	kindComparisonTime = 't'
 )
 
 // ConsistencySchedule configures RunConsistencyChecks.
 type ConsistencySchedule struct {
 	// GetPeriod returns the current interval between the checks of one group; 0 suspends them.
 	GetPeriod func() time.Duration
-	// Now is the wall clock.
+	// Now is the cluster time.
 	Now func() time.Time
 	// OnOutcome, if set, receives "consistent", "diverged" or "failed" after each check.
 	OnOutcome func(outcome string)
 }
 
 // RunConsistencyChecks compares the replicas of every group that this store leads, one group at a time
-// and once per period, until ctx ends. A group's ID fixes its phase in the period, so no state is kept.
+// and once per period, until ctx ends. A group's ID fixes its phase in the period. Every store runs it,
+// because every replica records when it last took part in a comparison: whichever replica leads after a
+// restart or an election then makes up for a comparison that was missed.
 func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySchedule) {
-	for lastPoll := schedule.Now(); ; {
+	recordedChecks := map[uint64]uint64{}
+	for {
 		period := schedule.GetPeriod()
 		if !timing.Sleep(ctx, min(max(period/4, minConsistencyPollInterval), maxConsistencyPollInterval)) {
 			return
 		}
 		now := schedule.Now()
-		for _, status := range h.ListReplicas() {
-			if groupID := status.Descriptor.GroupId; status.IsLeader && period > 0 && hasPhasePassed(groupID, period, lastPoll, now) {
-				h.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
+		dueGroups := make(chan []uint64, 1)
+		h.inbox.postTask(func() { dueGroups <- h.updateComparisonTimes(recordedChecks, period, now) })
+		select {
+		case groupIDs := <-dueGroups:
+			for _, groupID := range groupIDs {
+				if status, _ := h.Status(groupID); status.IsLeader {
+					h.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
+				}
 			}
+		case <-ctx.Done():
 		}
-		lastPoll = now
 	}
+}
+
+// updateComparisonTimes stores now as the comparison time of each replica that has none, or that has computed a
+// checksum other than the one in recordedChecks. It returns the groups that are due, and runs in the event loop.
+func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
+	prefix := []byte{prefixStore, kindComparisonTime}
+	comparisonTimes := map[uint64]time.Time{}
+	batch := newBatch(h.store.database, nil)
+	failStoreOnError(scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+		groupID := binary.BigEndian.Uint64(key[len(prefix):])
+		comparisonTimes[groupID] = time.Unix(0, int64(binary.BigEndian.Uint64(value)))
+		if h.directory.find(groupID) == nil {
+			batch.Delete(key)
+			delete(recordedChecks, groupID)
+		}
+		return nil
+	}))
+	for _, status := range h.ListReplicas() {
+		groupID := status.Descriptor.GroupId
+		checkID := recordedChecks[groupID]
+		if checksum := h.directory.find(groupID).checksum; checksum != nil && !checksum.isRunning() {
+			checkID = checksum.checkID
+		}
+		comparisonTime, isRecorded := comparisonTimes[groupID]
+		if !isRecorded || checkID != recordedChecks[groupID] {
+			recordedChecks[groupID] = checkID
+			batch.Set(binary.BigEndian.AppendUint64(prefix, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
+		} else if period > 0 && hasPhasePassed(groupID, period, comparisonTime, now) {
+			dueGroupIDs = append(dueGroupIDs, groupID)
+		}
+	}
+	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	return dueGroupIDs
 }
 
 func hasPhasePassed(groupID uint64, period time.Duration, from, to time.Time) bool {
 	phase := int64(groupID % uint64(period))
-	return (from.UnixNano()-phase)/int64(period) < (to.UnixNano()-phase)/int64(period)
+	return (from.UnixNano()-phase)/int64(period) != (to.UnixNano()-phase)/int64(period)
 }
 
 func (h *Host) runScheduledCheck(ctx context.Context, groupID uint64, onOutcome func(string)) {

@@ -16,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +23,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 const (
@@ -50,23 +50,20 @@ type Config struct {
 type Scrubber struct {
 	config  Config
 	metrics metrics
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	workers *worker.Group
 }
 
 // Start starts a Scrubber.
 func Start(config Config) *Scrubber {
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Scrubber{config: config, metrics: newMetrics(config.Registerer), cancel: cancel}
-	s.workers.Go(func() { s.runInventories(ctx) })
-	s.workers.Go(func() { s.runVerifications(ctx) })
+	s := &Scrubber{config: config, metrics: newMetrics(config.Registerer), workers: worker.NewGroup()}
+	s.workers.Go(s.runInventories)
+	s.workers.Go(s.runVerifications)
 	return s
 }
 
 // Close stops the Scrubber and waits for its goroutines.
 func (s *Scrubber) Close() {
-	s.cancel()
-	s.workers.Wait()
+	s.workers.Close()
 }
 
 func computeRoundInterval(clusterMap *cluster.Map) time.Duration {

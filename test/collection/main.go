@@ -18,8 +18,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/devcluster"
-	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/timing"
 	"github.com/tristore/tristore/test/harness"
 )
@@ -139,7 +139,7 @@ func (s scenario) measureScans(ctx context.Context, byteCount int64) error {
 	}
 	for range repeatCount {
 		startTime := time.Now()
-		report, err := gc.Audit(ctx, s.index, s.Control, nil, nil)
+		report, err := audit.Run(ctx, s.index, s.Control, nil, nil)
 		if err != nil || report.DanglingCount > 0 {
 			return errors.Join(fmt.Errorf("the audit found %d dangling entries", report.DanglingCount), err)
 		}

@@ -14,9 +14,9 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/fault"
-	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -205,7 +205,7 @@ func TestAuditReportsDanglingEntryByKey(t *testing.T) {
 	})
 }
 
-func TestAuditRecoversRecordFromWronglyQuarantinedExtent(t *testing.T) {
+func TestAuditRestoresWronglyQuarantinedExtent(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		data := generateBytes(1, 1000)
 		f.putObject("key", data)
@@ -217,9 +217,11 @@ func TestAuditRecoversRecordFromWronglyQuarantinedExtent(t *testing.T) {
 			return true
 		})
 		requireError(t, err, nil)
-		f.waitUntilDeleted(row.Id)
+		time.Sleep(15 * time.Second)
+		f.requireNoDanglingEntry()
+		time.Sleep(time.Minute)
 		f.requireContent(1, "key", data)
-	}, "quarantine_period=15s", "audit_period=10s")
+	}, "quarantine_period=30s", "audit_period=10s")
 }
 
 func TestDeletedBucketReleasesIncompleteUploads(t *testing.T) {

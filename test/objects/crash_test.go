@@ -13,7 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
-	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/object"
 )
 

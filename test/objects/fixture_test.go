@@ -19,8 +19,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/fault"
-	"github.com/tristore/tristore/internal/gc"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -202,9 +202,9 @@ func (f *fixture) waitUntilDrivesAreEmpty() {
 	})
 }
 
-func (f *fixture) audit() gc.AuditReport {
+func (f *fixture) audit() audit.Report {
 	f.t.Helper()
-	report, err := gc.Audit(f.t.Context(), f.Node(0).Index, f.Node(0).Control, nil, nil)
+	report, err := audit.Run(f.t.Context(), f.Node(0).Index, f.Node(0).Control, nil, nil)
 	requireError(f.t, err, nil)
 	return report
 }

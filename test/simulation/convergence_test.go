@@ -16,7 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/gc"
+	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/placement"
 	"github.com/tristore/tristore/internal/replication"
@@ -211,7 +211,7 @@ func (s *simulation) visitShardFiles(visit func(drivePath string, file drivefs.E
 func (s *simulation) checkAudit() error {
 	ctx, cancel := newCheckContext()
 	defer cancel()
-	report, err := gc.Audit(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, nil, nil)
+	report, err := audit.Run(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, nil, nil)
 	if report.DanglingCount > 0 {
 		s.t.Fatalf("FAILURE: dangling entries: %+v", report.Dangling)
 	}

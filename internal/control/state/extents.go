@@ -74,8 +74,10 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 		return rejectAbsentExtent(next.Id), err
 	case previous.Revision != next.Revision:
 		return reject(controlpb.Result_REVISION_MISMATCH, "extent %016x has revision %d, expected %d", next.Id, previous.Revision, next.Revision), nil
-	case previous.State == clusterpb.Extent_OPEN || next.State < previous.State || next.State > clusterpb.Extent_QUARANTINED:
+	case previous.State == clusterpb.Extent_OPEN || next.State < clusterpb.Extent_SEALED || next.State > clusterpb.Extent_QUARANTINED:
 		return reject(controlpb.Result_INVALID, "extent %016x cannot be updated from state %s to %s", next.Id, previous.State, next.State), nil
+	case next.State > previous.State && m.areDeletionsSuspended():
+		return m.rejectSuspendedDeletion(next.Id), nil
 	case next.Epoch != previous.Epoch || next.Geometry != previous.Geometry || next.BlockCount != previous.BlockCount:
 		return reject(controlpb.Result_INVALID, "the update of extent %016x changes its epoch, geometry or block count", next.Id), nil
 	}
@@ -93,6 +95,9 @@ func (m *Machine) deleteExtent(writer Writer, extentID uint64) (*controlpb.Resul
 	}
 	if previous.State != clusterpb.Extent_QUARANTINED {
 		return reject(controlpb.Result_INVALID, "extent %016x has state %s, expected QUARANTINED", extentID, previous.State), nil
+	}
+	if m.areDeletionsSuspended() {
+		return m.rejectSuspendedDeletion(extentID), nil
 	}
 	return &controlpb.Result{}, m.storeExtent(writer, previous, nil)
 }

@@ -8,7 +8,7 @@
 //  3. Extent IDs and bucket IDs are never reused, and the cluster ID never changes.
 //  4. A group's generation rises exactly when it enters state FENCING, and its drives change only in
 //     that state. The same command marks the slot missing in every extent that was not copied to the new drive.
-//  5. An extent's state only advances, and its length and geometry are recorded once.
+//  5. An extent is never reopened, and its length and geometry are recorded once.
 //  6. The work indexes and the summaries change in the same batch as the extent rows.
 package state
 

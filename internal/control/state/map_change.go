@@ -174,7 +174,6 @@ func (m *Machine) storeMapChange(writer Writer, change *clusterpb.MapUpdate) err
 	store := func(kind byte, id []byte, row *clusterpb.MapUpdate) {
 		errs = append(errs, writeRow(writer, buildMapEntityKey(kind, id), row))
 	}
-	encodeID := func(id uint64) []byte { return binary.BigEndian.AppendUint64(nil, id) }
 	if change.Header != nil {
 		change.Header.ModifiedVersion = version
 		store('h', nil, &clusterpb.MapUpdate{Header: change.Header})
@@ -228,3 +227,5 @@ func deleteDroppedRows[Key comparable, Entity any](writer Writer, kind byte, pre
 		}
 	}
 }
+
+func encodeID(id uint64) []byte { return binary.BigEndian.AppendUint64(nil, id) }

@@ -119,11 +119,11 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		// The summary avoids a scan of the degraded extents of every group during a rebuild.
 		summary := &clusterpb.GroupSummary{}
 		_, err := readRow(l.Reader, buildKey(prefixSummary, uint64(group.Id)), summary)
-		if err != nil || !slices.ContainsFunc(summary.Classes, func(class *clusterpb.ExtentClass) bool { return class.Unrecoverable && cluster.IsSealedData(class) }) {
+		if err != nil || !slices.ContainsFunc(summary.Classes, (*clusterpb.ExtentClass).GetUnrecoverable) {
 			return err
 		}
 		isSelected = func(row *clusterpb.Extent) bool {
-			return row.State == clusterpb.Extent_SEALED && row.Unrecoverable && row.Epoch <= header.CollectableEpoch
+			return row.Unrecoverable && row.Epoch <= header.CollectableEpoch
 		}
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.CollectableExtents:

@@ -165,7 +165,7 @@ func buildDeletion(extentID uint64) *controlpb.Command {
 	return &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: extentID}}
 }
 
-func TestSealIsRecordedOnceAndStateOnlyAdvances(t *testing.T) {
+func TestSealIsRecordedOnceAndExtentIsNeverReopened(t *testing.T) {
 	s, geometry := newSmallStore(t), erasure.DefaultGeometry(12)
 	row := s.expectCode(controlpb.Result_OK, buildAllocation(2, 1)).Extents[0]
 	s.expectCode(controlpb.Result_INVALID, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_QUARANTINED }))
@@ -177,7 +177,10 @@ func TestSealIsRecordedOnceAndStateOnlyAdvances(t *testing.T) {
 	s.expectCode(controlpb.Result_INVALID, buildDeletion(row.Id))
 	s.expectCode(controlpb.Result_INVALID, buildUpdate(row, func(row *clusterpb.Extent) { row.BlockCount-- }))
 	row = s.expectCode(controlpb.Result_OK, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_QUARANTINED })).Extents[0]
-	s.expectCode(controlpb.Result_INVALID, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_SEALED }))
+	s.expectCode(controlpb.Result_INVALID, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_OPEN }))
+	row = s.expectCode(controlpb.Result_OK, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_SEALED })).Extents[0]
+	s.expectCode(controlpb.Result_INVALID, buildDeletion(row.Id))
+	row = s.expectCode(controlpb.Result_OK, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_QUARANTINED })).Extents[0]
 	s.expectCode(controlpb.Result_OK, buildDeletion(row.Id))
 	s.expectCode(controlpb.Result_EXTENT_NOT_FOUND, buildSeal(row.Id, geometry, 10, 0))
 	s.reload()

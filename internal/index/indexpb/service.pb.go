@@ -209,6 +209,7 @@ const (
 	Read_LIST_UPLOADS    Read_Kind = 5
 	Read_SCAN_REFERENCES Read_Kind = 6
 	Read_GET_EPOCH_FLOOR Read_Kind = 7
+	Read_BUCKET_STATE    Read_Kind = 8 // The marker of the bucket of key, and whether the range has objects in that bucket.
 )
 
 // Enum value maps for Read_Kind.
@@ -222,6 +223,7 @@ var (
 		5: "LIST_UPLOADS",
 		6: "SCAN_REFERENCES",
 		7: "GET_EPOCH_FLOOR",
+		8: "BUCKET_STATE",
 	}
 	Read_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -232,6 +234,7 @@ var (
 		"LIST_UPLOADS":    5,
 		"SCAN_REFERENCES": 6,
 		"GET_EPOCH_FLOOR": 7,
+		"BUCKET_STATE":    8,
 	}
 )
 
@@ -1912,7 +1915,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
-	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x8c\x03\n" +
+	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x9e\x03\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1922,7 +1925,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12*\n" +
 	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\x12\x1d\n" +
 	"\n" +
-	"extent_ids\x18\b \x03(\x06R\textentIds\"\x8e\x01\n" +
+	"extent_ids\x18\b \x03(\x06R\textentIds\"\xa0\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -1933,7 +1936,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fLIST_OBJECTS\x10\x04\x12\x10\n" +
 	"\fLIST_UPLOADS\x10\x05\x12\x13\n" +
 	"\x0fSCAN_REFERENCES\x10\x06\x12\x13\n" +
-	"\x0fGET_EPOCH_FLOOR\x10\a\"`\n" +
+	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
+	"\fBUCKET_STATE\x10\b\"`\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
 	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\"\xb8\x01\n" +

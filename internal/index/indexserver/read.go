@@ -2,7 +2,7 @@ package indexserver
 
 import (
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -16,6 +16,9 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 	if leaderID := request.RelayToNodeId; leaderID != 0 {
 		request.RelayToNodeId = 0
 		return relay(ctx, s, indexpb.ReadMethod, leaderID, request, request.Reads), nil
+	}
+	if slices.ContainsFunc(request.Reads, precedesDeletion) {
+		return s.readInTwoSites(ctx, request.Reads), nil
 	}
 	type confirmation struct {
 		share *rangeShare
@@ -71,19 +74,14 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 	reader := rangestate.NewReader(view)
 	for _, i := range share.indexes {
 		read, result := request.Reads[i], response.Results[i]
-		if *remainingBytes <= 0 {
-			result.Status = indexpb.Status_OVERLOADED
-			continue
-		}
-		if err := reader.Read(read, result); err != nil {
-			return fmt.Errorf("%v of key %s: %w", read.Kind, indexkey.Format(read.Key), err)
+		if err := readWithinBudget(reader, read, result, remainingBytes); err != nil {
+			return err
 		}
 		if read.Kind == indexpb.Read_GET_EPOCH_FLOOR && result.Status == indexpb.Status_OK {
 			status, _ := s.host.Status(rangeID)
 			status.Descriptor = view.Descriptor()
 			result.Details.Route = buildRoute(status)
 		}
-		*remainingBytes -= len(result.Row) + result.Details.SizeVT()
 	}
 	return nil
 }

@@ -73,11 +73,12 @@ type Config struct {
 
 // Server is one index store.
 type Server struct {
-	config      Config
-	host        *replication.Host
-	client      *index.Client // For changes to ranges that other stores lead.
-	presplitter *splitpolicy.Presplitter
-	metrics     *metrics
+	config        Config
+	host          *replication.Host
+	client        *index.Client // For changes to ranges that other stores lead.
+	presplitter   *splitpolicy.Presplitter
+	twoSiteReader *replication.TwoSiteReader[*indexpb.ReadBatch, *indexpb.Response]
+	metrics       *metrics
 
 	requests  requestFilter
 	load      atomic.Pointer[indexpb.StoreLoad]
@@ -117,6 +118,7 @@ func Open(config Config) (*Server, error) {
 		return nil, fmt.Errorf("open index store in %s: %w", config.Directory, err)
 	}
 	s.host, s.metrics = host, newMetrics(config.Registerer)
+	s.twoSiteReader = replication.NewTwoSiteReader(host, twoSiteQuery)
 	s.client = index.NewClient(index.ClientConfig{Transport: config.Transport, Source: config.Source})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 
@@ -148,6 +150,7 @@ func (s *Server) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.client.Close()
+	s.twoSiteReader.Close()
 	s.tasks.Wait()
 	return s.host.Close()
 }

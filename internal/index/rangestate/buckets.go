@@ -28,22 +28,30 @@ func (c *change) changeBucketMarker() (indexpb.Status, error) {
 		c.machine.markers[bucketID] = marker
 		c.batch.SetLocal(makeMarkerKey(bucketID), indexpb.EncodeRow(marker))
 	}
-	details := &indexpb.Details{NextKey: descriptor.EndKey, Marker: marker}
-	c.result.Details = details
-	keys := GetSpan(descriptor).Intersect(indexkey.BucketSpan(bucketID))
-	switch {
-	case c.mutation.Kind == indexpb.Mutation_CLOSE_BUCKET && c.batch.IsProposer():
-		iterator, err := c.batch.NewIterator(makeObjectSpan(keys))
-		if err != nil {
-			return 0, err
-		}
-		details.HasObjects = iterator.First()
-		return indexpb.Status_OK, iterator.Close()
-	case c.mutation.Kind == indexpb.Mutation_FINISH_BUCKET_DELETION && marker.GetState() == indexpb.BucketMarker_DELETED:
+	c.result.Details = &indexpb.Details{NextKey: descriptor.EndKey, Marker: marker}
+	if c.mutation.Kind == indexpb.Mutation_FINISH_BUCKET_DELETION && marker.GetState() == indexpb.BucketMarker_DELETED {
+		keys := GetSpan(descriptor).Intersect(indexkey.BucketSpan(bucketID))
 		return indexpb.Status_OK, c.dropUploadRows(makeUploadSpan(keys), nil)
-	default:
-		return indexpb.Status_OK, nil
 	}
+	return indexpb.Status_OK, nil
+}
+
+func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.Status, error) {
+	if len(key) < indexkey.BucketIDSize {
+		return indexpb.Status_INVALID, nil
+	}
+	bucketID := indexkey.BucketID(key)
+	details.Marker = new(indexpb.BucketMarker)
+	if _, err := loadRow(r.view.GetLocal, makeMarkerKey(bucketID), details.Marker); err != nil {
+		return 0, err
+	}
+	keys := GetSpan(r.view.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
+	iterator, err := r.view.NewIterator(makeObjectSpan(keys))
+	if err != nil {
+		return 0, err
+	}
+	details.HasObjects = iterator.First()
+	return indexpb.Status_OK, iterator.Close()
 }
 
 // advanceMarker returns the marker after a step, or current, which may be nil, if the step is

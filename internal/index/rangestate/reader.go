@@ -42,6 +42,8 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	case indexpb.Read_GET_EPOCH_FLOOR:
 		result.Details.EpochFloor, err = loadEpochFloor(r.view)
 		return indexpb.Status_OK, err
+	case indexpb.Read_BUCKET_STATE:
+		return r.readBucketState(read.Key, result.Details)
 	case indexpb.Read_REFERENCES:
 		return indexpb.Status_OK, r.readReferences(read, result.Details)
 	case indexpb.Read_SCAN_REFERENCES:

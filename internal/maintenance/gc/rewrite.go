@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 )
 
 // rewriteRecords moves records to other extents. It serves compaction and re-encoding alike.
-func (c *Collector) rewriteRecords(ctx context.Context, entries []extent.DirectoryEntry) error {
+func (c *collector) rewriteRecords(ctx context.Context, entries []extent.DirectoryEntry) error {
 	var workers errgroup.Group
 	workers.SetLimit(concurrentRewrites)
 	memory := semaphore.NewWeighted(rewriteBufferBytes)
@@ -46,8 +47,8 @@ func (c *Collector) rewriteRecords(ctx context.Context, entries []extent.Directo
 	return workers.Wait()
 }
 
-func (c *Collector) rewriteRecord(ctx context.Context, entry extent.DirectoryEntry) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (c *collector) rewriteRecord(ctx context.Context, entry extent.DirectoryEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	record, err := c.config.Reader.ReadRecord(ctx, entry)
 	if err != nil {
@@ -66,7 +67,7 @@ func (c *Collector) rewriteRecord(ctx context.Context, entry extent.DirectoryEnt
 		return err
 	}
 	c.config.Hook.Reach(PointBeforeRelocate)
-	err = c.config.Index.Relocate(ctx, index.Key{BucketID: entry.BucketID, Name: entry.Key}, epoch, entry.Locator, locator)
+	err = c.Index.Relocate(ctx, index.Key{BucketID: entry.BucketID, Name: entry.Key}, epoch, entry.Locator, locator)
 	c.config.Hook.Reach(PointAfterRelocate)
 	switch {
 	case err == nil:

@@ -10,10 +10,11 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance"
 )
 
-// judgeBatchSize is the number of records that are looked up in the index together.
-const judgeBatchSize = 1000
+// lookupBatchSize is the number of records that are looked up in the index together.
+const lookupBatchSize = 1000
 
 // usage is the result of one complete scan of an extent.
 type usage struct {
@@ -21,28 +22,28 @@ type usage struct {
 	referencedBytes uint64
 }
 
-// reclaimRecords judges a sealed extent, rewrites its referenced records if it is mostly garbage
-// or needs re-encoding, and quarantines it if nothing refers to it. It returns the updated row.
-func (c *Collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
-	clusterMap := c.config.Source.Map()
+// reclaimRecords measures a sealed extent, rewrites its referenced records if it is mostly garbage
+// or needs re-encoding, and quarantines it if nothing refers to it.
+func (c *collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) error {
+	clusterMap := c.Source.Map()
 	settings := clusterMap.Settings()
 	canRewrite := hasWritableGroup(clusterMap)
 	needsReencoding := cluster.NeedsReencoding(row)
 	if needsReencoding && !canRewrite && row.JudgedMs != 0 && row.GarbageBytes < row.RecordBytes {
-		return row, nil
+		return nil
 	}
-	measured, err := c.judgeExtent(ctx, row, nil)
+	measured, err := c.measureLiveBytes(ctx, row, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	garbageBytes := measured.recordBytes - measured.referencedBytes
 	isSparse := garbageBytes*100 >= measured.recordBytes*uint64(settings.CompactionGarbagePercent)
 	if measured.referencedBytes > 0 && canRewrite && (isSparse || needsReencoding) {
-		if _, err := c.judgeExtent(ctx, row, c.rewriteRecords); err != nil {
-			return nil, err
+		if _, err := c.measureLiveBytes(ctx, row, c.rewriteRecords); err != nil {
+			return err
 		}
-		if measured, err = c.judgeExtent(ctx, row, nil); err != nil {
-			return nil, err
+		if measured, err = c.measureLiveBytes(ctx, row, nil); err != nil {
+			return err
 		}
 	}
 	return c.recordUsage(ctx, row, measured)
@@ -60,33 +61,34 @@ func hasWritableGroup(clusterMap *cluster.Map) bool {
 }
 
 // recordUsage stores measured, keeping the garbage hints that arrived since row was read.
-func (c *Collector) recordUsage(ctx context.Context, row *clusterpb.Extent, measured usage) (*clusterpb.Extent, error) {
+func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, measured usage) error {
 	if measured.referencedBytes == 0 {
 		c.config.Hook.Reach(PointBeforeQuarantine)
 	}
-	c.metrics.judgedExtents.Inc()
-	return cluster.ModifyExtent(ctx, c.config.Table, row, func(current *clusterpb.Extent) bool {
+	c.metrics.measuredExtents.Inc()
+	_, err := cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
 		if current.State != clusterpb.Extent_SEALED {
 			return false
 		}
 		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
 		current.RecordBytes = measured.recordBytes
 		current.GarbageBytes = min(measured.recordBytes-measured.referencedBytes+newHintBytes, measured.recordBytes)
-		current.JudgedMs = c.config.Now().UnixMilli()
+		current.JudgedMs = c.Clock.Now().UnixMilli()
 		if measured.referencedBytes == 0 {
 			current.State = clusterpb.Extent_QUARANTINED
-			current.QuarantinedMs = current.JudgedMs
+			current.QuarantinedMs = 0 // Control sets it to the cluster time.
 		}
 		return true
 	})
+	return err
 }
 
-// judgeExtent scans a sealed extent completely, or fails. If visitReferenced is not nil, it
+// measureLiveBytes scans a sealed extent completely, or fails. If visitReferenced is not nil, it
 // receives the referenced records in batches.
-func (c *Collector) judgeExtent(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []extent.DirectoryEntry) error) (usage, error) {
+func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []extent.DirectoryEntry) error) (usage, error) {
 	var measured usage
 	var batch []extent.DirectoryEntry
-	judgeBatch := func() error {
+	measureBatch := func() error {
 		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
 		if err != nil {
 			return err
@@ -102,28 +104,29 @@ func (c *Collector) judgeExtent(ctx context.Context, row *clusterpb.Extent, visi
 	}
 	err := c.config.Reader.ScanExtent(ctx, row, func(entry extent.DirectoryEntry) error {
 		measured.recordBytes += uint64(entry.Locator.Length)
-		if batch = append(batch, entry); len(batch) < judgeBatchSize {
+		batch = append(batch, entry)
+		if len(batch) < lookupBatchSize {
 			return nil
 		}
-		return judgeBatch()
+		return measureBatch()
 	})
 	if err == nil && len(batch) > 0 {
-		err = judgeBatch()
+		err = measureBatch()
 	}
 	return measured, err
 }
 
 // selectReferenced returns those of one extent's entries, of which there is at least one, that are not
 // proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
-func (c *Collector) selectReferenced(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) ([]extent.DirectoryEntry, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (c *collector) selectReferenced(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) ([]extent.DirectoryEntry, error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
 	if err != nil || len(undecided) == 0 {
 		return referenced, err
 	}
 	keys, _ := collectKeys(undecided)
-	if err := c.config.Index.RaiseEpochFloor(ctx, keys, epoch+1); err != nil {
+	if err := c.Index.RaiseEpochFloor(ctx, keys, epoch+1); err != nil {
 		return nil, fmt.Errorf("raise epoch floor to %d: %w", epoch+1, err)
 	}
 	c.config.Hook.Reach(PointAfterFloor)
@@ -135,10 +138,10 @@ func (c *Collector) selectReferenced(ctx context.Context, entries []extent.Direc
 }
 
 // classifyEntries reads the index once. An entry in neither result is proved unreferenced.
-func (c *Collector) classifyEntries(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) (referenced, undecided []extent.DirectoryEntry, err error) {
+func (c *collector) classifyEntries(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) (referenced, undecided []extent.DirectoryEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
 	// Without the filter, the parts of an upload can exceed a message.
-	references, err := c.config.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
+	references, err := c.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read references of %d keys: %w", len(keys), err)
 	}

@@ -1,4 +1,5 @@
-package gc
+// Package audit compares the index with the extent table.
+package audit
 
 import (
 	"bytes"
@@ -10,7 +11,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance"
 )
 
 const (
@@ -19,8 +22,10 @@ const (
 	partPageSize = 100
 	// maxCachedExtents bounds the extent rows that one audit remembers.
 	maxCachedExtents = 100_000
-	// maxReportedEntries bounds AuditReport.Dangling.
+	// maxReportedEntries bounds Report.Dangling.
 	maxReportedEntries = 1000
+	// maxRecordedSpans bounds Header.DanglingEntries. Beyond it, their sum is a lower bound.
+	maxRecordedSpans = 64
 )
 
 // DanglingEntry is a locator that addresses no record of a live extent.
@@ -29,22 +34,25 @@ type DanglingEntry struct {
 	Key      string `json:"key"`
 	ExtentID uint64 `json:"extent_id"`
 	Reason   string `json:"reason"`
-	// locator is set if the record is in a quarantined extent, from which it can be recovered.
-	locator *clusterpb.Locator
 }
 
-// AuditReport is the result of comparing index rows with the extent table.
-type AuditReport struct {
+// Report is the result of comparing index rows with the extent table.
+type Report struct {
 	KeyCount        uint64          `json:"key_count"`
 	ReferencedBytes uint64          `json:"referenced_bytes"`
 	DanglingCount   uint64          `json:"dangling_count"`
 	Dangling        []DanglingEntry `json:"dangling"`
+
+	span indexkey.Span
+	// quarantinedExtents holds, by ID, the extents of dangling entries that can still be restored.
+	quarantinedExtents map[uint64]*clusterpb.Extent
 }
 
-// Audit compares the index keys in [startKey, endKey) with the extent table; empty keys select the
+// Run compares the index keys in [startKey, endKey) with the extent table; empty keys select the
 // whole index. It changes nothing.
-func Audit(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, startKey, endKey []byte) (AuditReport, error) {
+func Run(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable, startKey, endKey []byte) (Report, error) {
 	audit := auditPass{index: indexClient, table: table, extents: map[uint64]*clusterpb.Extent{}}
+	audit.report = Report{span: indexkey.Span{Start: startKey, End: endKey}, quarantinedExtents: map[uint64]*clusterpb.Extent{}}
 	for cursor := startKey; ; {
 		var err error
 		if cursor, err = audit.checkPage(ctx, cursor); err != nil {
@@ -60,11 +68,11 @@ type auditPass struct {
 	index   *index.Client
 	table   cluster.ExtentTable
 	extents map[uint64]*clusterpb.Extent // A nil row is an extent that does not exist.
-	report  AuditReport
+	report  Report
 }
 
 func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []byte, err error) {
-	keys, err := callWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
+	keys, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (keys []*indexpb.KeyReferences, err error) {
 		if keys, nextCursor, err = a.index.ScanReferences(ctx, cursor, auditPageSize); err != nil {
 			return nil, fmt.Errorf("scan the index from key %x: %w", cursor, err)
 		}
@@ -87,7 +95,7 @@ func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []
 // checkUpload checks the parts of an upload page by page. The upload may end meanwhile.
 func (a *auditPass) checkUpload(ctx context.Context, key *indexpb.KeyReferences, uploadID []byte) error {
 	for afterPartNumber := uint32(0); ; {
-		parts, err := callWithTimeout(ctx, func(ctx context.Context) ([]*indexpb.Part, error) {
+		parts, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]*indexpb.Part, error) {
 			_, parts, err := a.index.GetUpload(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, uploadID, afterPartNumber, partPageSize)
 			if err != nil {
 				return nil, fmt.Errorf("read the parts of key %q after number %d: %w", key.Key, afterPartNumber, err)
@@ -148,7 +156,7 @@ func (a *auditPass) loadExtents(ctx context.Context, keys []*indexpb.KeyReferenc
 }
 
 // checkLocator reports locator if it is still in the index after its extent was found defective.
-// An extent never recovers from those defects, so this order excludes a concurrent rewrite.
+// This order excludes a concurrent rewrite.
 func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences, locator *clusterpb.Locator) error {
 	row := a.extents[locator.ExtentId]
 	reason := describeDefect(row, locator)
@@ -159,12 +167,12 @@ func (a *auditPass) checkLocator(ctx context.Context, key *indexpb.KeyReferences
 	if err != nil || !slices.ContainsFunc(references[0].Locators, locator.EqualVT) {
 		return err
 	}
-	if a.report.DanglingCount++; a.report.DanglingCount <= maxReportedEntries {
-		entry := DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason}
-		if row.GetState() == clusterpb.Extent_QUARANTINED {
-			entry.locator = locator
-		}
-		a.report.Dangling = append(a.report.Dangling, entry)
+	if row.GetState() == clusterpb.Extent_QUARANTINED {
+		a.report.quarantinedExtents[row.Id] = row
+	}
+	a.report.DanglingCount++
+	if a.report.DanglingCount <= maxReportedEntries {
+		a.report.Dangling = append(a.report.Dangling, DanglingEntry{BucketID: key.BucketId, Key: key.Key, ExtentID: locator.ExtentId, Reason: reason})
 	}
 	return nil
 }

@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// ErrDeletionsSuspended reports that Header.DeletionsSuspendedReason is set.
+var ErrDeletionsSuspended = errors.New("deletions are suspended")
+
+// MaxDeletionStateExtents bounds the extents of one call of ExtentTable.ReadDeletionState.
+const MaxDeletionStateExtents = 1000
+
+// DeletionState is one snapshot of control on which replicas in two sites agree. No other state of
+// control may justify the deletion of a shard file (I14).
+type DeletionState struct {
+	Group *clusterpb.Group
+	// Extents holds, by ID, those of the requested extents that exist.
+	Extents          map[uint64]*clusterpb.Extent
+	QuarantinePeriod time.Duration
+}
+
+// NewDeletionState indexes rows by ID.
+func NewDeletionState(group *clusterpb.Group, rows []*clusterpb.Extent, quarantinePeriodMs int64) DeletionState {
+	state := DeletionState{Group: group, Extents: map[uint64]*clusterpb.Extent{}, QuarantinePeriod: Duration(quarantinePeriodMs)}
+	for _, row := range rows {
+		state.Extents[row.Id] = row
+	}
+	return state
+}
+
+// CountDanglingEntries returns the number of locators that addressed no stored record at their last audit.
+func (m *Map) CountDanglingEntries() uint64 {
+	var count uint64
+	for _, entries := range m.Header.DanglingEntries {
+		count += entries.Count
+	}
+	return count
+}

@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance"
+)
+
+// MapChanger applies the change that plan computes from the current map. A nil change is no change.
+type MapChanger interface {
+	ChangeMap(ctx context.Context, plan func(*cluster.Map) (*clusterpb.MapUpdate, error)) error
+}
+
+// auditor audits each range of its node's shares at a fixed phase of the audit period. The map records
+// up to which time each share is complete, so an audit that a restart interrupts or misses is made later.
+type auditor struct {
+	*maintenance.Runner
+	changer         MapChanger
+	auditedKeys     prometheus.Counter
+	danglingEntries prometheus.Counter
+}
+
+// Start adds the periodic audit to runner.
+func Start(runner *maintenance.Runner, changer MapChanger) {
+	a := &auditor{
+		Runner: runner, changer: changer,
+		auditedKeys:     runner.NewCounter("audited_keys_total", "Index keys compared with the extent table."),
+		danglingEntries: runner.NewCounter("dangling_entries_total", "Locators found to address no stored record."),
+	}
+	runner.Schedule("audit the index", a.auditOwnShares)
+}
+
+func (a *auditor) auditOwnShares(ctx context.Context) error {
+	shares := a.ListOwnShares()
+	if len(shares) == 0 {
+		return nil
+	}
+	if len(a.Source.Map().Header.AuditedUntilMs) != maintenance.ShareCount {
+		return modifyHeader(ctx, a.changer, func(header *clusterpb.Header) {
+			if len(header.AuditedUntilMs) != maintenance.ShareCount {
+				header.AuditedUntilMs = slices.Repeat([]int64{a.Clock.Now().UnixMilli()}, maintenance.ShareCount)
+			}
+		})
+	}
+	ranges, err := maintenance.CallWithTimeout(ctx, a.Index.ListRanges)
+	if err != nil {
+		return fmt.Errorf("list ranges: %w", err)
+	}
+	var failures []error
+	for share, fromMs := range a.Source.Map().Header.AuditedUntilMs {
+		if slices.Contains(shares, share) {
+			failures = append(failures, a.auditShare(ctx, share, fromMs, ranges))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// auditShare audits those of ranges that are in share and became due after fromMs.
+func (a *auditor) auditShare(ctx context.Context, share int, fromMs int64, ranges []*indexpb.RangeStatus) error {
+	toMs := a.Clock.Now().UnixMilli()
+	periodMs := a.Source.Map().Settings().AuditPeriodMs
+	var results []error
+	for _, status := range ranges {
+		if rangeID := status.Route.RangeId; maintenance.FindShare(rangeID) == share && maintenance.IsDue(rangeID, periodMs, fromMs, toMs) {
+			results = append(results, a.auditRange(ctx, status.Route))
+		}
+	}
+	if err := errors.Join(results...); err != nil || len(results) == 0 {
+		return err
+	}
+	return modifyHeader(ctx, a.changer, func(header *clusterpb.Header) {
+		if share < len(header.AuditedUntilMs) {
+			header.AuditedUntilMs[share] = toMs
+		}
+	})
+}
+
+// auditRange reports dangling entries by key, restores the quarantined extents that they refer to, and
+// records the entries that remain.
+func (a *auditor) auditRange(ctx context.Context, route *indexpb.Route) error {
+	for {
+		report, err := Run(ctx, a.Index, a.Table, route.StartKey, route.EndKey)
+		a.auditedKeys.Add(float64(report.KeyCount))
+		a.danglingEntries.Add(float64(report.DanglingCount))
+		for _, entry := range report.Dangling {
+			a.Logger.Error("dangling index entry", "bucket_id", entry.BucketID, "key", entry.Key, "extent_id", entry.ExtentID, "reason", entry.Reason)
+		}
+		for _, row := range report.quarantinedExtents {
+			err = errors.Join(err, a.RestoreExtent(ctx, row))
+		}
+		if err != nil {
+			return err
+		}
+		if len(report.quarantinedExtents) == 0 {
+			return Record(ctx, a.changer, report)
+		}
+	}
+}
+
+// Record replaces the map's count of dangling entries among the keys of a complete audit.
+func Record(ctx context.Context, changer MapChanger, report Report) error {
+	return modifyHeader(ctx, changer, func(header *clusterpb.Header) {
+		counts := slices.DeleteFunc(header.DanglingEntries, func(entries *clusterpb.DanglingEntries) bool { return report.span.Contains(entries.FirstKey) })
+		if report.DanglingCount > 0 {
+			first := report.Dangling[0]
+			counts = append(counts, &clusterpb.DanglingEntries{FirstKey: indexkey.Encode(first.BucketID, first.Key), Count: report.DanglingCount})
+		}
+		slices.SortFunc(counts, func(a, b *clusterpb.DanglingEntries) int { return bytes.Compare(a.FirstKey, b.FirstKey) })
+		header.DanglingEntries = counts[:min(len(counts), maxRecordedSpans)]
+	})
+}
+
+// modifyHeader changes the map only if modify changes the header.
+func modifyHeader(ctx context.Context, changer MapChanger, modify func(*clusterpb.Header)) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	return changer.ChangeMap(ctx, func(current *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := current.Header.CloneVT()
+		modify(header)
+		if header.EqualVT(current.Header) {
+			return nil, nil
+		}
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}

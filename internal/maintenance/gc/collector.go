@@ -1,0 +1,113 @@
+// Package gc reclaims the space of unreferenced records.
+//
+// Invariants:
+//  1. Every read on which a deletion rests, of the index or of control, has the agreement of replicas
+//     in two sites. A leader's answer alone only selects what to examine.
+//  2. A record is unreferenced only if one linearizable snapshot of its key shows no overlapping
+//     locator and an epoch floor above the extent's epoch. No later commit can then refer to it,
+//     however long its gateway was paused. Clocks and leases decide when to look, never the result.
+//  3. An extent is quarantined only after one complete scan finds every record unreferenced,
+//     or, if it cannot be decoded, after a scan of the whole index under raised floors does.
+//     A rewrite proves nothing by itself: the extent is measured again afterwards.
+//  4. A row is deleted only if that proof succeeds again after the quarantine. If it finds a
+//     reference, the extent is restored.
+//  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never
+//     reused. A file that is found without a row passes through a quarantine of its own.
+//  6. Every step is idempotent, so any number of nodes may collect the same extent.
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/maintenance"
+)
+
+// Crash and pause points of collection.
+const (
+	PointAfterFloor       fault.Point = "gc.after_floor"
+	PointBeforeRelocate   fault.Point = "gc.before_relocate"
+	PointAfterRelocate    fault.Point = "gc.after_relocate"
+	PointBeforeQuarantine fault.Point = "gc.before_quarantine"
+	PointBeforeDelete     fault.Point = "gc.before_delete"
+	PointAfterDelete      fault.Point = "gc.after_delete"
+)
+
+// PointBeforeSearch precedes a scan of the whole index. Only an unrecoverable extent leads to it.
+const PointBeforeSearch fault.Point = "gc.before_search"
+
+// FaultPoints lists the points that the collection of readable extents reaches.
+var FaultPoints = []fault.Point{
+	PointAfterFloor, PointBeforeRelocate, PointAfterRelocate, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,
+}
+
+// concurrentExtents is the number of extents that one node collects at a time.
+const concurrentExtents = 4
+
+// Config holds the dependencies of the collector that its runner lacks.
+type Config struct {
+	Drives *drive.Client
+	// Reader and Writer use the background class, and Writer requires all sites.
+	Reader *extent.Reader
+	Writer *extent.Writer
+	Hook   fault.Hook
+}
+
+// collector collects the extents of the groups that its node maintains.
+type collector struct {
+	*maintenance.Runner
+	config  Config
+	metrics metrics
+}
+
+// Start adds the jobs of garbage collection to runner.
+func Start(runner *maintenance.Runner, config Config) {
+	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
+	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}}
+	runner.Schedule("collect extents", c.collectGroups)
+	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
+	runner.Schedule("search the index for unrecoverable extents", c.collectUnrecoverable)
+}
+
+// collectGroups handles every collectable extent. One that fails is tried again in the next round.
+func (c *collector) collectGroups(ctx context.Context) error {
+	groupIDs := c.Source.Map().ListMaintainedGroups(c.NodeID)
+	var workers errgroup.Group
+	workers.SetLimit(concurrentExtents)
+	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
+	err := cluster.VisitExtents(ctx, c.Table, query, func(row *clusterpb.Extent) error {
+		workers.Go(func() error {
+			extentContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
+			defer cancel()
+			if err := c.collectExtent(extentContext, row.Id); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
+				return fmt.Errorf("extent %x: %w", row.Id, err)
+			}
+			return nil
+		})
+		return nil
+	})
+	return errors.Join(err, workers.Wait())
+}
+
+func (c *collector) collectExtent(ctx context.Context, extentID uint64) error {
+	row, next, err := c.readPlan(ctx, extentID)
+	switch {
+	case next == actionRestartQuarantine:
+		return c.restartQuarantine(ctx, row)
+	case next == actionReclaim && !row.Unrecoverable:
+		return c.reclaimRecords(ctx, row)
+	case next == actionEndQuarantine && !row.Unrecoverable:
+		return c.endQuarantine(ctx, row)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,125 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/maintenance"
+)
+
+// action is the next step in the collection of an extent.
+type action int
+
+const (
+	actionNone action = iota
+	actionReclaim
+	actionRestartQuarantine
+	actionEndQuarantine
+)
+
+// planAction chooses the step for row, which is nil if the extent does not exist.
+func planAction(row *clusterpb.Extent, now time.Time, quarantinePeriod time.Duration) action {
+	age := now.Sub(time.UnixMilli(row.GetQuarantinedMs()))
+	switch {
+	case row.GetState() == clusterpb.Extent_SEALED:
+		return actionReclaim
+	case row.GetState() != clusterpb.Extent_QUARANTINED:
+		return actionNone
+	case age >= quarantinePeriod:
+		return actionEndQuarantine
+	case age < -quarantinePeriod: // The start time is wrong, and waiting for it could take years.
+		return actionRestartQuarantine
+	default:
+		return actionNone
+	}
+}
+
+// readPlan returns the row of an extent on which two sites agree, and its next step.
+func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.Extent, action, error) {
+	state, err := c.readDeletionState(ctx, extentID)
+	if err != nil {
+		return nil, actionNone, err
+	}
+	row := state.Extents[extentID]
+	return row, planAction(row, c.Clock.Now(), state.QuarantinePeriod), nil
+}
+
+// readDeletionState requires at least one extent, and that all are in one group.
+func (c *collector) readDeletionState(ctx context.Context, extentIDs ...uint64) (cluster.DeletionState, error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	return c.Table.ReadDeletionState(ctx, cluster.ExtentGroupID(extentIDs[0]), extentIDs)
+}
+
+func (c *collector) restartQuarantine(ctx context.Context, row *clusterpb.Extent) error {
+	_, err := cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
+		current.QuarantinedMs = 0 // Control sets it to the cluster time.
+		return current.State == clusterpb.Extent_QUARANTINED
+	})
+	return err
+}
+
+// endQuarantine repeats the proof that nothing refers to an extent. It leaves one that has become
+// undecodable to the search of the whole index.
+func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) error {
+	measured, err := c.measureLiveBytes(ctx, row, nil)
+	if err == nil {
+		return c.deleteOrRestore(ctx, row, measured)
+	}
+	geometry := erasure.Geometry(row.Geometry)
+	if !errors.Is(err, extent.ErrCorrupt) && geometry.Margin(geometry.Slots()&^erasure.SlotSet(row.MissingSlots)) >= 0 {
+		return err
+	}
+	_, err = cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
+		current.Unrecoverable = true
+		return current.State == clusterpb.Extent_QUARANTINED
+	})
+	return err
+}
+
+// deleteOrRestore acts on a measurement that began after the quarantine of row had ended.
+func (c *collector) deleteOrRestore(ctx context.Context, row *clusterpb.Extent, measured usage) error {
+	if measured.referencedBytes > 0 {
+		c.metrics.restoredExtents.Inc()
+		return c.RestoreExtent(ctx, row)
+	}
+	return c.deleteExtent(ctx, row.Id)
+}
+
+// deleteExtent removes the row of a quarantined extent, and then its shard files, so that an extent that
+// can still be restored has all its files. Files that it fails to delete are left to sweepGroup.
+func (c *collector) deleteExtent(ctx context.Context, extentID uint64) error {
+	c.config.Hook.Reach(PointBeforeDelete)
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	if err := c.Table.DeleteExtent(ctx, extentID); err != nil {
+		return err
+	}
+	c.metrics.deletedExtents.Inc()
+	c.config.Hook.Reach(PointAfterDelete)
+	state, err := c.readDeletionState(ctx, extentID)
+	if err != nil {
+		return err
+	}
+	if row := state.Extents[extentID]; row != nil {
+		return fmt.Errorf("the row has state %s after its deletion", row.State)
+	}
+	clusterMap := c.Source.Map()
+	var deletions errgroup.Group
+	for slot, driveID := range state.Group.DriveIds {
+		if clusterMap.IsDriveOnline(driveID) {
+			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
+			deletions.Go(func() error { return c.config.Drives.Delete(ctx, shard) })
+		}
+	}
+	return deletions.Wait()
+}

@@ -1,0 +1,47 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+)
+
+// FileQuarantine holds, for shard files that no quarantined extent covers, the cluster time since
+// which every sweep has found them unneeded. The files stay where they are, so removing an entry
+// undoes its quarantine. It is kept in memory: a restart begins each quarantine again.
+type FileQuarantine map[drive.Shard]time.Time
+
+// Add begins the quarantine of shard, unless it has begun.
+func (q FileQuarantine) Add(shard drive.Shard, now time.Time) {
+	if start, hasBegun := q[shard]; !hasBegun || start.After(now) {
+		q[shard] = now
+	}
+}
+
+// HasEnded reports whether shard has been in quarantine for period.
+func (q FileQuarantine) HasEnded(shard drive.Shard, now time.Time, period time.Duration) bool {
+	start, hasBegun := q[shard]
+	return hasBegun && now.Sub(start) >= period
+}
+
+// RestoreExtent undoes the quarantine of an extent to which the index refers. Repair and
+// the collector then treat it as any sealed extent.
+func (r *Runner) RestoreExtent(ctx context.Context, row *clusterpb.Extent) error {
+	r.Logger.Error("the index refers to a quarantined extent; restoring it", "extent_id", row.Id)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	_, err := cluster.ModifyExtent(ctx, r.Table, row, func(current *clusterpb.Extent) bool {
+		if current.State != clusterpb.Extent_QUARANTINED {
+			return false
+		}
+		current.State = clusterpb.Extent_SEALED
+		current.QuarantinedMs = 0
+		current.JudgedMs = 0
+		current.GarbageBytes = 0
+		return true
+	})
+	return err
+}

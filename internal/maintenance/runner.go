@@ -1,0 +1,102 @@
+// Package maintenance holds what the periodic jobs of a storage node share: their schedule, the
+// division of work among nodes, and the quarantine of shard files. The jobs are in its subpackages.
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/worker"
+)
+
+const (
+	// CallTimeout bounds one call to control, the index or a drive.
+	CallTimeout = 30 * time.Second
+	// TaskTimeout bounds the work on one extent, group or bucket.
+	TaskTimeout = 30 * time.Minute
+)
+
+// Clock provides the cluster time, which no single wall clock determines.
+type Clock interface {
+	// Now is the cluster time only once IsTimeKnown has returned true.
+	Now() time.Time
+	IsTimeKnown() bool
+}
+
+// Dependencies are those of every job.
+type Dependencies struct {
+	NodeID     uint32
+	Source     cluster.Source
+	Table      cluster.ExtentTable
+	Index      *index.Client
+	Clock      Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Runner runs the jobs of one node.
+type Runner struct {
+	Dependencies
+	workers  *worker.Group
+	failures prometheus.Counter
+}
+
+// NewRunner returns a runner without jobs.
+func NewRunner(dependencies Dependencies) *Runner {
+	r := &Runner{Dependencies: dependencies, workers: worker.NewGroup()}
+	r.failures = r.NewCounter("failures_total", "Collection and audit tasks that failed.")
+	return r
+}
+
+// Close stops the jobs and waits for them.
+func (r *Runner) Close() { r.workers.Close() }
+
+// NewCounter registers a counter of a job.
+func (r *Runner) NewCounter(name, help string) prometheus.Counter {
+	return promauto.With(r.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tristore", Subsystem: "gc", Name: name, Help: help})
+}
+
+// Schedule runs job once per collection interval, but never before the cluster time is known.
+func (r *Runner) Schedule(task string, job func(context.Context) error) {
+	r.workers.Repeat(r.waitForInterval, func(ctx context.Context) {
+		if !r.Clock.IsTimeKnown() {
+			return
+		}
+		err := job(ctx)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, cluster.ErrDeletionsSuspended) {
+			r.failures.Inc()
+			r.Logger.Warn("maintenance task failed and will be repeated", "task", task, "error", err)
+		}
+	})
+}
+
+// waitForInterval waits for one collection interval, following changes of that setting.
+// It returns false once ctx has ended.
+func (r *Runner) waitForInterval(ctx context.Context) bool {
+	start := time.Now()
+	for {
+		changed := r.Source.MapChanged()
+		interval := cluster.Duration(r.Source.Map().Settings().CollectionIntervalMs)
+		select {
+		case <-time.After(interval - time.Since(start)):
+			return true
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// CallWithTimeout runs call under CallTimeout.
+func CallWithTimeout[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	return call(ctx)
+}

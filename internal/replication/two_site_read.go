@@ -1,0 +1,245 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// maxTwoSiteReadAttempts bounds the repetitions of a read whose result concurrent commands change.
+	maxTwoSiteReadAttempts = 8
+	secondReadTimeout      = 5 * time.Second
+	// A replica that has not reached the requested index after maxApplyWait refuses, so that another is asked.
+	maxApplyWait      = 500 * time.Millisecond
+	applyPollInterval = 5 * time.Millisecond
+	// maxQueuedDisputes bounds the groups that wait for a consistency check.
+	maxQueuedDisputes = 1024
+)
+
+// ErrReplicasDisagree reports that two replicas returned different results for the same state.
+var ErrReplicasDisagree = errors.New("replicas in two sites disagree")
+
+// TwoSiteQuery defines a read whose result must not rest on one replica.
+type TwoSiteQuery[Query, Result rpc.Message] struct {
+	// Method carries the query from the leader to the second replica.
+	Method    rpc.Method[*pb.SecondReadRequest, *pb.SecondReadResponse]
+	NewQuery  func() Query
+	NewResult func() Result
+	// Evaluate computes the result from the rows of view alone.
+	Evaluate func(view *View, query Query) (Result, error)
+	// Reconcile returns what both results show, or false if they conflict. It modifies neither.
+	Reconcile func(first, second Result) (agreed Result, ok bool)
+}
+
+// TwoSiteReader serves linearizable reads on which replicas in two sites agree (I14).
+//
+// The leader evaluates the query after a ReadIndex. It then asks a replica in another site to evaluate
+// it at the same or a later applied index, and returns what both results show. Every quorum spans two
+// sites, so such a replica exists whenever the group has a leader.
+//
+// A command between the two indexes can make correct results conflict. The leader therefore reads
+// again, at an index that is not below the second replica's. If its own result has changed, it repeats
+// the exchange. Otherwise one of the two replicas has wrong rows, and the group is disputed: its reads
+// fail until a consistency check has compared all replicas and marked the minority for replacement.
+type TwoSiteReader[Query, Result rpc.Message] struct {
+	host           *Host
+	definition     TwoSiteQuery[Query, Result]
+	disagreements  prometheus.Counter
+	disputedGroups sync.Map // The keys are the group IDs that are in disputes or are being checked.
+	disputes       chan uint64
+	cancel         context.CancelFunc
+	checker        sync.WaitGroup
+}
+
+// NewTwoSiteReader starts to answer definition.Method. Close the reader before host.
+func NewTwoSiteReader[Query, Result rpc.Message](host *Host, definition TwoSiteQuery[Query, Result]) *TwoSiteReader[Query, Result] {
+	ctx, cancel := context.WithCancel(host.ctx)
+	t := &TwoSiteReader[Query, Result]{
+		host: host, definition: definition, disputes: make(chan uint64, maxQueuedDisputes), cancel: cancel,
+		disagreements: promauto.With(host.config.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "tristore_" + host.config.Name + "_replica_disagreements_total",
+			Help: "Reads before a deletion for which replicas in two sites returned different results.",
+		}),
+	}
+	definition.Method.Handle(host.config.Transport, t.handleSecondRead)
+	t.checker.Go(func() { t.checkDisputedGroups(ctx) })
+	return t
+}
+
+// Close stops answering, and ends a running consistency check.
+func (t *TwoSiteReader[Query, Result]) Close() {
+	t.definition.Method.Unregister(t.host.config.Transport)
+	t.cancel()
+	t.checker.Wait()
+	if registerer := t.host.config.Registerer; registerer != nil {
+		registerer.Unregister(t.disagreements)
+	}
+}
+
+// Read must be called on the leader. It fails with the errors of Host.Read, with ErrReplicasDisagree,
+// or because no replica in another site answered.
+func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64, query Query) (Result, error) {
+	var none, previous Result
+	var secondNodeID uint32
+	for attempt := range maxTwoSiteReadAttempts {
+		if _, isDisputed := t.disputedGroups.Load(groupID); isDisputed {
+			return none, fmt.Errorf("group %d: %w", groupID, ErrReplicasDisagree)
+		}
+		view, err := t.host.Read(ctx, groupID)
+		if err != nil {
+			return none, err
+		}
+		descriptor := view.Descriptor()
+		appliedIndex, indexErr := view.loadAppliedIndex()
+		first, err := t.definition.Evaluate(view, query)
+		view.Close()
+		if err := errors.Join(indexErr, err); err != nil {
+			return none, err
+		}
+		if attempt > 0 {
+			if _, isUnchanged := t.definition.Reconcile(previous, first); isUnchanged {
+				t.reportDisagreement(groupID, secondNodeID)
+				return none, fmt.Errorf("group %d, node %d: %w", groupID, secondNodeID, ErrReplicasDisagree)
+			}
+		}
+		second, nodeID, err := t.readInOtherSite(ctx, descriptor, appliedIndex, query)
+		if err != nil {
+			return none, err
+		}
+		if agreed, ok := t.definition.Reconcile(first, second); ok {
+			return agreed, nil
+		}
+		previous = first
+		secondNodeID = nodeID
+	}
+	return none, fmt.Errorf("%w: the result in group %d changed during each of %d reads", ErrOverloaded, groupID, maxTwoSiteReadAttempts)
+}
+
+// readInOtherSite returns the result of the first replica outside this store's site that answers, and its node.
+func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, descriptor *Descriptor, minAppliedIndex uint64, query Query) (Result, uint32, error) {
+	transport := t.host.config.Transport
+	result := t.definition.NewResult()
+	encoded, err := encodeQueryMessage(query)
+	if err != nil {
+		return result, 0, err
+	}
+	ownIndex := slices.IndexFunc(descriptor.Replicas, func(member *pb.Replica) bool { return member.NodeId == transport.NodeID() })
+	if ownIndex < 0 {
+		return result, 0, &NotLeaderError{GroupID: descriptor.GroupId}
+	}
+	failures := []error{fmt.Errorf("no replica of group %d in another site answered at index %d", descriptor.GroupId, minAppliedIndex)}
+	for _, i := range rand.Perm(len(descriptor.Replicas)) {
+		member := descriptor.Replicas[i]
+		if member.Site == descriptor.Replicas[ownIndex].Site || !transport.IsReachable(member.NodeId) {
+			continue
+		}
+		request := &pb.SecondReadRequest{GroupId: descriptor.GroupId, StoreId: member.StoreId, MinAppliedIndex: minAppliedIndex, Query: encoded}
+		callContext, cancel := context.WithTimeout(ctx, secondReadTimeout)
+		response, err := t.definition.Method.Call(callContext, transport, member.NodeId, rpc.LaneMetadata, request)
+		cancel()
+		if err == nil {
+			return result, member.NodeId, result.UnmarshalVT(response.Result)
+		}
+		failures = append(failures, err)
+	}
+	return result, 0, errors.Join(failures...)
+}
+
+func (t *TwoSiteReader[Query, Result]) handleSecondRead(ctx context.Context, request *pb.SecondReadRequest) (*pb.SecondReadResponse, error) {
+	if request.StoreId != t.host.StoreID() {
+		return nil, fmt.Errorf("the store has ID %016x, expected %016x", t.host.StoreID(), request.StoreId)
+	}
+	query := t.definition.NewQuery()
+	if err := query.UnmarshalVT(request.Query); err != nil {
+		return nil, fmt.Errorf("decode a query of group %d: %w", request.GroupId, err)
+	}
+	view, err := t.host.readAtIndex(ctx, request.GroupId, request.MinAppliedIndex)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	result, err := t.definition.Evaluate(view, query)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := encodeQueryMessage(result)
+	return &pb.SecondReadResponse{Result: encoded}, err
+}
+
+// readAtIndex returns a view of the local replica, leader or not, that includes minAppliedIndex.
+func (h *Host) readAtIndex(ctx context.Context, groupID, minAppliedIndex uint64) (*View, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
+	defer cancel()
+	for {
+		view, err := h.ReadLocal(groupID)
+		if err != nil {
+			return nil, err
+		}
+		appliedIndex, err := view.loadAppliedIndex()
+		if err == nil && appliedIndex >= minAppliedIndex {
+			return view, nil
+		}
+		view.Close()
+		if err != nil {
+			return nil, err
+		}
+		if !timing.Sleep(ctx, applyPollInterval) {
+			return nil, fmt.Errorf("group %d has applied index %d, expected at least %d", groupID, appliedIndex, minAppliedIndex)
+		}
+	}
+}
+
+// loadAppliedIndex returns the index of the last entry that the view's rows include.
+func (v *View) loadAppliedIndex() (uint64, error) {
+	value, _, err := v.Get(makeStateKey(v.descriptor.GroupId, suffixApplied))
+	if err != nil {
+		return 0, err
+	}
+	position := &pb.LogPosition{}
+	err = position.UnmarshalVT(value)
+	return position.Index, err
+}
+
+func encodeQueryMessage(message rpc.Message) ([]byte, error) {
+	encoded := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(encoded)
+	return encoded, err
+}
+
+func (t *TwoSiteReader[Query, Result]) reportDisagreement(groupID uint64, nodeID uint32) {
+	t.disagreements.Inc()
+	_, wasDisputed := t.disputedGroups.LoadOrStore(groupID, struct{}{})
+	if wasDisputed {
+		return
+	}
+	t.host.config.Logger.Error("replicas in two sites disagree; comparing all replicas of the group", "group_id", groupID, "other_node_id", nodeID)
+	select {
+	case t.disputes <- groupID:
+	default: // The next disagreement queues the group again.
+		t.disputedGroups.Delete(groupID)
+	}
+}
+
+func (t *TwoSiteReader[Query, Result]) checkDisputedGroups(ctx context.Context) {
+	for {
+		select {
+		case groupID := <-t.disputes:
+			t.host.runScheduledCheck(ctx, groupID, nil)
+			t.disputedGroups.Delete(groupID)
+		case <-ctx.Done():
+			return
+		}
+	}
+}

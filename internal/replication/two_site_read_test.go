@@ -1,0 +1,76 @@
+package replication_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/replication"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+var secondReadMethod = rpc.NewMethod[pb.SecondReadRequest, pb.SecondReadResponse](320, "test.SecondRead", rpc.AnyNode)
+
+func TestReplicasOfOneSiteCannotConfirmEachOther(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "value")
+		leaderID := c.WaitForLeader(rootGroupID)
+		status, _ := c.Host(leaderID).Status(rootGroupID)
+		readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Replica]{}
+		for _, member := range status.Descriptor.Replicas {
+			readers[member.NodeId] = replication.NewTwoSiteReader(c.Host(member.NodeId), replication.TwoSiteQuery[*rpc.Empty, *pb.Replica]{
+				Method:    secondReadMethod,
+				NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
+				NewResult: func() *pb.Replica { return &pb.Replica{} },
+				Evaluate:  func(*replication.View, *rpc.Empty) (*pb.Replica, error) { return member, nil },
+				Reconcile: func(first, second *pb.Replica) (*pb.Replica, bool) { return first, first.Site == second.Site },
+			})
+			defer readers[member.NodeId].Close()
+		}
+		for range 40 {
+			if _, err := readers[leaderID].Read(t.Context(), rootGroupID, &rpc.Empty{}); !errors.Is(err, replication.ErrReplicasDisagree) {
+				t.Fatalf("the error is %v, expected %v", err, replication.ErrReplicasDisagree)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestComparisonThatIsDueDuringRestartIsMadeOnce(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const period = 4 * time.Second
+		var checkCount atomic.Int32
+		runSchedules := func(now time.Time) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var schedules sync.WaitGroup
+			for nodeID := uint32(1); nodeID <= 9; nodeID++ {
+				schedules.Go(func() {
+					c.Host(nodeID).RunConsistencyChecks(ctx, replication.ConsistencySchedule{
+						GetPeriod: func() time.Duration { return period },
+						Now:       func() time.Time { return now },
+						OnOutcome: func(string) { checkCount.Add(1) },
+					})
+				})
+			}
+			schedules.Wait()
+		}
+		start := time.Now()
+		runSchedules(start)
+		c.put("key", "value")
+		requireEqual(t, "checks before the due time", checkCount.Load(), 0)
+		for _, leaderID := range []uint32{1, 5} {
+			c.Crash(leaderID)
+			c.Start(leaderID)
+			c.moveLeader(rootGroupID, leaderID)
+			runSchedules(start.Add(period))
+			c.put("key", "value")
+			time.Sleep(time.Second)
+			requireEqual(t, "checks after the due time", checkCount.Load(), 1)
+		}
+	})
+}

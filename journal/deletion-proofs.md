@@ -1,0 +1,52 @@
+# Deletion proofs
+
+## Problem
+
+The collector believed the leader. An index replica that had lost rows and then led made it delete the shards of
+live objects, although eight replicas were intact. A control leader without an extent's row made the sweep delete
+the files at once. A check at restart closes the known way to get such a replica. This design assumes that it fails.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, so they have no numbers.
+
+| Option | Why not |
+| --- | --- |
+| A consistency check before each deletion | It hashes the whole range for a question about a few keys. |
+| The query as a log entry that every replica evaluates | The indexes are equal, but each batch of 1,000 keys is written to nine logs, and scans run in the apply path. |
+| The collector asks two replicas and takes the union | It is safe, but cannot tell a concurrent DELETE from a wrong replica, so nothing is repaired. Index and control would each need the routing. |
+| The leader asks a replica in another site (`replication.TwoSiteReader`) | Chosen: one mechanism for both stores, for one more round trip per batch. |
+
+The second replica may be ahead. After a conflict the leader reads again: if its own result is unchanged, no
+command explains the conflict. Pages of the whole-index search end at different keys while a range takes writes,
+so they are compared up to the earlier end.
+
+## What follows from it
+
+- The answer of a rewrite's compare-and-swap needs no second replica, because the extent is measured again.
+  The epoch floor is part of the compared result.
+- Only the proposer computed whether a closed bucket had objects. That is now a read in two sites.
+- A quarantine can be undone, so the row is deleted before the files. In the old order, one collector could restore
+  an extent whose files another was deleting. A crash between the two costs a second quarantine.
+- Quarantined extents are not repaired, so the second proof may be unable to read the directory. The search of the
+  whole index takes over.
+- The audit restores a quarantined extent. It used to rewrite the records, without their version IDs.
+- A row calls a slot complete until someone notices that its drive has failed. The sweep of a former drive
+  therefore verifies the current file, and fills its gaps, before it deletes.
+
+## Quarantine of files without a row
+
+Renaming into a trash directory would need an undo path, and would hide a former drive's files from readers. The files
+stay, and the start times are in memory. A restart only lengthens the quarantine. The costs: a node that restarts
+more often than `quarantine_period` deletes none of these files, and a moved slot frees its space one period later.
+
+## Schedules
+
+Audits and replica comparisons were due at a phase of the period with no stored state, so a restart at that minute
+skipped 30 days. The map now has nine audit watermarks, and each replica stores the time of its last comparison.
+Dangling counts are a sorted list, because the encoding of a protobuf map has no fixed order and would make control
+replicas differ. They are keyed by index key, so that splits leave no stale count.
+
+## Not measured
+
+The cost of the second read and the second scan on collection throughput.
