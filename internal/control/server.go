@@ -121,9 +121,6 @@ func (s *Server) HandOffLeadership(ctx context.Context) error {
 	return s.host.Load().HandOffLeadership(ctx)
 }
 
-// AttestStore applies replication.Host.AttestStore to the control store.
-func (s *Server) AttestStore() (int, error) { return s.host.Load().AttestStore() }
-
 // Close stops the server and closes its store.
 func (s *Server) Close() {
 	s.unregisterHandlers()
