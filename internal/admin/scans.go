@@ -54,8 +54,20 @@ func (s *Service) describeFault(bucketID uint64, key string, extentID uint64, re
 func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adminapi.DamageReport, error) {
 	report := adminapi.DamageReport{Objects: []adminapi.ObjectFault{}}
 	hasTooFewShards, err := callWithTimeout(ctx, s.findDamagedExtents)
-	if report.ExtentCount = len(hasTooFewShards); err != nil || report.ExtentCount == 0 {
+	if err != nil {
 		return report, err
+	}
+	if s.Control.Map().CountDanglingEntries() > 0 {
+		audited, err := s.auditIndex(ctx, adminapi.Empty{})
+		if err != nil {
+			return report, fmt.Errorf("list the dangling entries: %w", err)
+		}
+		report.Objects = audited.Dangling
+		report.Truncated = audited.DanglingCount > uint64(len(audited.Dangling))
+	}
+	report.ExtentCount = len(hasTooFewShards)
+	if report.ExtentCount == 0 {
+		return report, nil
 	}
 	extentIDs := slices.Sorted(maps.Keys(hasTooFewShards))
 	for cursor := []byte(nil); ; {
@@ -71,7 +83,8 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 				report.Objects = append(report.Objects, fault)
 			}
 		}
-		if report.Truncated = cursor != nil; cursor == nil || len(report.Objects) >= maxDamagedObjects {
+		if cursor == nil || len(report.Objects) >= maxDamagedObjects {
+			report.Truncated = report.Truncated || cursor != nil
 			return report, nil
 		}
 	}

@@ -44,6 +44,8 @@ var (
 		"Bring the offline nodes and drives back; do not remove them. 'tristore admin damaged' lists the objects.")
 	dataUnrecoverable = defineKind("DATA_UNRECOVERABLE", critical, "placement groups have stripes that repair cannot decode",
 		"'tristore admin damaged' lists the objects. Upload them again or delete them.")
+	danglingEntries = defineKind("DANGLING_ENTRIES", critical, "index entries address no stored record",
+		"'tristore admin audit' lists the keys. Upload them again or delete them, and repeat the audit.")
 	marginExhausted = defineKind("MARGIN_EXHAUSTED", critical, "placement groups become unreadable with one more drive loss",
 		"Stop nothing. Restore offline nodes, and raise repair_bytes_per_second if it is set.")
 	noWritableGroup = defineKind("NO_WRITABLE_GROUP", critical, "no placement group accepts writes",

@@ -71,6 +71,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 }
 
 func (s *Snapshot) addIndexFindings(findings *findingList) {
+	findings.addIf(s.CountDanglingEntries() > 0, danglingEntries, "%d at the last audit", s.CountDanglingEntries())
 	for _, span := range s.IndexSurvey.FindUnservedSpans() {
 		findings.add(indexUnavailable, "%s", formatSpan(s.Map, span))
 	}

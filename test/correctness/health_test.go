@@ -80,6 +80,30 @@ func TestCellWithoutQuorumOrReplicasIsReported(t *testing.T) {
 	})
 }
 
+func TestDanglingEntryIsReportedUntilItIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		key := index.Key{BucketID: f.BucketID, Name: f.putObjects(0, "photo", 1)[0]}
+		row, err := f.Node(0).Index.Get(t.Context(), key)
+		requireNoError(t, err)
+		row = row.CloneVT()
+		row.Locators[0].ExtentId += 1 << 20
+		_, err = f.Node(0).Index.Put(t.Context(), key, f.Node(0).Control.Map().Header.Epoch, row, index.Conditions{})
+		requireNoError(t, err)
+		for _, expectedCount := range []int{1, 0} {
+			_, err = callAdmin(f, 0, adminapi.Audit, adminapi.Empty{})
+			requireNoError(t, err)
+			time.Sleep(6 * time.Second)
+			report, err := callAdmin(f, 0, adminapi.ListDamaged, adminapi.Empty{})
+			requireNoError(t, err)
+			if exported := f.listExportedFindings(); len(report.Objects) != expectedCount || slices.Contains(exported, "DANGLING_ENTRIES") != (expectedCount > 0) {
+				t.Errorf("with %d dangling entries, the damage report is %+v, and the metrics have %v", expectedCount, report, exported)
+			}
+			f.putObjects(0, "photo", 1)
+		}
+	})
+}
+
 func TestStoppedSiteIsOneFinding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
