@@ -22,6 +22,10 @@ import (
 // is newer than the replica's own follows every entry that the replica has applied, unless the two histories
 // conflict; see checkSuccessorHistory.
 //
+// A child of a split that the replica has missed may still have it as a member. The child's quorum can then
+// depend on this store, which accepts the child's snapshot only after the retirement. One verified holder,
+// which can send that snapshot, therefore proves the span of such a child.
+//
 // None of this is stored. After a restart the replica is one that missed its removal, and is told again.
 type retirement struct {
 	// key is the first key without a proof.
@@ -126,7 +130,9 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	if storeID := h.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
 		t.holderStoreIDs = append(t.holderStoreIDs, storeID)
 	}
-	if !election.HasQuorum(descriptor, func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }) {
+	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }
+	awaitsSnapshot := descriptor.FindReplica(r.id) != nil && slices.ContainsFunc(descriptor.Replicas, isHolder)
+	if !awaitsSnapshot && !election.HasQuorum(descriptor, isHolder) {
 		return
 	}
 	if len(descriptor.EndKey) == 0 || !r.descriptor.ContainsKey(descriptor.EndKey) {

@@ -53,6 +53,12 @@ func TestRemovedReplicaKeepsRowsUntilQuorumOfSuccessorsHoldsThem(t *testing.T) {
 			parent, _ := splitDescriptor(removal)
 			peers.claimRows(parent, true, 1, 2, 3, 4, 5, 6, 7, 8)
 		}, 1},
+		"unverified holders of a child that includes the subject": {func(peers *scriptedPeers, removal *replication.Descriptor) {
+			parent, _ := splitDescriptor(removal)
+			_, child := splitDescriptor(peers.descriptor)
+			peers.claimRows(parent, true, 1, 2, 3, 4, 5)
+			peers.claimRows(child, false, 4, 5, 6, 7, 8)
+		}, 1},
 		"holders of the parent and the child": {func(peers *scriptedPeers, removal *replication.Descriptor) {
 			parent, child := splitDescriptor(removal)
 			peers.claimRows(parent, true, 1, 2, 3, 4, 5)
@@ -106,4 +112,27 @@ func TestOnlyVerifiedReplicaClaimsRows(t *testing.T) {
 		c.Start(subjectNodeID)
 		requireEqual(t, "claim of a restarted replica", isHolder(), false)
 	})
+}
+
+// The stores miss a split and the move of the parent. Their old replicas overlap the child, whose quorum
+// needs their votes.
+func TestRemovedParentDoesNotBlockQuorumOfItsChild(t *testing.T) {
+	for name, laggingNodeIDs := range map[string][]uint32{"two stores": {4, 7}, "one site": listSiteNodes(0)} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
+				c.put("z", "before")
+				c.requireConvergence(rootGroupID)
+				c.Crash(laggingNodeIDs...)
+				c.put("z", "after")
+				c.split(rootGroupID, makeChild(2, "m", 0))
+				leaderNodeID := c.WaitForLeader(rootGroupID)
+				requireNoError(t, c.Host(leaderNodeID).SetCell(t.Context(), c.getStatus(leaderNodeID, rootGroupID).Descriptor, 1))
+				c.requireConvergence(rootGroupID)
+				c.Crash(listSiteNodes(2)...)
+				c.Start(laggingNodeIDs...)
+				c.requireValue("z", "after")
+				c.requireConvergence(rootGroupID, 2)
+			})
+		})
+	}
 }
