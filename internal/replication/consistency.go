@@ -90,8 +90,29 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 		groupID, index, len(digests), len(descriptor.Replicas))
 }
 
+// replicaRun is a replica within one run of its store.
+type replicaRun struct{ replicaID, incarnation uint64 }
+
+// listLiveRuns runs outside the event loop, and returns nil if the host is closed.
+func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
+	runs, _ := callOnLoop(h, func() (runs []replicaRun, _ error) {
+		for _, member := range descriptor.Replicas {
+			switch {
+			case !h.isMemberLive(member):
+			case member.NodeId == h.nodeID:
+				runs = append(runs, replicaRun{member.ReplicaId, h.identity.Incarnation})
+			default:
+				runs = append(runs, replicaRun{member.ReplicaId, h.peers[member.NodeId].incarnation})
+			}
+		}
+		return runs, nil
+	})
+	return runs
+}
+
 // collectChecksums returns digests by replica ID. Once a majority has reported, the others get as
-// long again, because a replica that skips the request through a snapshot never reports.
+// long again, because a replica that skips the request through a snapshot never reports. Until then it waits
+// only for replicas that are live and have not restarted, because a restart discards a running checksum.
 // It runs outside the event loop.
 func (r *replica) collectChecksums(
 	ctx context.Context, descriptor *Descriptor, checkID uint64, results <-chan checksumResult,
@@ -102,11 +123,9 @@ func (r *replica) collectChecksums(
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
-	liveMembers, _ := callOnLoop(h, func() ([]*pb.Replica, error) { // It fails only if the host is closed.
-		isDown := func(member *pb.Replica) bool { return !h.isMemberLive(member) }
-		return slices.DeleteFunc(slices.Clone(descriptor.Replicas), isDown), nil
-	})
-	for slices.ContainsFunc(liveMembers, func(member *pb.Replica) bool { return digests[member.ReplicaId] == "" }) {
+	initialRuns := h.listLiveRuns(descriptor)
+	awaitedRuns := initialRuns
+	for slices.ContainsFunc(awaitedRuns, func(run replicaRun) bool { return digests[run.replicaID] == "" }) {
 		select {
 		case result := <-results:
 			digests[result.replicaID], index = result.digest, result.index
@@ -114,6 +133,9 @@ func (r *replica) collectChecksums(
 				graceEnd = time.After(max(time.Since(startTime), minChecksumGrace))
 			}
 		case <-retryTicker.C:
+			if graceEnd == nil {
+				awaitedRuns = slices.DeleteFunc(h.listLiveRuns(descriptor), func(run replicaRun) bool { return !slices.Contains(initialRuns, run) })
+			}
 			for _, member := range descriptor.Replicas {
 				if digests[member.ReplicaId] == "" {
 					h.inbox.postTask(func() {
