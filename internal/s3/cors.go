@@ -23,6 +23,9 @@ func (r *request) putBucketCORS() error {
 		if _, err := parseCORSRules(document); err != nil {
 			return err
 		}
+		if err := checkCORSElements(document); err != nil {
+			return err
+		}
 		return r.storeCORS(document, http.StatusOK)
 	})
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"encoding/xml"
 	"net/http"
 	"slices"
 	"strings"
@@ -47,6 +48,24 @@ func parseCORSRules(document []byte) (rules []corsRule, err error) {
 		err = errMalformedXML.withMessage("The configuration has no CORSRule element.")
 	}
 	return rules, err
+}
+
+// checkCORSElements refuses unknown elements in a new configuration. parseCORSRules skips them, because
+// earlier releases stored such documents.
+func checkCORSElements(document []byte) error {
+	return visitXMLChildren(document, "CORSConfiguration", func(name string, decode func(any) error) error {
+		if name != "CORSRule" {
+			return newUnknownElementError(name, "CORSConfiguration")
+		}
+		var rule struct {
+			corsRule
+			Unknown *xml.Name `xml:",any"`
+		}
+		if err := decode(&rule); err != nil || rule.Unknown == nil {
+			return err
+		}
+		return newUnknownElementError(rule.Unknown.Local, name)
+	})
 }
 
 func (c *corsRule) validate() error {

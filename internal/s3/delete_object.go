@@ -39,7 +39,7 @@ func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, e
 		case name == "Quiet":
 			return decode(&isQuiet)
 		case name != "Object":
-			return nil
+			return newUnknownElementError(name, "Delete")
 		case len(entries) == maxDeleteKeys:
 			return errMalformedXML.withMessage("The request has more than %d objects.", maxDeleteKeys)
 		}

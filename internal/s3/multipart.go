@@ -180,7 +180,7 @@ func parseCompletedPart(decode func(any) error) (object.Part, error) {
 func parseCompletedParts(document []byte) (parts []object.Part, err error) {
 	err = visitXMLChildren(document, "CompleteMultipartUpload", func(name string, decode func(any) error) error {
 		if !strings.EqualFold(name, "Part") {
-			return nil
+			return newUnknownElementError(name, "CompleteMultipartUpload")
 		}
 		part, err := parseCompletedPart(decode)
 		if err != nil {

@@ -55,7 +55,7 @@ func TestCompletionAcceptsEveryClientSpelling(t *testing.T) {
 	for _, document := range []string{
 		`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>ab</ETag></Part></CompleteMultipartUpload>`,
 		"\ufeff<?xml version=\"1.0\" encoding=\"utf-8\"?>\r\n<CompleteMultipartUpload" + xmlNamespace + ">\r\n <Part>\r\n" +
-			"<ETag>&quot;ab&#34;</ETag><PartNumber> 1 </PartNumber></Part><Unknown><Part/></Unknown></CompleteMultipartUpload>",
+			"<ETag>&quot;ab&#34;</ETag><PartNumber> 1 </PartNumber></Part></CompleteMultipartUpload>",
 	} {
 		if parts, err := parseCompletedParts([]byte(document)); err != nil || len(parts) != 1 || parts[0].Number != 1 || parts[0].ETag != "ab" {
 			t.Errorf("%q: parts %v, error %v", document, parts, err)
@@ -150,8 +150,9 @@ func BenchmarkListingPage(b *testing.B) {
 
 func TestDeeplyNestedXMLIsRefused(t *testing.T) {
 	for depth, isValid := range map[int]bool{maxXMLDepth - 1: true, maxXMLDepth: false, 500_000: false} {
-		document := "<Delete><Object><Key>a</Key></Object>" + strings.Repeat("<a>", depth) + strings.Repeat("</a>", depth) + "</Delete>"
-		if _, _, err := parseDeleteRequest([]byte(document)); (err == nil) != isValid || err != nil && translateError(err).code != "MalformedXML" {
+		document := "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>" +
+			strings.Repeat("<a>", depth) + strings.Repeat("</a>", depth) + "</CORSConfiguration>"
+		if _, err := parseCORSRules([]byte(document)); (err == nil) != isValid || err != nil && translateError(err).code != "MalformedXML" {
 			t.Errorf("depth %d below the root gave error %v, expected valid = %t", depth, err, isValid)
 		}
 	}

@@ -126,10 +126,22 @@ func (c *fieldCollector) UnmarshalXML(decoder *xml.Decoder, child xml.StartEleme
 	if !slices.Contains(c.names, name) || c.fields.has(name) {
 		return fmt.Errorf("the element %.64q is unknown or repeated", name)
 	}
-	var text string
-	err := decoder.DecodeElement(&text, &child)
-	c.fields[name] = text
-	return err
+	var content struct {
+		Text  string    `xml:",chardata"`
+		Child *xml.Name `xml:",any"`
+	}
+	if err := decoder.DecodeElement(&content, &child); err != nil {
+		return err
+	}
+	if content.Child != nil {
+		return fmt.Errorf("the element %s contains the element %.64q, expected only text", name, content.Child.Local)
+	}
+	c.fields[name] = content.Text
+	return nil
+}
+
+func newUnknownElementError(name, parent string) error {
+	return errMalformedXML.withMessage("The element %.64q of %s is unknown.", name, parent)
 }
 
 // depthLimiter enforces maxXMLDepth. xml.Decoder.Skip has no limit, and holds memory for each open element.

@@ -193,3 +193,24 @@ func TestErrorsNameTheirRemedy(t *testing.T) {
 	expectEqual(t, []time.Duration{document.ServerTime.Sub(signingTime).Round(time.Hour)}, time.Hour)
 	c.send("PATCH", "key", "", nil).expectError(405, "MethodNotAllowed").expectHeader("Allow", "GET, HEAD, PUT, DELETE, OPTIONS")
 }
+
+func TestUnknownXMLElementsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	c.put("key", "content")
+	u := c.createUpload("key")
+	const rule = "<AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
+	putCORS := func(children string) response {
+		return c.send("PUT", "", "cors", []byte("<CORSConfiguration>"+children+"</CORSConfiguration>"))
+	}
+	for _, refused := range []response{
+		c.send("POST", "", "delete", []byte("<Delete><Object><Key>key</Key></Object><ETag>other</ETag></Delete>")),
+		c.send("POST", "", "delete", []byte("<Delete><Object><Key>key<b>suffix</b></Key></Object></Delete>")),
+		u.complete(u.putPart(1, "first") + "<Parts>" + u.putPart(2, "second") + "</Parts>"),
+		putCORS("<CORSRule>" + rule + "</CORSRule><CorsRule>" + rule + "</CorsRule>"),
+		putCORS("<CORSRule>" + rule + "<ExposeHeaders>ETag</ExposeHeaders></CORSRule>"),
+	} {
+		refused.expectError(400, "MalformedXML")
+	}
+	c.expectContent("key", "content")
+}
