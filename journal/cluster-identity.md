@@ -72,3 +72,10 @@ A second corrupt store used to replace the first in `corrupt/`. They are now num
 
 Pebble's lock failed only the stores, and the process went on to register its address. The node now takes `flock` on each
 directory itself before it listens. A lock file would have modified foreign drives and bare mount points.
+
+## A retirement that blocked a quorum
+
+The first rule required a quorum of holders for every key. A store that had missed both a split and the move of the
+parent was still a voter of the child, but refused the child's snapshot while it kept the parent. With two such stores
+and a site down, the child had six running voters and four holders, and never elected a leader. For such a child, one
+verified holder now suffices. A snapshot that skips a split discards the same rows on the same evidence.

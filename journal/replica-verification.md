@@ -69,3 +69,10 @@ All ran on 32 cores that other tests kept busy, once each.
 | CPU profile of `BenchmarkPropose/groups=18/rate=80000` | The hash chain takes 0.25% and building operands 0.15%. The memtable insertion of one more key in each batch cannot be separated in the profile. |
 | 1,000 ranges restart on six of nine stores | All are verified after 60 ms of virtual time, before any election. |
 | `BenchmarkLargeStore/large/idle` with 10,071 ranges and 200,000 entries | All replicas are ready after 11.2 s, and after 17.7 s in 0.2.0. The load differed between the runs, so this shows no gain. |
+
+## A first comparison that waited for ten minutes
+
+A check waited for the replicas that were live at its start, and its grace period began only with a majority of results.
+A replica that restarts after it has durably applied the request never reports. The leader then started no other check
+until the timeout, and an upgraded group served nothing meanwhile. The check now stops waiting for replicas that are
+down or have restarted. A first reproduction passed, because replicas that crash before the apply repeat it and report.

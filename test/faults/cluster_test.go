@@ -40,8 +40,6 @@ type member struct {
 	running bool
 	// isSilent is set while the node is stopped or paused. The health oracle reads these two flags.
 	isSilent, hasForeignStores atomic.Bool
-	// hasDamagedStores permits the node to log that its replicas have diverged.
-	hasDamagedStores bool
 }
 
 // testCluster is a development cluster and the record of everything that clients did to it.

@@ -146,12 +146,8 @@ func (c *testCluster) verifyHistory() {
 // verifyLogs fails the test if a node reported damage that tolerated faults must not cause, even if it was repaired.
 func (c *testCluster) verifyLogs() {
 	c.t.Helper()
+	pattern := regexp.MustCompile(`.*level=ERROR.*(panicked|unrecoverable|wrong parity|differ from the majority|dangling).*`)
 	for _, m := range c.members {
-		defects := "panicked|unrecoverable|wrong parity|dangling"
-		if !m.hasDamagedStores {
-			defects += "|differ from the majority"
-		}
-		pattern := regexp.MustCompile(`.*level=ERROR.*(` + defects + `).*`)
 		log, err := os.ReadFile(c.LogPath(m.Name))
 		c.requireSuccess(err)
 		if line := pattern.Find(log); line != nil {

@@ -46,7 +46,6 @@ func (c *testCluster) pushLeaderships(target *member) {
 // damageStores damages a subset of the files on victim's index drive. Its replicas are then pushed to
 // lead, and to send snapshots to recipient, whose index directory is emptied.
 func (c *testCluster) damageStores(victim, recipient *member, damage func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string)) {
-	victim.hasDamagedStores = true
 	var olderImages []storedamage.Image
 	for range 2 { // Each restart flushes the stores and starts new WALs.
 		c.restartNodes([]*member{victim}, func() { olderImages = append(olderImages, c.readIndexDirectory(victim)) })
