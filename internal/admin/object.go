@@ -13,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -162,7 +162,7 @@ func (s *Service) verifyShard(ctx context.Context, locators []*clusterpb.Locator
 // readRecords reads the records through their end-to-end checksums.
 func (s *Service) readRecords(ctx context.Context, locators []*clusterpb.Locator) error {
 	for _, locator := range locators {
-		data, err := callWithTimeout(ctx, func(ctx context.Context) (extent.Data, error) {
+		data, err := callWithTimeout(ctx, func(ctx context.Context) (reader.Data, error) {
 			return s.Reader.Read(ctx, locator, 0, int(locator.Length))
 		})
 		if err != nil {

@@ -24,7 +24,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/rpc"
@@ -50,7 +50,7 @@ type Config struct {
 	Control   *control.Client
 	Index     *index.Client
 	Drives    *drive.Client
-	Reader    *extent.Reader
+	Reader    *reader.Reader
 	// Gatherer provides the node's S3 metrics.
 	Gatherer prometheus.Gatherer
 	// Recorder provides the node's S3 requests.

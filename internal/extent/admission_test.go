@@ -1,4 +1,4 @@
-package extent
+package extent_test
 
 import (
 	"errors"
@@ -7,20 +7,24 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/writer"
 )
 
 const photoSize = 200_000
 
 // offerUploads offers uploadsPerSecond photos for duration, and waits for the admitted ones. It returns
 // the number refused, and the longest latency of any.
-func (f *fixture) offerUploads(t *testing.T, writer *Writer, uploadsPerSecond int, duration time.Duration) (refusedCount int, maxLatency time.Duration) {
+func (f *fixture) offerUploads(t *testing.T, writer *writer.Writer, uploadsPerSecond int, duration time.Duration) (refusedCount int, maxLatency time.Duration) {
 	var mutex sync.Mutex
 	var uploads sync.WaitGroup
 	recordOutcome := func(err error, latency time.Duration) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		maxLatency = max(maxLatency, latency)
-		if errors.Is(err, ErrOverloaded) {
+		if errors.Is(err, extent.ErrOverloaded) {
 			refusedCount++
 		} else if err != nil {
 			t.Error(err)
@@ -47,20 +51,20 @@ func (f *fixture) offerUploads(t *testing.T, writer *Writer, uploadsPerSecond in
 func TestOverloadIsRefusedWithBoundedLatencyAndEndsWithTheLoad(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
 		const capacityPerSecond, secondCount = 30, 20 // Six data slots at 1 MB/s.
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
 		refusedCount, maxLatency := f.offerUploads(t, writer, 2*capacityPerSecond, secondCount*time.Second)
 		if admittedCount := 2*capacityPerSecond*secondCount - refusedCount; admittedCount < capacityPerSecond*secondCount*9/10 || maxLatency > 4*time.Second {
 			t.Fatalf("%d uploads admitted with a latency of up to %v, expected 90%% of %d and at most 4s", admittedCount, maxLatency, capacityPerSecond*secondCount)
 		}
 		refusedCount, _ = f.offerUploads(t, writer, capacityPerSecond/2, 5*time.Second)
-		requireEqual(t, "refusals after the overload", refusedCount, 0)
+		extenttest.RequireEqual(t, "refusals after the overload", refusedCount, 0)
 	})
 }
 
 func TestUploadsOutlastAStallOfAllDrives(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		time.AfterFunc(time.Second, func() { f.setDriveSpeed(drivefs.Speed{SeekTime: time.Minute}) })
 		time.AfterFunc(4*time.Second, func() { f.setDriveSpeed(drivefs.Speed{}) })
 		refusedCount, maxLatency := f.offerUploads(t, writer, 50, 6*time.Second)
@@ -72,7 +76,7 @@ func TestUploadsOutlastAStallOfAllDrives(t *testing.T) {
 
 func TestBacklogOfAStallIsRefusedIfTheDrivesCannotCatchUp(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		time.AfterFunc(time.Second, func() { f.setDriveSpeed(drivefs.Speed{SeekTime: time.Minute}) })
 		time.AfterFunc(3*time.Second, func() { f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 4e6}) })
 		if _, maxLatency := f.offerUploads(t, writer, 360, 6*time.Second); maxLatency > 4*time.Second {
@@ -83,11 +87,11 @@ func TestBacklogOfAStallIsRefusedIfTheDrivesCannotCatchUp(t *testing.T) {
 
 func TestLargeUploadsAloneAreNotRefused(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
 		for range 12 {
-			requireNoError(t, writer.CheckAdmission(MaxRecordSize))
-			f.startWrite(writer.NewUpload(), MaxRecordSize)
+			extenttest.RequireNoError(t, writer.CheckAdmission(format.MaxRecordSize))
+			f.startWrite(writer.NewUpload(), format.MaxRecordSize)
 			time.Sleep(300 * time.Millisecond)
 		}
 	})

@@ -1,14 +1,18 @@
-package extent
+package extent_test
 
 import (
 	"bytes"
 	"errors"
 	"io"
 	"testing"
+
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
 )
 
 // download returns what Send writes for a range of record.
-func (f *fixture) download(reader *Reader, record storedRecord, offset, length int, policy CachePolicy) ([]byte, error) {
+func (f *fixture) download(reader *reader.Reader, record storedRecord, offset, length int, policy reader.CachePolicy) ([]byte, error) {
 	f.t.Helper()
 	download, err := reader.Fetch(f.t.Context(), record.Locator, offset, length, policy)
 	if err != nil {
@@ -17,28 +21,28 @@ func (f *fixture) download(reader *Reader, record storedRecord, offset, length i
 	defer download.Release()
 	var output bytes.Buffer
 	byteCount, err := download.Send(f.t.Context(), &output)
-	requireEqual(f.t, "byte count", byteCount, output.Len())
+	extenttest.RequireEqual(f.t, "byte count", byteCount, output.Len())
 	return output.Bytes(), err
 }
 
-func (f *fixture) requireDownloadable(reader *Reader, policy CachePolicy, records ...storedRecord) {
+func (f *fixture) requireDownloadable(reader *reader.Reader, policy reader.CachePolicy, records ...storedRecord) {
 	f.t.Helper()
 	for _, record := range records {
 		actual, err := f.download(reader, record, 0, len(record.data), policy)
-		requireNoError(f.t, err)
-		requireEqual(f.t, "download has the written bytes", bytes.Equal(actual, record.data), true)
+		extenttest.RequireNoError(f.t, err)
+		extenttest.RequireEqual(f.t, "download has the written bytes", bytes.Equal(actual, record.data), true)
 	}
 }
 
 func TestDownloadedRangesAreExact(t *testing.T) {
-	const size, writeSize = 900_000, chunksPerWrite * ChunkSize
+	const size, writeSize = 900_000, chunksPerWrite * format.ChunkSize
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		record, reader := f.writeSealedRecords(size)[0], f.startReader(ReaderConfig{})
-		bounds := []int{0, 1, ChunkSize - 1, ChunkSize, writeSize - 1, writeSize, writeSize + 1, 2*writeSize + ChunkSize, size - 1, size}
+		record, recordReader := f.writeSealedRecords(size)[0], f.startReader(readerConfig{})
+		bounds := []int{0, 1, format.ChunkSize - 1, format.ChunkSize, writeSize - 1, writeSize, writeSize + 1, 2*writeSize + format.ChunkSize, size - 1, size}
 		for index, start := range bounds {
 			for _, end := range bounds[index:] {
-				actual, err := f.download(reader, record, start, end-start, CacheNever)
-				requireNoError(t, err)
+				actual, err := f.download(recordReader, record, start, end-start, reader.CacheNever)
+				extenttest.RequireNoError(t, err)
 				if !bytes.Equal(actual, record.data[start:end]) {
 					t.Errorf("the %d bytes from %d to %d differ from the record", len(actual), start, end)
 				}
@@ -51,8 +55,8 @@ func TestDownloadRecoversWrongBytesAfterItsFirstWrite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(900_000)[0]
 		f.forgeBlock(record.Locator.ExtentId, 4, 3, 500)
-		f.requireDownloadable(f.startReader(ReaderConfig{}), CacheNever, record)
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
+		f.requireDownloadable(f.startReader(readerConfig{}), reader.CacheNever, record)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
 	})
 }
 
@@ -62,26 +66,26 @@ func TestDownloadEndsBeforeAnUnrecoverableChunk(t *testing.T) {
 		record := f.makeRecord(900_000)
 		expected := bytes.Clone(record.Data.Bytes)
 		record.Data.Bytes[wrongOffset] ^= 1
-		locator, err := f.startWriter(WriterConfig{}).NewUpload().Append(record).Wait(t.Context())
-		requireNoError(t, err)
-		actual, err := f.download(f.startReader(ReaderConfig{}), storedRecord{DirectoryEntry: DirectoryEntry{Locator: locator}}, 0, len(expected), CacheNever)
-		requireError(t, err, ErrCorrupt)
-		requireEqual(t, "only verified bytes were written", len(actual) > 0 && len(actual) <= wrongOffset && bytes.HasPrefix(expected, actual), true)
+		locator, err := f.startWriter(writerConfig{}).NewUpload().Append(record).Wait(t.Context())
+		extenttest.RequireNoError(t, err)
+		actual, err := f.download(f.startReader(readerConfig{}), storedRecord{DirectoryEntry: format.DirectoryEntry{Locator: locator}}, 0, len(expected), reader.CacheNever)
+		extenttest.RequireError(t, err, format.ErrCorrupt)
+		extenttest.RequireEqual(t, "only verified bytes were written", len(actual) > 0 && len(actual) <= wrongOffset && bytes.HasPrefix(expected, actual), true)
 	})
 }
 
 func TestFailedWriteEndsTheDownloadWithoutRecovery(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(900_000)[0]
-		download, err := f.startReader(ReaderConfig{}).Fetch(t.Context(), record.Locator, 0, len(record.data), CacheNever)
-		requireNoError(t, err)
+		download, err := f.startReader(readerConfig{}).Fetch(t.Context(), record.Locator, 0, len(record.data), reader.CacheNever)
+		extenttest.RequireNoError(t, err)
 		defer download.Release()
 		counts, writeErr := f.countDriveReads(), errors.New("the client has left")
 		input, output := io.Pipe()
 		input.CloseWithError(writeErr)
 		_, err = download.Send(t.Context(), output)
-		requireError(t, err, writeErr)
-		requireEqual(t, "slots read after the write error", findReadSlots(counts), 0)
+		extenttest.RequireError(t, err, writeErr)
+		extenttest.RequireEqual(t, "slots read after the write error", findReadSlots(counts), 0)
 	})
 }
 
@@ -89,26 +93,30 @@ func TestDegradedDownloadKeepsNoSources(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(900_000)[0]
 		f.Nodes[2].Stop()
-		download, err := f.startReader(ReaderConfig{}).Fetch(t.Context(), record.Locator, 0, len(record.data), CacheNever)
-		requireNoError(t, err)
+		download, err := f.startReader(readerConfig{}).Fetch(t.Context(), record.Locator, 0, len(record.data), reader.CacheNever)
+		extenttest.RequireNoError(t, err)
 		defer download.Release()
-		requireEqual(t, "holds only the record", download.blocks == nil && bytes.Equal(download.verified.Bytes, record.data), true)
+		extenttest.RequireEqual(t, "held bytes", download.CountHeldBytes(), len(record.data))
+		var output bytes.Buffer
+		_, err = download.Send(t.Context(), &output)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "the record is exact", bytes.Equal(output.Bytes(), record.data), true)
 	})
 }
 
 func TestFullCacheAdmitsOnlyRepeatedReads(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		records := f.writeSealedRecords(ChunkSize, ChunkSize, ChunkSize)
-		reader, counts := f.startReader(ReaderConfig{CacheBytes: ChunkSize * 3 / 2}), f.countDriveReads()
+		records := f.writeSealedRecords(format.ChunkSize, format.ChunkSize, format.ChunkSize)
+		recordReader, counts := f.startReader(readerConfig{CacheBytes: format.ChunkSize * 3 / 2}), f.countDriveReads()
 		isCached := func(record storedRecord) bool {
 			findReadSlots(counts)
-			f.requireDownloadable(reader, CacheNever, record)
+			f.requireDownloadable(recordReader, reader.CacheNever, record)
 			return findReadSlots(counts) == 0
 		}
-		f.requireDownloadable(reader, CacheIfRepeated, records[0], records[1])
-		f.requireDownloadable(reader, CacheNever, records[2], records[2])
-		requireEqual(t, "the first record survives single and uncacheable reads", isCached(records[0]), true)
-		f.requireDownloadable(reader, CacheIfRepeated, records[1])
-		requireEqual(t, "the repeated record is cached", isCached(records[1]), true)
+		f.requireDownloadable(recordReader, reader.CacheIfRepeated, records[0], records[1])
+		f.requireDownloadable(recordReader, reader.CacheNever, records[2], records[2])
+		extenttest.RequireEqual(t, "the first record survives single and uncacheable reads", isCached(records[0]), true)
+		f.requireDownloadable(recordReader, reader.CacheIfRepeated, records[1])
+		extenttest.RequireEqual(t, "the repeated record is cached", isCached(records[1]), true)
 	})
 }

@@ -1,5 +1,6 @@
-// Package extent stores records in erasure-coded stripes, reads them, and seals extents.
-// docs/formats/stripe.md describes the format.
+// Package extent has the errors, dependencies and drive health that its subpackages share: format encodes
+// stripes, writer stores records in them, reader reads and verifies them, and seal ends extents.
+// The tests in this directory run those packages together on simulated drives.
 //
 // Invariants:
 //  1. A record is acknowledged only after its stripe, and every earlier stripe of its extent,
@@ -35,8 +36,6 @@ var (
 	ErrNoSpace = errors.New("drives are full")
 	// ErrExtentDeleted reports that the extent was deleted. The caller resolves the key again.
 	ErrExtentDeleted = errors.New("extent was deleted")
-	// ErrCorrupt reports stored bytes that fail their checksums and cannot be decoded from other slots.
-	ErrCorrupt = errors.New("stripe is corrupt")
 	// ErrSealUndecided reports that a recovery seal must wait for unreachable drives.
 	ErrSealUndecided = errors.New("extent cannot be sealed until more drives answer")
 	// ErrClosed reports a call on a closed Writer or a released Upload.
@@ -55,8 +54,8 @@ const (
 // FaultPoints lists the package's fault points.
 var FaultPoints = []fault.Point{PointBeforeAppend, PointDuringAppend, PointBeforeSeal, PointAfterSeal, PointRecoveryAfterFence}
 
-// controlTimeout bounds one call to control, which is then retried or given up.
-const controlTimeout = 5 * time.Second
+// ControlTimeout bounds one call to control, which is then retried or given up.
+const ControlTimeout = 5 * time.Second
 
 // Dependencies are shared by Writer, Reader and Sealer.
 type Dependencies struct {
@@ -70,23 +69,23 @@ type Dependencies struct {
 	Hook       fault.Hook
 }
 
-func (d Dependencies) applyDefaults() Dependencies {
+func (d Dependencies) ApplyDefaults() Dependencies {
 	if d.Logger == nil {
 		d.Logger = slog.New(slog.DiscardHandler)
 	}
 	return d
 }
 
-// selectClass returns the I/O class of client or background work.
-func selectClass(background bool) drive.Class {
+// SelectClass returns the I/O class of client or background work.
+func SelectClass(background bool) drive.Class {
 	if background {
 		return drive.ClassRepair
 	}
 	return drive.ClassClient
 }
 
-// locateShards returns the shards of an extent by slot, or nil if clusterMap lacks its group.
-func locateShards(clusterMap *cluster.Map, extentID uint64) []drive.Shard {
+// LocateShards returns the shards of an extent by slot, or nil if clusterMap lacks its group.
+func LocateShards(clusterMap *cluster.Map, extentID uint64) []drive.Shard {
 	var shards []drive.Shard
 	for slot := range clusterMap.Groups[cluster.ExtentGroupID(extentID)].GetDriveIds() {
 		shards = append(shards, drive.LocateShard(clusterMap, extentID, slot))
@@ -94,8 +93,8 @@ func locateShards(clusterMap *cluster.Map, extentID uint64) []drive.Shard {
 	return shards
 }
 
-// runForSlots calls function for all slots concurrently and waits for the calls.
-func runForSlots(slots erasure.SlotSet, function func(slot int)) {
+// RunForSlots calls function for all slots concurrently and waits for the calls.
+func RunForSlots(slots erasure.SlotSet, function func(slot int)) {
 	var calls sync.WaitGroup
 	for slot := range slots.All() {
 		calls.Go(func() { function(slot) })
@@ -103,8 +102,8 @@ func runForSlots(slots erasure.SlotSet, function func(slot int)) {
 	calls.Wait()
 }
 
-// updateAverage returns an exponentially weighted moving average after one more sample.
-func updateAverage(average, sample time.Duration) time.Duration {
+// UpdateAverage returns an exponentially weighted moving average after one more sample.
+func UpdateAverage(average, sample time.Duration) time.Duration {
 	if average == 0 {
 		return sample
 	}

@@ -1,4 +1,4 @@
-package extent
+package extent_test
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -17,7 +19,11 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -28,14 +34,15 @@ type fixture struct {
 	*drivetest.Cluster
 	t            *testing.T
 	table        *extenttest.Table
-	dependencies Dependencies
+	dependencies extent.Dependencies
 	random       *rand.ChaCha8
+	registry     *prometheus.Registry
 	recordCount  int
 }
 
 // storedRecord is an acknowledged record and its expected bytes.
 type storedRecord struct {
-	DirectoryEntry
+	format.DirectoryEntry
 	data []byte
 }
 
@@ -46,8 +53,9 @@ func runWithCluster(t *testing.T, width, groupCount int, test func(t *testing.T,
 
 func newFixture(t *testing.T, seed uint64, width, groupCount int) *fixture {
 	f := &fixture{Cluster: drivetest.NewCluster(t, seed, width, groupCount), t: t, random: rand.NewChaCha8([32]byte{byte(seed)})}
+	f.registry = prometheus.NewRegistry()
 	f.table = extenttest.NewTable(f.Source)
-	f.dependencies = Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}
+	f.dependencies = extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client, Registerer: f.registry}
 	f.setLatency(nil)
 	return f
 }
@@ -63,34 +71,34 @@ func (f *fixture) setLatency(extraDelays map[uint32]time.Duration) {
 }
 
 // addClientNode returns the dependencies of a further node without drives.
-func (f *fixture) addClientNode(nodeID uint32) Dependencies {
+func (f *fixture) addClientNode(nodeID uint32) extent.Dependencies {
 	dependencies := f.dependencies
 	dependencies.Drives = drive.NewClient(f.Network.NewTransport(f.t, nodeID))
 	return dependencies
 }
 
-func (f *fixture) startWriter(config WriterConfig) *Writer {
+func (f *fixture) startWriter(config writer.Config) *writer.Writer {
 	if config.Source == nil {
 		config.Dependencies = f.dependencies
 	}
-	writer := NewWriter(config)
+	writer := writer.New(config)
 	f.t.Cleanup(func() { crashWriter(writer) })
 	time.Sleep(200 * time.Millisecond) // The spare extents are allocated and their connections are open.
 	return writer
 }
 
 // crashWriter stops writer without sealing its extents.
-func crashWriter(writer *Writer) {
+func crashWriter(writer *writer.Writer) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	_ = writer.Close(ctx) // It reports the cancellation.
 }
 
-func (f *fixture) startReader(config ReaderConfig) *Reader {
+func (f *fixture) startReader(config reader.Config) *reader.Reader {
 	if config.Source == nil {
 		config.Dependencies = f.dependencies
 	}
-	reader := NewReader(config)
+	reader := reader.New(config)
 	f.t.Cleanup(reader.Close)
 	return reader
 }
@@ -101,26 +109,26 @@ func (f *fixture) setDriveSpeed(speed drivefs.Speed) {
 	}
 }
 
-func (f *fixture) makeRecord(size int) Record {
+func (f *fixture) makeRecord(size int) format.Record {
 	data := buffer.Get(size)
 	_, _ = f.random.Read(data.Bytes)
 	f.recordCount++
-	return Record{Owner{7, fmt.Sprintf("2027/01/08/%d.jpg", f.recordCount), uint64(f.recordCount)}, data, ComputeChecksums(data.Bytes)}
+	return format.Record{Owner: format.Owner{BucketID: 7, Key: fmt.Sprintf("2027/01/08/%d.jpg", f.recordCount), VersionID: uint64(f.recordCount)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
 }
 
 // startWrite appends a record and returns the function that waits for its acknowledgment.
-func (f *fixture) startWrite(upload *Upload, size int) func() (storedRecord, error) {
+func (f *fixture) startWrite(upload *writer.Upload, size int) func() (storedRecord, error) {
 	record := f.makeRecord(size)
 	defer record.Data.Release()
 	expected, pending := bytes.Clone(record.Data.Bytes), upload.Append(record)
 	return func() (storedRecord, error) {
 		locator, err := pending.Wait(f.t.Context())
-		return storedRecord{DirectoryEntry{record.Owner, locator}, expected}, err
+		return storedRecord{format.DirectoryEntry{Owner: record.Owner, Locator: locator}, expected}, err
 	}
 }
 
 // writeRecords appends records of the given sizes at once, and requires their acknowledgment.
-func (f *fixture) writeRecords(writer *Writer, sizes ...int) []storedRecord {
+func (f *fixture) writeRecords(writer *writer.Writer, sizes ...int) []storedRecord {
 	f.t.Helper()
 	var waits []func() (storedRecord, error)
 	for _, size := range sizes {
@@ -131,14 +139,14 @@ func (f *fixture) writeRecords(writer *Writer, sizes ...int) []storedRecord {
 	var records []storedRecord
 	for _, wait := range waits {
 		record, err := wait()
-		requireNoError(f.t, err)
+		extenttest.RequireNoError(f.t, err)
 		records = append(records, record)
 	}
 	return records
 }
 
 // writeRecordWithin requires that one record is acknowledged within limit of virtual time.
-func (f *fixture) writeRecordWithin(writer *Writer, size int, limit time.Duration) storedRecord {
+func (f *fixture) writeRecordWithin(writer *writer.Writer, size int, limit time.Duration) storedRecord {
 	f.t.Helper()
 	start := time.Now()
 	record := f.writeRecords(writer, size)[0]
@@ -151,17 +159,17 @@ func (f *fixture) writeRecordWithin(writer *Writer, size int, limit time.Duratio
 // writeSealedRecords stores records in fully written, sealed extents.
 func (f *fixture) writeSealedRecords(sizes ...int) []storedRecord {
 	f.t.Helper()
-	writer := f.startWriter(WriterConfig{})
+	writer := f.startWriter(writerConfig{})
 	records := f.writeRecords(writer, sizes...)
-	requireNoError(f.t, writer.Close(f.t.Context()))
+	extenttest.RequireNoError(f.t, writer.Close(f.t.Context()))
 	return records
 }
 
-func (f *fixture) requireReadable(reader *Reader, records ...storedRecord) {
+func (f *fixture) requireReadable(reader *reader.Reader, records ...storedRecord) {
 	f.t.Helper()
 	for _, record := range records {
 		data, err := reader.Read(f.t.Context(), record.Locator, 0, len(record.data))
-		requireNoError(f.t, err)
+		extenttest.RequireNoError(f.t, err)
 		if !bytes.Equal(data.Bytes, record.data) {
 			f.t.Fatalf("record %s at %v has other bytes than were written", record.Key, record.Locator)
 		}
@@ -169,10 +177,27 @@ func (f *fixture) requireReadable(reader *Reader, records ...storedRecord) {
 	}
 }
 
+// getCounter returns the sum of a counter over its labels.
+func (f *fixture) getCounter(name string) (sum float64) {
+	f.t.Helper()
+	families, err := f.registry.Gather()
+	extenttest.RequireNoError(f.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			for _, metric := range family.Metric {
+				sum += metric.Counter.GetValue()
+			}
+			return sum
+		}
+	}
+	f.t.Fatalf("counter %s is not registered", name)
+	return 0
+}
+
 func (f *fixture) getRow(extentID uint64) *clusterpb.Extent {
 	f.t.Helper()
 	row, err := f.table.GetExtent(f.t.Context(), extentID)
-	requireNoError(f.t, err)
+	extenttest.RequireNoError(f.t, err)
 	return row
 }
 
@@ -183,7 +208,7 @@ func (f *fixture) listRows() []*clusterpb.Extent {
 		query.GroupIDs = append(query.GroupIDs, id)
 	}
 	rows, err := f.table.ListExtents(f.t.Context(), query)
-	requireNoError(f.t, err)
+	extenttest.RequireNoError(f.t, err)
 	return rows
 }
 
@@ -214,7 +239,7 @@ func (f *fixture) findValidSlots(client *drive.Client, locator *clusterpb.Locato
 
 func (f *fixture) flipBit(extentID uint64, slot int, block uint32) {
 	f.t.Helper()
-	requireNoError(f.t, f.FindNode(extentID, slot).Memory.FlipBit(drive.ShardFilePath(extentID, slot), int64(block)*drive.BlockSize+1000))
+	extenttest.RequireNoError(f.t, f.FindNode(extentID, slot).Memory.FlipBit(drive.ShardFilePath(extentID, slot), int64(block)*drive.BlockSize+1000))
 }
 
 // forgeBlock changes a byte of a block and gives it a valid trailer, as memory corruption would.
@@ -222,10 +247,10 @@ func (f *fixture) forgeBlock(extentID uint64, slot int, block uint32, index int)
 	f.t.Helper()
 	shard := f.locateShard(extentID, slot)
 	data, err := f.Client.Read(f.t.Context(), drive.ClassClient, shard, block, 1)
-	requireNoError(f.t, err)
+	extenttest.RequireNoError(f.t, err)
 	data.Bytes[index] ^= 1
 	drive.WriteTrailers(data.Bytes, extentID, slot, block)
-	requireNoError(f.t, f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, shard, block, rpc.Payload{Buffer: data, Bytes: data.Bytes}))
+	extenttest.RequireNoError(f.t, f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, shard, block, rpc.Payload{Buffer: data, Bytes: data.Bytes}))
 }
 
 func (f *fixture) updateDrive(driveID uint64, modify func(*clusterpb.Drive)) {
@@ -252,31 +277,39 @@ func (f *fixture) replaceSlot(groupID uint32, slot int) {
 	f.table.ReplaceSlot(groupID, slot, f.AddNode(f.t).Address().DriveID)
 }
 
-func (f *fixture) scanExtent(reader *Reader, extentID uint64) ([]DirectoryEntry, error) {
-	var entries []DirectoryEntry
-	err := reader.ScanExtent(f.t.Context(), f.getRow(extentID), func(entry DirectoryEntry) error {
+func (f *fixture) scanExtent(reader *reader.Reader, extentID uint64) ([]format.DirectoryEntry, error) {
+	var entries []format.DirectoryEntry
+	err := reader.ScanExtent(f.t.Context(), f.getRow(extentID), func(entry format.DirectoryEntry) error {
 		entries = append(entries, entry)
 		return nil
 	})
 	return entries, err
 }
 
-func containsEntry(entries []DirectoryEntry, expected DirectoryEntry) bool {
-	return slices.ContainsFunc(entries, func(entry DirectoryEntry) bool {
+func containsEntry(entries []format.DirectoryEntry, expected format.DirectoryEntry) bool {
+	return slices.ContainsFunc(entries, func(entry format.DirectoryEntry) bool {
 		return entry.Owner == expected.Owner && entry.Locator.EqualVT(expected.Locator)
 	})
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+// The tests have variables that hide these packages.
+type (
+	writerConfig = writer.Config
+	readerConfig = reader.Config
+)
 
-func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
-}
+// The limits that the tests expect of the subpackages.
+const (
+	minBulkRecordSize        = writer.MinBulkRecordSize
+	chunksPerWrite           = 4
+	absenceConfirmationDelay = 2 * time.Second
+	headerReadAheadBlocks    = 2
+	preferredGroupCount      = 2
+	maxWastedHedges          = 16
+	minBulkSharingUploads    = 5
+	pacingPeriod             = 250 * time.Millisecond
+	maxDriveStragglerBytes   = 8 << 20
+	smallWindowBytes         = 16 << 20
+	maxBaseInterval          = 45 * time.Millisecond
+	maxIntervalPerSlot       = 500 * time.Microsecond
+)

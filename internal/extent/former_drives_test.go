@@ -1,4 +1,4 @@
-package extent
+package extent_test
 
 import (
 	"testing"
@@ -7,6 +7,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
 )
 
@@ -38,10 +42,10 @@ func (f *fixture) markDrivesFailed(addresses []drive.Address) {
 
 func (f *fixture) requireNoLostStripe(row *clusterpb.Extent) {
 	f.t.Helper()
-	inspection, err := f.startReader(ReaderConfig{Background: true}).InspectExtent(f.t.Context(), row)
-	requireNoError(f.t, err)
-	requireEqual(f.t, "unrecoverable block count", inspection.UnnamedBlockCount, 0)
-	requireEqual(f.t, "lost record count", len(inspection.LostRecords), 0)
+	inspection, err := f.startReader(readerConfig{Background: true}).InspectExtent(f.t.Context(), row)
+	extenttest.RequireNoError(f.t, err)
+	extenttest.RequireEqual(f.t, "unrecoverable block count", inspection.UnnamedBlockCount, 0)
+	extenttest.RequireEqual(f.t, "lost record count", len(inspection.LostRecords), 0)
 }
 
 // A site and one more drive are lost before two replaced slots are rebuilt.
@@ -52,19 +56,19 @@ func TestStripeThatNeedsFormerDrivesIsNotLost(t *testing.T) {
 		for slot := range erasure.AllSlots(12).InSite(0).With(8).All() {
 			f.replaceSlot(1, slot)
 		}
-		reader, row := f.startReader(ReaderConfig{}), f.getRow(record.Locator.ExtentId)
+		reader, row := f.startReader(readerConfig{}), f.getRow(record.Locator.ExtentId)
 		f.requireReadable(reader, record)
 		f.requireNoLostStripe(row)
 		recoverUnit := func() error {
 			_, _, err := reader.RecoverUnit(t.Context(), drive.ClassRepair, row, 0, record.Locator.StripeBlock)
 			return err
 		}
-		requireNoError(t, recoverUnit())
+		extenttest.RequireNoError(t, recoverUnit())
 
 		f.isolateDrives(formerDrives)
-		requireError(t, recoverUnit(), ErrUnavailable)
+		extenttest.RequireError(t, recoverUnit(), extent.ErrUnavailable)
 		f.markDrivesFailed(formerDrives)
-		requireError(t, recoverUnit(), ErrCorrupt)
+		extenttest.RequireError(t, recoverUnit(), format.ErrCorrupt)
 	})
 }
 
@@ -79,13 +83,13 @@ func TestSlotsReplacedJustBeforeRecoverySealLeaveNoLostStripe(t *testing.T) {
 		}
 		dependencies := f.dependencies
 		dependencies.Hook = func(reached fault.Point) {
-			if reached == PointBeforeSeal {
+			if reached == extent.PointBeforeSeal {
 				f.replaceLiveDrives(erasure.SlotSetOf(5, 11))
 			}
 		}
-		row, err := NewSealer(dependencies).Seal(t.Context(), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "block count", row.BlockCount, unitBlocks)
+		row, err := seal.New(dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, unitBlocks)
 		f.requireNoLostStripe(row)
 	})
 }
@@ -100,14 +104,14 @@ func TestRecoverySealWaitsForFormerDrivesThatHoldTheOnlyHeaders(t *testing.T) {
 			f.replaceSlot(1, slot)
 		}
 		seal := func() error {
-			_, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+			_, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 			return err
 		}
-		requireError(t, seal(), ErrSealUndecided)
+		extenttest.RequireError(t, seal(), extent.ErrSealUndecided)
 		f.isolateDrives(formerDrives)
-		requireError(t, seal(), ErrSealUndecided)
+		extenttest.RequireError(t, seal(), extent.ErrSealUndecided)
 		f.markDrivesFailed(formerDrives)
-		requireNoError(t, seal())
+		extenttest.RequireNoError(t, seal())
 	})
 }
 
@@ -115,8 +119,8 @@ func TestRecoverySealOfUnwrittenExtentEndsWhenFormerDrivesAnswer(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12))
 		f.replaceLiveDrives(erasure.AllSlots(12).InSite(2) | erasure.SlotSetOf(7, 10))
-		row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "block count", row.BlockCount, 0)
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, 0)
 	})
 }

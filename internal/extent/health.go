@@ -25,9 +25,9 @@ const (
 	maxTotalStragglerBytes = 64 << 20
 )
 
-// driveHealth decides which drives to avoid, from the cluster map, the transport and the outcomes of
+// DriveHealth decides which drives to avoid, from the cluster map, the transport and the outcomes of
 // its owner's requests. Every local verdict expires, after which the next request is the probe.
-type driveHealth struct {
+type DriveHealth struct {
 	client *drive.Client
 
 	mutex          sync.Mutex
@@ -45,12 +45,12 @@ type driveActivity struct {
 	stragglerBytes int
 }
 
-func newDriveHealth(client *drive.Client) *driveHealth {
-	return &driveHealth{client: client, drives: map[uint64]*driveActivity{}}
+func NewDriveHealth(client *drive.Client) *DriveHealth {
+	return &DriveHealth{client: client, drives: map[uint64]*driveActivity{}}
 }
 
-// startRequest returns the start time to pass to finishRequest.
-func (h *driveHealth) startRequest(driveID uint64) time.Time {
+// StartRequest returns the start time to pass to finishRequest.
+func (h *DriveHealth) StartRequest(driveID uint64) time.Time {
 	now := time.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -62,7 +62,7 @@ func (h *driveHealth) startRequest(driveID uint64) time.Time {
 	return now
 }
 
-func (h *driveHealth) finishRequest(driveID uint64, startTime time.Time, err error) {
+func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err error) {
 	now := time.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -72,7 +72,7 @@ func (h *driveHealth) finishRequest(driveID uint64, startTime time.Time, err err
 	case err == nil:
 		activity.progressTime, activity.backoff = now, 0
 		// One slow drive must not raise the timeout by which it is judged.
-		h.averageLatency = updateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
+		h.averageLatency = UpdateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
 	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced):
 		activity.progressTime = now
 	case errors.Is(err, context.Canceled):
@@ -82,15 +82,22 @@ func (h *driveHealth) finishRequest(driveID uint64, startTime time.Time, err err
 	}
 }
 
-// addStragglerBytes accounts for a unit that outlives its stripe's acknowledgment; delta may be negative.
-func (h *driveHealth) addStragglerBytes(driveID uint64, delta int) {
+// AddStragglerBytes accounts for a unit that outlives its stripe's acknowledgment; delta may be negative.
+func (h *DriveHealth) AddStragglerBytes(driveID uint64, delta int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.findActivityLocked(driveID).stragglerBytes += delta
 	h.stragglerBytes += delta
 }
 
-func (h *driveHealth) findActivityLocked(driveID uint64) *driveActivity {
+// StragglerBytes returns the size of all units that have outlived their stripes' acknowledgments.
+func (h *DriveHealth) StragglerBytes() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.stragglerBytes
+}
+
+func (h *DriveHealth) findActivityLocked(driveID uint64) *driveActivity {
 	activity := h.drives[driveID]
 	if activity == nil {
 		activity = &driveActivity{}
@@ -99,8 +106,8 @@ func (h *driveHealth) findActivityLocked(driveID uint64) *driveActivity {
 	return activity
 }
 
-// assessSlots returns which of the given slots to avoid, and which of those refused a write for lack of space.
-func (h *driveHealth) assessSlots(clusterMap *cluster.Map, driveIDs []uint64, slots erasure.SlotSet) (unavailable, full erasure.SlotSet) {
+// AssessSlots returns which of the given slots to avoid, and which of those refused a write for lack of space.
+func (h *DriveHealth) AssessSlots(clusterMap *cluster.Map, driveIDs []uint64, slots erasure.SlotSet) (unavailable, full erasure.SlotSet) {
 	for slot := range slots.All() {
 		if driveID := driveIDs[slot]; !clusterMap.IsDriveOnline(driveID) || !h.client.IsReachable(clusterMap.Drives[driveID].NodeId) {
 			unavailable = unavailable.With(slot)

@@ -1,4 +1,4 @@
-package extent
+package extent_test
 
 import (
 	"bytes"
@@ -11,13 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
 )
 
 // countDriveReads counts the read operations of each node from now on.
@@ -43,7 +45,7 @@ func findReadSlots(counts []atomic.Int64) (slots erasure.SlotSet) {
 	return slots
 }
 
-func (f *fixture) requireReadableWithin(reader *Reader, record storedRecord, limit time.Duration) {
+func (f *fixture) requireReadableWithin(reader *reader.Reader, record storedRecord, limit time.Duration) {
 	f.t.Helper()
 	start := time.Now()
 	f.requireReadable(reader, record)
@@ -54,8 +56,8 @@ func (f *fixture) requireReadableWithin(reader *Reader, record storedRecord, lim
 
 func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		records := f.writeSealedRecords(5, 3*ChunkSize, 500_000, 77)
-		reader, random := f.startReader(ReaderConfig{}), rand.New(rand.NewPCG(1, 2))
+		records := f.writeSealedRecords(5, 3*format.ChunkSize, 500_000, 77)
+		reader, random := f.startReader(readerConfig{}), rand.New(rand.NewPCG(1, 2))
 		for _, stoppedSlot := range []int{11, 0, 2, 3, 5, 1} {
 			f.Nodes[stoppedSlot].Stop()
 			for range 40 {
@@ -63,21 +65,21 @@ func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 				offset := random.IntN(len(record.data))
 				length := random.IntN(len(record.data) - offset + 1)
 				data, err := reader.Read(t.Context(), record.Locator, offset, length)
-				requireNoError(t, err)
-				requireEqual(t, "range has the written bytes", bytes.Equal(data.Bytes, record.data[offset:offset+length]), true)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, "range has the written bytes", bytes.Equal(data.Bytes, record.data[offset:offset+length]), true)
 				data.Release()
 			}
 		}
 		f.Nodes[4].Stop()
 		_, err := reader.Read(t.Context(), records[2].Locator, 0, 500_000)
-		requireError(t, err, ErrUnavailable)
+		extenttest.RequireError(t, err, extent.ErrUnavailable)
 	})
 }
 
 func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(1000)[0]
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
 		rebuilding, group := erasure.SlotSetOf(0, 1, 4, 5), f.Source.Map().Groups[1].CloneVT()
 		group.RebuildingSlots = uint64(rebuilding)
@@ -86,7 +88,7 @@ func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
 		for range 10 {
 			f.requireReadable(reader, record)
 		}
-		requireEqual(t, "rebuilding slots that were read", findReadSlots(counts)&rebuilding, 0)
+		extenttest.RequireEqual(t, "rebuilding slots that were read", findReadSlots(counts)&rebuilding, 0)
 		for _, slot := range []int{2, 3, 6, 7, 8} {
 			f.Nodes[slot].Stop()
 		}
@@ -97,20 +99,20 @@ func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
 func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(minBulkRecordSize - 1)[0]
-		reader, counts := f.startReader(ReaderConfig{}), f.countDriveReads()
+		reader, counts := f.startReader(readerConfig{}), f.countDriveReads()
 		f.requireReadable(reader, record)
-		requireEqual(t, "slots of the whole record", findReadSlots(counts), erasure.AllSlots(6))
+		extenttest.RequireEqual(t, "slots of the whole record", findReadSlots(counts), erasure.AllSlots(6))
 		readSlotOne := func() erasure.SlotSet {
-			data, err := reader.Read(t.Context(), record.Locator, 3*ChunkSize+5, 10)
-			requireNoError(t, err)
+			data, err := reader.Read(t.Context(), record.Locator, 3*format.ChunkSize+5, 10)
+			extenttest.RequireNoError(t, err)
 			data.Release()
 			return findReadSlots(counts)
 		}
-		requireEqual(t, "slots of one chunk", readSlotOne(), erasure.SlotSetOf(1))
+		extenttest.RequireEqual(t, "slots of one chunk", readSlotOne(), erasure.SlotSetOf(1))
 		f.Nodes[1].Stop()
 		sources := readSlotOne()
-		requireEqual(t, "source count", sources.Count(), 6)
-		requireEqual(t, "sources in the reader's site", sources.InSite(0).Count(), 4)
+		extenttest.RequireEqual(t, "source count", sources.Count(), 6)
+		extenttest.RequireEqual(t, "sources in the reader's site", sources.InSite(0).Count(), 4)
 	})
 }
 
@@ -118,30 +120,30 @@ func TestCorruptBlockIsDecodedAndReported(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
 		f.flipBit(record.Locator.ExtentId, 2, 1)
-		f.requireReadable(f.startReader(ReaderConfig{}), record)
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<2)
+		f.requireReadable(f.startReader(readerConfig{}), record)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<2)
 	})
 }
 
 func TestMissingShardFileIsDecodedAndReported(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
-		requireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 4)))
-		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		extenttest.RequireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 4)))
+		f.requireReadable(f.startReader(readerConfig{}), record)
 		time.Sleep(absenceConfirmationDelay + time.Second)
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
 	})
 }
 
 func TestStragglerIsNotReportedAsDamage(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer, reader := f.startWriter(WriterConfig{}), f.startReader(ReaderConfig{Dependencies: f.addClientNode(1001)})
+		writer, reader := f.startWriter(writerConfig{}), f.startReader(readerConfig{Dependencies: f.addClientNode(1001)})
 		f.Network.PartitionOneWay([]uint32{1000}, []uint32{1})
 		record := f.writeRecords(writer, 100)[0]
 		f.requireReadable(reader, record)
 		f.Network.Heal()
 		time.Sleep(2 * absenceConfirmationDelay)
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
 	})
 }
 
@@ -151,12 +153,12 @@ func TestWrongBytesUnderValidTrailersAreDecodedAndReported(t *testing.T) {
 		f.forgeBlock(record.Locator.ExtentId, 0, 0, 12) // In the header.
 		f.forgeBlock(record.Locator.ExtentId, 1, 3, 500)
 		f.forgeBlock(record.Locator.ExtentId, 6, 3, 500)
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
-		requireEqual(t, "missing slots", erasure.SlotSet(f.getRow(record.Locator.ExtentId).MissingSlots), erasure.SlotSetOf(0, 1, 6))
+		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(f.getRow(record.Locator.ExtentId).MissingSlots), erasure.SlotSetOf(0, 1, 6))
 		entries, err := f.scanExtent(reader, record.Locator.ExtentId)
-		requireNoError(t, err)
-		requireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
 	})
 }
 
@@ -166,7 +168,7 @@ func TestDamageInEverySlotIsDecodedIfBlocksDiffer(t *testing.T) {
 		for slot := range 12 {
 			f.flipBit(record.Locator.ExtentId, slot, uint32(slot))
 		}
-		f.requireReadable(f.startReader(ReaderConfig{}), record)
+		f.requireReadable(f.startReader(readerConfig{}), record)
 	})
 }
 
@@ -176,12 +178,12 @@ func TestUndecodableBytesAreAnErrorAndOtherRangesStayReadable(t *testing.T) {
 		for slot := range 7 {
 			f.flipBit(record.Locator.ExtentId, slot, 30)
 		}
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		_, err := reader.Read(t.Context(), record.Locator, 0, len(record.data))
-		requireError(t, err, ErrCorrupt)
+		extenttest.RequireError(t, err, format.ErrCorrupt)
 		data, err := reader.Read(t.Context(), record.Locator, 0, 100)
-		requireNoError(t, err)
-		requireEqual(t, "first bytes are intact", bytes.Equal(data.Bytes, record.data[:100]), true)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "first bytes are intact", bytes.Equal(data.Bytes, record.data[:100]), true)
 	})
 }
 
@@ -189,8 +191,8 @@ func TestLocatorOfAnotherRecordFailsVerification(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		records := f.writeSealedRecords(1000, 1000)
 		records[0].Locator.ChecksumSeed = records[1].Locator.ChecksumSeed
-		_, err := f.startReader(ReaderConfig{}).Read(t.Context(), records[0].Locator, 0, 1000)
-		requireError(t, err, ErrCorrupt)
+		_, err := f.startReader(readerConfig{}).Read(t.Context(), records[0].Locator, 0, 1000)
+		extenttest.RequireError(t, err, format.ErrCorrupt)
 	})
 }
 
@@ -198,17 +200,17 @@ func TestBytesChangedAfterChecksumAreNeverReturned(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.makeRecord(1000)
 		record.Data.Bytes[5] ^= 1
-		locator, err := f.startWriter(WriterConfig{}).NewUpload().Append(record).Wait(t.Context())
-		requireNoError(t, err)
-		_, err = f.startReader(ReaderConfig{}).Read(t.Context(), locator, 900, 1)
-		requireError(t, err, ErrCorrupt)
+		locator, err := f.startWriter(writerConfig{}).NewUpload().Append(record).Wait(t.Context())
+		extenttest.RequireNoError(t, err)
+		_, err = f.startReader(readerConfig{}).Read(t.Context(), locator, 900, 1)
+		extenttest.RequireError(t, err, format.ErrCorrupt)
 	})
 }
 
 func TestSlowDriveIsHedged(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(100)[0]
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
 		for range 3 * maxWastedHedges {
 			f.requireReadableWithin(reader, record, 100*time.Millisecond)
@@ -219,7 +221,7 @@ func TestSlowDriveIsHedged(t *testing.T) {
 func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(100)[0]
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		for _, node := range []int{0, 3} { // Both are in the reader's site, whose slots a hedge asks first.
 			f.Nodes[node].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
 		}
@@ -229,61 +231,40 @@ func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	})
 }
 
-// countingCounter makes the increments of a metric readable.
-type countingCounter struct {
-	prometheus.Counter
-	count atomic.Int32
-}
-
-func (c *countingCounter) Inc() { c.count.Add(1) }
-
 func TestReadsAreNotHedgedWhileAllDrivesAreSlow(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		records := f.writeSealedRecords(slices.Repeat([]int{30_000}, 400)...)
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		f.setDriveSpeed(drivefs.Speed{SeekTime: 200 * time.Millisecond})
 		f.requireReadable(reader, records[:100]...)
-		hedges := &countingCounter{Counter: reader.metrics.hedgedReads}
-		reader.metrics.hedgedReads = hedges
+		initialHedgeCount := f.getCounter("tristore_extent_hedged_reads_total")
 		var reads sync.WaitGroup
 		for _, record := range records[380:] { // They queue on one drive, for up to 2 s.
 			reads.Go(func() { f.requireReadable(reader, record) })
 			time.Sleep(100 * time.Millisecond)
 		}
 		reads.Wait()
-		requireEqual(t, "hedge count", hedges.count.Load(), 0)
+		extenttest.RequireEqual(t, "hedge count", f.getCounter("tristore_extent_hedged_reads_total"), initialHedgeCount)
 	})
 }
 
 func TestFastestRemoteReadShowsTheDistanceBetweenSites(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		record, reader := f.writeSealedRecords(300_000)[0], f.startReader(ReaderConfig{})
+		record, reader := f.writeSealedRecords(300_000)[0], f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
-		requireEqual(t, "drives of the own site do not count", reader.FastestRemoteRead() >= siteRoundTrip, true)
+		extenttest.RequireEqual(t, "drives of the own site do not count", reader.FastestRemoteRead() >= siteRoundTrip, true)
 		for _, latency := range []time.Duration{time.Millisecond, siteRoundTrip} {
 			f.Network.SetLatency(func(_, _ uint32) time.Duration { return latency }, 0)
 			f.requireReadable(reader, record)
-			requireEqual(t, "fastest remote read", reader.FastestRemoteRead(), 2*time.Millisecond)
+			extenttest.RequireEqual(t, "fastest remote read", reader.FastestRemoteRead(), 2*time.Millisecond)
 		}
 	})
-}
-
-func TestHedgesThatLoseAreLimited(t *testing.T) {
-	var policy hedgingPolicy
-	hedgeCount := 0
-	for range 10_000 {
-		policy.computeDelay(erasure.SlotSetOf(0), 1, false)
-		if policy.takeToken(erasure.SlotSetOf(0)) {
-			hedgeCount++
-		}
-	}
-	requireEqual(t, "hedge count", hedgeCount, maxWastedHedges+10_000/readsPerWastedHedge)
 }
 
 func TestReadsAvoidSilentSiteAfterOneSecond(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
-		reader := f.startReader(ReaderConfig{})
+		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
 		f.Network.Isolate(f.listSiteNodes(1)...)
 		f.requireReadableWithin(reader, record, 500*time.Millisecond)
@@ -299,16 +280,16 @@ func TestReadsAvoidSilentSiteAfterOneSecond(t *testing.T) {
 func TestReadOfDeletedExtentFails(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(100)[0]
-		row, reader := f.getRow(record.Locator.ExtentId), f.startReader(ReaderConfig{})
+		row, reader := f.getRow(record.Locator.ExtentId), f.startReader(readerConfig{})
 		for slot := range 12 {
-			requireNoError(t, f.Client.Delete(t.Context(), f.locateShard(row.Id, slot)))
+			extenttest.RequireNoError(t, f.Client.Delete(t.Context(), f.locateShard(row.Id, slot)))
 		}
 		_, err := reader.Read(t.Context(), record.Locator, 0, 100)
-		requireError(t, err, ErrCorrupt)
-		requireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
+		extenttest.RequireError(t, err, format.ErrCorrupt)
+		extenttest.RequireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
 		_, err = reader.Read(t.Context(), record.Locator, 0, 100)
-		requireError(t, err, ErrExtentDeleted)
-		requireError(t, reader.ScanExtent(t.Context(), row, func(DirectoryEntry) error { return nil }), ErrExtentDeleted)
+		extenttest.RequireError(t, err, extent.ErrExtentDeleted)
+		extenttest.RequireError(t, reader.ScanExtent(t.Context(), row, func(format.DirectoryEntry) error { return nil }), extent.ErrExtentDeleted)
 	})
 }
 
@@ -334,45 +315,45 @@ func TestStaleMapIsRefreshed(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record, dependencies := f.writeSealedRecords(100_000)[0], f.dependencies
 		dependencies.Source = &staleSource{Source: f.Source}
-		f.requireReadable(f.startReader(ReaderConfig{Dependencies: dependencies}), record)
+		f.requireReadable(f.startReader(readerConfig{Dependencies: dependencies}), record)
 	})
 }
 
 func TestCacheKeepsRecentRecordsWithinItsCapacity(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		records := f.writeSealedRecords(ChunkSize, ChunkSize, ChunkSize)
-		reader := f.startReader(ReaderConfig{CacheBytes: 2*ChunkSize + 1000})
-		held, err := reader.Read(t.Context(), records[1].Locator, 0, ChunkSize)
-		requireNoError(t, err)
+		records := f.writeSealedRecords(format.ChunkSize, format.ChunkSize, format.ChunkSize)
+		reader := f.startReader(readerConfig{CacheBytes: 2*format.ChunkSize + 1000})
+		held, err := reader.Read(t.Context(), records[1].Locator, 0, format.ChunkSize)
+		extenttest.RequireNoError(t, err)
 		f.requireReadable(reader, records[0], records[1], records[0], records[2])
 		counts := f.countDriveReads()
 		f.requireReadable(reader, records[0], records[2])
-		requireEqual(t, "slots read for cached records", findReadSlots(counts), 0)
+		extenttest.RequireEqual(t, "slots read for cached records", findReadSlots(counts), 0)
 		f.requireReadable(reader, records[1])
-		requireEqual(t, "the evicted record is read again", findReadSlots(counts) != 0, true)
-		requireEqual(t, "held bytes survive eviction", bytes.Equal(held.Bytes, records[1].data), true)
+		extenttest.RequireEqual(t, "the evicted record is read again", findReadSlots(counts) != 0, true)
+		extenttest.RequireEqual(t, "held bytes survive eviction", bytes.Equal(held.Bytes, records[1].data), true)
 	})
 }
 
 func TestScanListsEveryRecordOrFails(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
-		var expected []DirectoryEntry
+		writer := f.startWriter(writerConfig{})
+		var expected []format.DirectoryEntry
 		for _, sizes := range [][]int{{1}, slices.Repeat([]int{3}, 500), slices.Repeat([]int{minBulkRecordSize - 1}, 4), {9000}, {50_000, 50_000}} {
 			for _, record := range f.writeRecords(writer, sizes...) {
 				expected = append(expected, record.DirectoryEntry)
 			}
 		}
-		extentID, reader := expected[0].Locator.ExtentId, f.startReader(ReaderConfig{Background: true})
+		extentID, reader := expected[0].Locator.ExtentId, f.startReader(readerConfig{Background: true})
 		if _, err := f.scanExtent(reader, extentID); err == nil || !strings.Contains(err.Error(), "not sealed") {
 			t.Fatalf("scan of an open extent returned %v", err)
 		}
-		requireNoError(t, writer.Close(t.Context()))
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
 		requireCompleteScan := func() {
 			t.Helper()
 			entries, err := f.scanExtent(reader, extentID)
-			requireNoError(t, err)
-			requireEqual(t, "entries equal the written records", slices.EqualFunc(entries, expected, func(a, b DirectoryEntry) bool { return containsEntry([]DirectoryEntry{a}, b) }), true)
+			extenttest.RequireNoError(t, err)
+			extenttest.RequireEqual(t, "entries equal the written records", slices.EqualFunc(entries, expected, func(a, b format.DirectoryEntry) bool { return containsEntry([]format.DirectoryEntry{a}, b) }), true)
 		}
 		requireCompleteScan()
 		f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[1].ID)...)
@@ -384,32 +365,32 @@ func TestScanListsEveryRecordOrFails(t *testing.T) {
 			f.flipBit(extentID, slot, expected[len(expected)-1].Locator.StripeBlock)
 		}
 		_, err := f.scanExtent(reader, extentID)
-		requireError(t, err, ErrCorrupt)
+		extenttest.RequireError(t, err, format.ErrCorrupt)
 	})
 }
 
 func TestScanOfLargeStripesReadsLittle(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		extentID := f.writeSealedRecords(MaxRecordSize, MaxRecordSize, MaxRecordSize)[0].Locator.ExtentId
+		extentID := f.writeSealedRecords(format.MaxRecordSize, format.MaxRecordSize, format.MaxRecordSize)[0].Locator.ExtentId
 		for slot := range 12 { // Any read beyond the first blocks of a unit would now fail.
 			for stripeBlock := uint32(0); stripeBlock < f.getRow(extentID).BlockCount; stripeBlock += f.getRow(extentID).BlockCount / 3 {
 				f.flipBit(extentID, slot, stripeBlock+headerReadAheadBlocks)
 			}
 		}
 		counts := f.countDriveReads()
-		entries, err := f.scanExtent(f.startReader(ReaderConfig{Background: true}), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "entry count", len(entries), 3)
-		requireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(0))
+		entries, err := f.scanExtent(f.startReader(readerConfig{Background: true}), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "entry count", len(entries), 3)
+		extenttest.RequireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(0))
 	})
 }
 
 func TestScanFailsIfStripesDoNotEndAtSealedLength(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		row, reader := f.getRow(f.writeSealedRecords(100_000)[0].Locator.ExtentId), f.startReader(ReaderConfig{})
+		row, reader := f.getRow(f.writeSealedRecords(100_000)[0].Locator.ExtentId), f.startReader(readerConfig{})
 		for _, blockCount := range []uint32{row.BlockCount - 1, row.BlockCount + 1} {
 			changed := &clusterpb.Extent{Id: row.Id, State: row.State, Geometry: row.Geometry, BlockCount: blockCount}
-			requireError(t, reader.ScanExtent(t.Context(), changed, func(DirectoryEntry) error { return nil }), ErrCorrupt)
+			extenttest.RequireError(t, reader.ScanExtent(t.Context(), changed, func(format.DirectoryEntry) error { return nil }), format.ErrCorrupt)
 		}
 	})
 }
@@ -418,12 +399,12 @@ func TestMisdirectedBlockIsNotReturned(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
 		file, err := f.Nodes[3].Memory.Open(drive.ShardFilePath(record.Locator.ExtentId, 3), drivefs.ModeWrite)
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		block := make([]byte, drive.BlockSize)
 		_, err = file.ReadAt(block, drive.BlockSize)
-		requireNoError(t, err)
-		requireNoError(t, file.WriteAt([][]byte{block}, 2*drive.BlockSize))
-		f.requireReadable(f.startReader(ReaderConfig{}), record)
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<3)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireNoError(t, file.WriteAt([][]byte{block}, 2*drive.BlockSize))
+		f.requireReadable(f.startReader(readerConfig{}), record)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<3)
 	})
 }

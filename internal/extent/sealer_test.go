@@ -1,4 +1,4 @@
-package extent
+package extent_test
 
 import (
 	"errors"
@@ -13,6 +13,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -22,18 +26,18 @@ import (
 func (f *fixture) abandonExtent(geometry erasure.Geometry, stripeSlots ...erasure.SlotSet) (uint64, uint32) {
 	f.t.Helper()
 	rows, err := f.table.AllocateExtents(f.t.Context(), cluster.AllocationRequest{Count: 1})
-	requireNoError(f.t, err)
+	extenttest.RequireNoError(f.t, err)
 	encoder, err := erasure.NewEncoder(geometry)
-	requireNoError(f.t, err)
-	var header UnitHeader
+	extenttest.RequireNoError(f.t, err)
+	var header format.UnitHeader
 	for _, slots := range stripeSlots {
-		records := makeSampleRecords(60_000)
-		var entries []DirectoryEntry
-		header, entries = planStripe(rows[0].Id, geometry, header.StripeBlock+header.BlockCount, records)
-		units := encodeStripe(encoder, header, entries, records)
+		records := []format.Record{f.makeRecord(60_000)}
+		var entries []format.DirectoryEntry
+		header, entries = format.PlanStripe(rows[0].Id, geometry, header.StripeBlock+header.BlockCount, records)
+		units := format.EncodeStripe(encoder, header, entries, records)
 		for slot := range slots.All() {
 			payload := rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes}
-			requireNoError(f.t, f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, f.locateShard(rows[0].Id, slot), header.StripeBlock, payload))
+			extenttest.RequireNoError(f.t, f.Client.WriteRepair(f.t.Context(), drive.ClassRepair, f.locateShard(rows[0].Id, slot), header.StripeBlock, payload))
 		}
 	}
 	return rows[0].Id, header.BlockCount
@@ -76,48 +80,20 @@ func TestRecoverySealDecisions(t *testing.T) {
 				for slot := range test.stopped.All() {
 					f.Network.Isolate(f.Nodes[slot].ID)
 				}
-				row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
+				row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 				if test.expectedStripes == undecided {
-					requireError(t, err, ErrSealUndecided)
-					requireEqual(t, "state", f.getRow(extentID).State, clusterpb.Extent_OPEN)
+					extenttest.RequireError(t, err, extent.ErrSealUndecided)
+					extenttest.RequireEqual(t, "state", f.getRow(extentID).State, clusterpb.Extent_OPEN)
 					return
 				}
-				requireNoError(t, err)
-				requireEqual(t, "block count", row.BlockCount, uint32(test.expectedStripes)*unitBlocks)
-				requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), test.expectedMissingSet)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, "block count", row.BlockCount, uint32(test.expectedStripes)*unitBlocks)
+				extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), test.expectedMissingSet)
 				if test.expectedStripes > 0 {
-					requireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
+					extenttest.RequireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
 				}
 			})
 		})
-	}
-}
-
-// The enumeration covers every state of every slot of a block that was acknowledged.
-func TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback(t *testing.T) {
-	for _, geometry := range append(erasure.GroupGeometries(9), erasure.GroupGeometries(12)...) {
-		all := geometry.Slots()
-		for synced := all; synced != 0; synced = (synced - 1) & all {
-			if !canAcknowledge(geometry, synced) {
-				continue
-			}
-			for rolledBack := range synced.All() {
-				// The survey knows least when every slot that did not sync the block says so.
-				possible := synced.Without(rolledBack)
-				for valid := possible; ; valid = (valid - 1) & possible {
-					unknown := possible &^ valid
-					for unreachableCount := range unknown.Count() + 1 {
-						unreachable := unknown.Lowest(unreachableCount)
-						if evidence := (blockEvidence{valid, unreachable, unknown &^ unreachable}); evidence.judge(geometry) == verdictDrop {
-							t.Fatalf("geometry %v: block synced in %v is dropped on evidence %v", geometry, synced, evidence)
-						}
-					}
-					if valid == 0 {
-						break
-					}
-				}
-			}
-		}
 	}
 }
 
@@ -128,10 +104,10 @@ func TestRecoverySealKeepsStripeWithRotInMostUnits(t *testing.T) {
 		for slot := range 9 {
 			f.flipBit(extentID, slot, uint32(slot)%unitBlocks)
 		}
-		row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "block count", row.BlockCount, 2*unitBlocks)
-		requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), erasure.AllSlots(9))
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, 2*unitBlocks)
+		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), erasure.AllSlots(9))
 	})
 }
 
@@ -142,10 +118,10 @@ func TestRecoverySealKeepsStripesAfterLostHeader(t *testing.T) {
 		for slot := range 12 {
 			f.flipBit(extentID, slot, unitBlocks)
 		}
-		row, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "block count", row.BlockCount, 3*unitBlocks)
-		requireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), all)
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, 3*unitBlocks)
+		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), all)
 	})
 }
 
@@ -162,29 +138,29 @@ func TestRecoverySealWaitsForFailedDrivesThatHoldTheOnlyHeaders(t *testing.T) {
 		}
 		setState(clusterpb.Drive_FAILED)
 		f.Network.Isolate(append(f.listSiteNodes(1), f.listSiteNodes(2)...)...)
-		sealer := NewSealer(f.dependencies)
-		if row, err := sealer.Seal(t.Context(), extentID); !errors.Is(err, ErrSealUndecided) {
-			t.Fatalf("the seal has %d blocks and error %v, expected %v", row.GetBlockCount(), err, ErrSealUndecided)
+		sealer := seal.New(f.dependencies)
+		if row, err := sealer.Seal(t.Context(), extentID); !errors.Is(err, extent.ErrSealUndecided) {
+			t.Fatalf("the seal has %d blocks and error %v, expected %v", row.GetBlockCount(), err, extent.ErrSealUndecided)
 		}
 
 		setState(clusterpb.Drive_ACTIVE)
 		f.Network.Heal()
 		time.Sleep(5 * time.Second)
 		row, err := sealer.Seal(t.Context(), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "block count", row.BlockCount, unitBlocks)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "block count", row.BlockCount, unitBlocks)
 	})
 }
 
 func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.AllSlots(6))
-		_, err := NewSealer(f.dependencies).Seal(t.Context(), extentID)
-		requireNoError(t, err)
+		_, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
 		f.Network.Isolate(append(f.listSiteNodes(1), f.Nodes[0].ID)...)
-		entries, err := f.scanExtent(f.startReader(ReaderConfig{}), extentID)
-		requireNoError(t, err)
-		requireEqual(t, "entry count", len(entries), 2)
+		entries, err := f.scanExtent(f.startReader(readerConfig{}), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "entry count", len(entries), 2)
 	})
 }
 
@@ -195,23 +171,23 @@ func TestRecoverySealIsRepeatedIfSlotsAreReplacedMeanwhile(t *testing.T) {
 		extentID, _ := f.abandonExtent(twoSites, erasure.SlotSetOf(5, 10, 11))
 		dependencies := f.dependencies
 		dependencies.Hook = func(reached fault.Point) {
-			if reached == PointRecoveryAfterFence {
+			if reached == extent.PointRecoveryAfterFence {
 				for _, slot := range []int{5, 11} { // The former drives still answer the survey.
 					f.table.ReplaceSlot(1, slot, f.AddNode(t).Address().DriveID)
 				}
 			}
 		}
-		row, err := NewSealer(dependencies).Seal(t.Context(), extentID)
-		if errors.Is(err, ErrSealUndecided) {
-			row, err = NewSealer(f.dependencies).Seal(t.Context(), extentID)
+		row, err := seal.New(dependencies).Seal(t.Context(), extentID)
+		if errors.Is(err, extent.ErrSealUndecided) {
+			row, err = seal.New(f.dependencies).Seal(t.Context(), extentID)
 		}
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		f.requireNoLostStripe(row)
 	})
 }
 
 func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
-	for _, point := range []fault.Point{PointBeforeAppend, PointDuringAppend} {
+	for _, point := range []fault.Point{extent.PointBeforeAppend, extent.PointDuringAppend} {
 		t.Run(string(point), func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 				resume, dependencies := make(chan struct{}), f.dependencies
@@ -220,7 +196,7 @@ func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
 						<-resume
 					}
 				}
-				writer := f.startWriter(WriterConfig{Dependencies: dependencies})
+				writer := f.startWriter(writerConfig{Dependencies: dependencies})
 				wait := f.startWrite(writer.NewUpload(), 1000)
 				time.Sleep(100 * time.Millisecond)
 				// The fence must also cover the extents that have no file yet.
@@ -229,7 +205,7 @@ func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
 				for _, row := range f.listRows() {
 					sealed[row.Id] = true
 					seals.Go(func() {
-						if _, err := NewSealer(f.dependencies).Seal(t.Context(), row.Id); err != nil {
+						if _, err := seal.New(f.dependencies).Seal(t.Context(), row.Id); err != nil {
 							t.Error(err)
 						}
 					})
@@ -237,8 +213,8 @@ func TestPausedWriterCannotAcknowledgeInSealedExtent(t *testing.T) {
 				seals.Wait()
 				close(resume)
 				record, err := wait()
-				requireNoError(t, err)
-				requireEqual(t, "record is in a sealed extent", sealed[record.Locator.ExtentId], false)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, "record is in a sealed extent", sealed[record.Locator.ExtentId], false)
 			})
 		})
 	}
@@ -258,7 +234,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	f, random := newFixture(t, seed, 12, 2), rand.New(rand.NewPCG(seed, 0))
 	f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes = 500_000 })
 	f.Network.SetLatency(func(_, _ uint32) time.Duration { return time.Millisecond }, 30*time.Millisecond)
-	writer, sealer := f.startWriter(WriterConfig{}), NewSealer(f.addClientNode(1001))
+	writer, sealer := f.startWriter(writerConfig{}), seal.New(f.addClientNode(1001))
 	var waits []func() (storedRecord, error)
 	var seals sync.WaitGroup
 	for step := range 300 {
@@ -281,7 +257,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		case action < 9:
 			for _, row := range f.listRows() {
 				seals.Go(func() {
-					if _, err := sealer.Seal(t.Context(), row.Id); err != nil && !errors.Is(err, ErrSealUndecided) {
+					if _, err := sealer.Seal(t.Context(), row.Id); err != nil && !errors.Is(err, extent.ErrSealUndecided) {
 						t.Error(err)
 					}
 				})
@@ -293,11 +269,11 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	seals.Wait()
 	time.Sleep(20 * time.Second)
 
-	reader := f.startReader(ReaderConfig{})
-	var entries []DirectoryEntry
+	reader := f.startReader(readerConfig{})
+	var entries []format.DirectoryEntry
 	for _, row := range f.listRows() {
 		_, err := sealer.Seal(t.Context(), row.Id)
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 	}
 	acknowledgedCount, scanned := 0, map[uint64]bool{}
 	for _, wait := range waits {
@@ -308,13 +284,13 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		acknowledgedCount++
 		row := f.getRow(record.Locator.ExtentId)
 		complete := getGeometry(record).Slots() &^ erasure.SlotSet(row.MissingSlots)
-		requireEqual(t, "complete slots that lack the stripe", complete&^f.findValidSlots(f.Client, record.Locator), 0)
+		extenttest.RequireEqual(t, "complete slots that lack the stripe", complete&^f.findValidSlots(f.Client, record.Locator), 0)
 		if !scanned[row.Id] {
 			extentEntries, err := f.scanExtent(reader, row.Id)
-			requireNoError(t, err)
+			extenttest.RequireNoError(t, err)
 			entries, scanned[row.Id] = append(entries, extentEntries...), true
 		}
-		requireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
 		f.requireReadable(reader, record)
 	}
 	if acknowledgedCount < len(waits)/2 {

@@ -1,7 +1,6 @@
-package extent
+package extent_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,17 +12,14 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
 )
 
 const oneRoundTrip = siteRoundTrip + 5*time.Millisecond
-
-func requireError(t testing.TB, err, expected error) {
-	t.Helper()
-	if !errors.Is(err, expected) {
-		t.Fatalf("error is %v, expected %v", err, expected)
-	}
-}
 
 func getGeometry(record storedRecord) erasure.Geometry {
 	return erasure.Geometry(record.Locator.Geometry)
@@ -33,11 +29,11 @@ func TestRecordsOfEverySizeRoundTripAtEveryWidth(t *testing.T) {
 	for _, width := range []int{3, 6, 12, 36} {
 		t.Run(fmt.Sprint(width), func(t *testing.T) {
 			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
-				records := f.writeSealedRecords(1, 4091, 4096, ChunkSize-1, ChunkSize, ChunkSize+1, 160_000, minBulkRecordSize+1, MaxRecordSize)
-				f.requireReadable(f.startReader(ReaderConfig{}), records...)
+				records := f.writeSealedRecords(1, 4091, 4096, format.ChunkSize-1, format.ChunkSize, format.ChunkSize+1, 160_000, minBulkRecordSize+1, format.MaxRecordSize)
+				f.requireReadable(f.startReader(readerConfig{}), records...)
 				for _, row := range f.listRows() {
-					requireEqual(t, "state after Close", row.State, clusterpb.Extent_SEALED)
-					requireEqual(t, "missing slots", row.MissingSlots, 0)
+					extenttest.RequireEqual(t, "state after Close", row.State, clusterpb.Extent_SEALED)
+					extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 0)
 				}
 			})
 		})
@@ -46,7 +42,7 @@ func TestRecordsOfEverySizeRoundTripAtEveryWidth(t *testing.T) {
 
 func TestLoneRecordDoesNotWaitForOthers(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		for range 50 {
 			f.writeRecordWithin(writer, 1000, oneRoundTrip)
 		}
@@ -55,7 +51,7 @@ func TestLoneRecordDoesNotWaitForOthers(t *testing.T) {
 
 func TestConcurrentRecordsShareStripes(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.writeRecords(writer, 1000)
 		records := f.writeRecords(writer, slices.Repeat([]int{5000}, 200)...)
 		stripes := map[uint32]bool{}
@@ -65,13 +61,13 @@ func TestConcurrentRecordsShareStripes(t *testing.T) {
 		if len(stripes) > 9 { // In a burst from idle, each stripe is as large as all before it.
 			t.Fatalf("200 concurrent records are in %d stripes, expected at most 9", len(stripes))
 		}
-		f.requireReadable(f.startReader(ReaderConfig{}), records...)
+		f.requireReadable(f.startReader(readerConfig{}), records...)
 	})
 }
 
 func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		var uploads sync.WaitGroup
 		stripeBlocks := make([]uint32, 1000)
 		for index := range stripeBlocks {
@@ -101,7 +97,7 @@ func TestSteadyLoadSharesStripesWithBoundedDelay(t *testing.T) {
 
 func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		for range minBulkSharingUploads {
 			f.startWrite(writer.NewUpload(), 1)
 		}
@@ -114,21 +110,21 @@ func TestPiecesOfLargeObjectShareStripesUnderLoad(t *testing.T) {
 		recordCounts := map[uint32]int{}
 		for _, wait := range waits {
 			record, err := wait()
-			requireNoError(t, err)
+			extenttest.RequireNoError(t, err)
 			recordCounts[record.Locator.StripeBlock]++
 		}
-		requireEqual(t, "stripe count", len(recordCounts), 2)
-		requireEqual(t, "records in the first stripe", recordCounts[0], 4)
-		requireEqual(t, "acknowledged in one round trip", time.Since(start) <= oneRoundTrip, true)
+		extenttest.RequireEqual(t, "stripe count", len(recordCounts), 2)
+		extenttest.RequireEqual(t, "records in the first stripe", recordCounts[0], 4)
+		extenttest.RequireEqual(t, "acknowledged in one round trip", time.Since(start) <= oneRoundTrip, true)
 	})
 }
 
 func TestSmallRecordDoesNotWaitBehindLargeOnes(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 10e6})
 		for range 3 {
-			f.startWrite(writer.NewUpload(), MaxRecordSize)
+			f.startWrite(writer.NewUpload(), format.MaxRecordSize)
 		}
 		f.writeRecordWithin(writer, 100, oneRoundTrip)
 	})
@@ -145,7 +141,7 @@ func TestAcknowledgmentRespectsDurabilityRuleAndSkipLimit(t *testing.T) {
 		{24, []int{0, 3, 1}, true}, {24, []int{0, 3, 1, 4}, false},
 	} {
 		geometry := erasure.DefaultGeometry(test.width)
-		if actual := canAcknowledge(geometry, geometry.Slots()&^erasure.SlotSetOf(test.skipped...)); actual != test.expected {
+		if actual := extent.CanAcknowledge(geometry, geometry.Slots()&^erasure.SlotSetOf(test.skipped...)); actual != test.expected {
 			t.Errorf("geometry %v without slots %v: canAcknowledge is %t, expected %t", geometry, test.skipped, actual, test.expected)
 		}
 	}
@@ -153,7 +149,7 @@ func TestAcknowledgmentRespectsDurabilityRuleAndSkipLimit(t *testing.T) {
 
 func TestAcknowledgmentWaitsUntilEnoughSlotsAreSynced(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.setLatency(map[uint32]time.Duration{2: 300 * time.Millisecond, 3: 600 * time.Millisecond})
 		start := time.Now()
 		f.writeRecordWithin(writer, 1000, 300*time.Millisecond+oneRoundTrip)
@@ -165,73 +161,71 @@ func TestAcknowledgmentWaitsUntilEnoughSlotsAreSynced(t *testing.T) {
 
 func TestAcknowledgedRecordSurvivesPowerLossThenSitePlusDrive(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.Network.Isolate(f.Nodes[2].ID)
 		records := f.writeRecords(writer, 300_000, 10, 70_000)
 		for _, node := range f.Nodes {
 			node.PowerCycle()
 		}
 		f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[1].ID)...)
-		f.requireReadable(f.startReader(ReaderConfig{Dependencies: f.addClientNode(1001)}), records...)
+		f.requireReadable(f.startReader(readerConfig{Dependencies: f.addClientNode(1001)}), records...)
 	})
 }
 
 func TestStragglerFinishesInBackground(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.setLatency(map[uint32]time.Duration{5: 400 * time.Millisecond})
 		record := f.writeRecordWithin(writer, 100_000, oneRoundTrip)
-		requireNoError(t, writer.Close(t.Context()))
-		requireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
-		requireEqual(t, "valid slots", f.findValidSlots(f.Client, record.Locator), erasure.AllSlots(12))
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, record.Locator), erasure.AllSlots(12))
 	})
 }
 
 func TestStragglerMemoryIsBounded(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.Nodes[4].Throttled.SetSpeed(drivefs.Speed{SeekTime: time.Millisecond, BytesPerSecond: 4e6})
 		var first storedRecord
 		for index := range 20 {
-			if record := f.writeRecordWithin(writer, MaxRecordSize, oneRoundTrip); index == 0 {
+			if record := f.writeRecordWithin(writer, format.MaxRecordSize, oneRoundTrip); index == 0 {
 				first = record
 			}
-			writer.health.mutex.Lock()
-			stragglerBytes := writer.health.drives[f.Nodes[4].Address().DriveID].stragglerBytes
-			writer.health.mutex.Unlock()
-			if stragglerBytes > maxDriveStragglerBytes+MaxRecordSize/2 {
+			stragglerBytes := writer.MeasureBacklog().StragglerBytes
+			if stragglerBytes > maxDriveStragglerBytes+format.MaxRecordSize/2 {
 				t.Fatalf("%d bytes wait for the slow drive, expected about %d at most", stragglerBytes, maxDriveStragglerBytes)
 			}
 		}
-		requireNoError(t, writer.Close(t.Context()))
-		requireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<4)
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<4)
 	})
 }
 
 func TestTransientSkipIsSealedWithinSeconds(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.Nodes[7].Stop()
 		time.Sleep(time.Second) // The connection has ended, so the next write dials and finds the node down.
 		record := f.writeRecordWithin(writer, 1000, oneRoundTrip)
 		time.Sleep(10 * time.Second)
 		f.writeRecordWithin(writer, 1000, oneRoundTrip)
-		requireEqual(t, "state while the drive is down", f.getRow(record.Locator.ExtentId).State, clusterpb.Extent_OPEN)
+		extenttest.RequireEqual(t, "state while the drive is down", f.getRow(record.Locator.ExtentId).State, clusterpb.Extent_OPEN)
 
 		f.Nodes[7].Start(f.Nodes[7].Memory)
 		time.Sleep(3 * time.Second)
 		row := f.getRow(record.Locator.ExtentId)
-		requireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
-		requireEqual(t, "missing slots", row.MissingSlots, 1<<7)
+		extenttest.RequireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
+		extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 1<<7)
 		later := f.writeRecords(writer, 1000)[0]
 		time.Sleep(time.Second)
-		requireEqual(t, "valid slots", f.findValidSlots(f.Client, later.Locator), erasure.AllSlots(12))
+		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, later.Locator), erasure.AllSlots(12))
 	})
 }
 
 func TestWriterLeavesGroupWithDeadDrive(t *testing.T) {
 	runWithCluster(t, 12, 3, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		first := f.writeRecords(writer, 1000)[0]
 		f.Nodes[0].Stop()
 		f.Nodes[12].Stop()
@@ -240,8 +234,8 @@ func TestWriterLeavesGroupWithDeadDrive(t *testing.T) {
 			last = f.writeRecordWithin(writer, 1000, 3*siteRoundTrip)
 			time.Sleep(100 * time.Millisecond)
 		}
-		requireEqual(t, "group", cluster.ExtentGroupID(last.Locator.ExtentId), 3)
-		requireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+		extenttest.RequireEqual(t, "group", cluster.ExtentGroupID(last.Locator.ExtentId), 3)
+		extenttest.RequireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
 	})
 }
 
@@ -252,7 +246,7 @@ func TestWriterOfLargeClusterTriesFewGroupsBeforeControlNoticesAnOutage(t *testi
 			update.Nodes = append(update.Nodes, &clusterpb.Node{Id: 2000 + index})
 		}
 		f.Source.Update(update)
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		for _, nodeID := range f.listSiteNodes(2) {
 			f.Nodes[nodeID-1].Stop()
 		}
@@ -280,7 +274,7 @@ func TestFailedStripesAreWrittenAgainInAnotherGroup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
-				writer := f.startWriter(WriterConfig{})
+				writer := f.startWriter(writerConfig{})
 				first := f.writeRecords(writer, 1000)[0]
 				time.Sleep(time.Second)
 				breakDrive(f, first.Locator.ExtentId, 1)
@@ -291,12 +285,12 @@ func TestFailedStripesAreWrittenAgainInAnotherGroup(t *testing.T) {
 					t.Fatalf("failover took %v", elapsed)
 				}
 				for _, record := range records {
-					requireEqual(t, "group", cluster.ExtentGroupID(record.Locator.ExtentId), 3-cluster.ExtentGroupID(first.Locator.ExtentId))
-					requireEqual(t, "geometry", getGeometry(record), erasure.DefaultGeometry(12))
+					extenttest.RequireEqual(t, "group", cluster.ExtentGroupID(record.Locator.ExtentId), 3-cluster.ExtentGroupID(first.Locator.ExtentId))
+					extenttest.RequireEqual(t, "geometry", getGeometry(record), erasure.DefaultGeometry(12))
 				}
-				f.requireReadable(f.startReader(ReaderConfig{}), records...)
+				f.requireReadable(f.startReader(readerConfig{}), records...)
 				time.Sleep(time.Second)
-				requireEqual(t, "sealed length", f.getRow(first.Locator.ExtentId).BlockCount, first.Locator.UnitBlockCount)
+				extenttest.RequireEqual(t, "sealed length", f.getRow(first.Locator.ExtentId).BlockCount, first.Locator.UnitBlockCount)
 			})
 		})
 	}
@@ -306,14 +300,14 @@ func TestSiteOutageUsesTwoSitesWithoutControlAndEndsWithIt(t *testing.T) {
 	for _, width := range []int{12, 36} {
 		t.Run(fmt.Sprint(width), func(t *testing.T) {
 			runWithCluster(t, width, 1, func(t *testing.T, f *fixture) {
-				writer := f.startWriter(WriterConfig{})
+				writer := f.startWriter(writerConfig{})
 				f.writeRecords(writer, 1000)
 				resumeControl := f.table.Pause()
 				f.Network.Isolate(f.listSiteNodes(1)...)
 				record := f.writeRecordWithin(writer, 100_000, 1500*time.Millisecond)
 				expected, err := erasure.TwoSiteGeometry(width, 1)
-				requireNoError(t, err)
-				requireEqual(t, "geometry", getGeometry(record), expected)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, "geometry", getGeometry(record), expected)
 				for range 20 {
 					f.writeRecordWithin(writer, 1000, oneRoundTrip)
 					time.Sleep(time.Second)
@@ -322,13 +316,13 @@ func TestSiteOutageUsesTwoSitesWithoutControlAndEndsWithIt(t *testing.T) {
 				resumeControl()
 				f.Network.Heal()
 				time.Sleep(6 * time.Second)
-				requireEqual(t, "geometry after the outage", getGeometry(f.writeRecordWithin(writer, 1000, oneRoundTrip)), erasure.DefaultGeometry(width))
+				extenttest.RequireEqual(t, "geometry after the outage", getGeometry(f.writeRecordWithin(writer, 1000, oneRoundTrip)), erasure.DefaultGeometry(width))
 				row := f.getRow(record.Locator.ExtentId)
-				requireEqual(t, "sealed geometry", erasure.Geometry(row.Geometry), expected)
-				requireEqual(t, "missing slots", row.MissingSlots, 0)
+				extenttest.RequireEqual(t, "sealed geometry", erasure.Geometry(row.Geometry), expected)
+				extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 0)
 
 				f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[2].ID)...)
-				f.requireReadable(f.startReader(ReaderConfig{}), record)
+				f.requireReadable(f.startReader(readerConfig{}), record)
 			})
 		})
 	}
@@ -345,10 +339,10 @@ func TestWritesAreRefusedBelowDurabilityRule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-				writer := f.startWriter(WriterConfig{RequireAllSites: test.requireAllSites})
+				writer := f.startWriter(writerConfig{RequireAllSites: test.requireAllSites})
 				f.Network.Isolate(test.isolated...)
 				_, err := f.startWrite(writer.NewUpload(), 1000)()
-				requireError(t, err, ErrUnavailable)
+				extenttest.RequireError(t, err, extent.ErrUnavailable)
 				f.Network.Heal()
 				time.Sleep(5 * time.Second)
 				f.writeRecords(writer, 1000)
@@ -359,23 +353,23 @@ func TestWritesAreRefusedBelowDurabilityRule(t *testing.T) {
 
 func TestFullDrivesSealExtentAndRefuseWritesUntilSpaceReturns(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		first := f.writeRecords(writer, 1000)[0]
 		for _, node := range f.Nodes {
 			node.Throttled.SetFull(true)
 		}
 		start := time.Now()
 		_, err := f.startWrite(writer.NewUpload(), minBulkRecordSize-1)()
-		requireError(t, err, ErrNoSpace)
+		extenttest.RequireError(t, err, extent.ErrNoSpace)
 		if elapsed := time.Since(start); elapsed > time.Second {
 			t.Fatalf("refusal took %v", elapsed)
 		}
-		requireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+		extenttest.RequireEqual(t, "state", f.getRow(first.Locator.ExtentId).State, clusterpb.Extent_SEALED)
 		for _, node := range f.Nodes {
 			node.Throttled.SetFull(false)
 		}
 		time.Sleep(10 * time.Second)
-		f.requireReadable(f.startReader(ReaderConfig{}), first, f.writeRecords(writer, 1000)[0])
+		f.requireReadable(f.startReader(readerConfig{}), first, f.writeRecords(writer, 1000)[0])
 	})
 }
 
@@ -388,62 +382,62 @@ func TestStripeThatFullDrivesRefuseLeavesOnlyFilesOfEmptyExtents(t *testing.T) {
 		slow := f.Nodes[0]
 		f.dependencies.Hook = func(point fault.Point) {
 			switch point {
-			case PointBeforeAppend:
+			case extent.PointBeforeAppend:
 				f.setLatency(map[uint32]time.Duration{slow.ID: 200 * time.Millisecond})
-			case PointBeforeSeal:
+			case extent.PointBeforeSeal:
 				f.setLatency(nil)
 			}
 		}
-		_, err := f.startWrite(f.startWriter(WriterConfig{Background: true}).NewUpload(), 1000)()
-		requireError(t, err, ErrNoSpace)
+		_, err := f.startWrite(f.startWriter(writerConfig{Background: true}).NewUpload(), 1000)()
+		extenttest.RequireError(t, err, extent.ErrNoSpace)
 		time.Sleep(5 * time.Second)
 		files, err := f.Client.ListShardFiles(t.Context(), slow.Address(), 1)
-		requireNoError(t, err)
-		requireEqual(t, "files left for the quarantine", len(files) > 0, true)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "files left for the quarantine", len(files) > 0, true)
 		for _, file := range files {
 			row, err := f.table.GetExtent(t.Context(), file.ExtentID)
-			requireNoError(t, err)
-			requireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
-			requireEqual(t, "sealed length", row.BlockCount, 0)
+			extenttest.RequireNoError(t, err)
+			extenttest.RequireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
+			extenttest.RequireEqual(t, "sealed length", row.BlockCount, 0)
 		}
 	})
 }
 
 func TestSparesDoNotHoldTheCollectorBackInFullCluster(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.writeRecords(writer, 1000)
 		f.updateDrive(f.Nodes[0].Address().DriveID, func(entity *clusterpb.Drive) { entity.Full = true })
 		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 9 })
 		time.Sleep(2 * cluster.Duration(f.Source.Map().Settings().ExtentMaxAgeMs))
-		requireEqual(t, "minimum epoch", writer.MinimumEpoch(), 9)
+		extenttest.RequireEqual(t, "minimum epoch", writer.MinimumEpoch(), 9)
 	})
 }
 
 func TestExtentIsSealedAtSizeAndAge(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
 		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes, settings.ExtentMaxAgeMs = 100_000, 60_000 })
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		recordCounts := map[uint64]int{}
 		var last storedRecord
 		for range 13 {
 			last = f.writeRecordWithin(writer, 40_000, oneRoundTrip)
 			recordCounts[last.Locator.ExtentId]++
 		}
-		requireEqual(t, "extent count", len(recordCounts), 5)
+		extenttest.RequireEqual(t, "extent count", len(recordCounts), 5)
 		time.Sleep(time.Second)
 		for extentID := range recordCounts {
-			requireEqual(t, "sealed", f.getRow(extentID).State == clusterpb.Extent_SEALED, extentID != last.Locator.ExtentId)
+			extenttest.RequireEqual(t, "sealed", f.getRow(extentID).State == clusterpb.Extent_SEALED, extentID != last.Locator.ExtentId)
 		}
 		time.Sleep(time.Minute)
-		requireEqual(t, "state after the maximum age", f.getRow(last.Locator.ExtentId).State, clusterpb.Extent_SEALED)
+		extenttest.RequireEqual(t, "state after the maximum age", f.getRow(last.Locator.ExtentId).State, clusterpb.Extent_SEALED)
 	})
 }
 
 func TestWritesContinueThroughControlElection(t *testing.T) {
 	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
 		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ExtentMaxBytes = 100_000 })
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		resume := f.table.Pause()
 		var records []storedRecord
 		for range 20 {
@@ -451,112 +445,112 @@ func TestWritesContinueThroughControlElection(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 		}
 		resume()
-		requireNoError(t, writer.Close(t.Context()))
-		reader := f.startReader(ReaderConfig{})
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
+		reader := f.startReader(readerConfig{})
 		for _, record := range records {
 			entries, err := f.scanExtent(reader, record.Locator.ExtentId)
-			requireNoError(t, err)
-			requireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+			extenttest.RequireNoError(t, err)
+			extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
 		}
 	})
 }
 
 func TestWriterMovesToNewGenerationAfterSlotChange(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		first := f.writeRecords(writer, 1000)[0]
 		f.replaceSlot(1, 3)
 		second := f.writeRecordWithin(writer, 1000, time.Second)
-		requireEqual(t, "generation", f.getRow(second.Locator.ExtentId).GroupGeneration, 2)
+		extenttest.RequireEqual(t, "generation", f.getRow(second.Locator.ExtentId).GroupGeneration, 2)
 		time.Sleep(3 * time.Second)
-		requireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<3)
-		requireEqual(t, "valid slots", f.findValidSlots(f.Client, second.Locator), erasure.AllSlots(12))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<3)
+		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, second.Locator), erasure.AllSlots(12))
 	})
 }
 
 func TestLeaseHoldsEpochUntilReleaseAndIdleWriterDoesNot(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		upload := writer.NewUpload()
 		_, err := f.startWrite(upload, 1000)()
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 9 })
 		time.Sleep(time.Hour)
 		later, err := f.startWrite(upload, 1000)()
-		requireNoError(t, err)
-		requireEqual(t, "epoch of a new extent", f.getRow(later.Locator.ExtentId).Epoch, 9)
-		requireEqual(t, "minimum epoch during the upload", writer.MinimumEpoch(), 1)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "epoch of a new extent", f.getRow(later.Locator.ExtentId).Epoch, 9)
+		extenttest.RequireEqual(t, "minimum epoch during the upload", writer.MinimumEpoch(), 1)
 		epoch, err := upload.PrepareCommit(t.Context())
-		requireNoError(t, err)
-		requireEqual(t, "commit epoch", epoch, 1)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "commit epoch", epoch, 1)
 		upload.Release()
 		upload.Release()
-		requireEqual(t, "minimum epoch after the upload", writer.MinimumEpoch(), 9)
+		extenttest.RequireEqual(t, "minimum epoch after the upload", writer.MinimumEpoch(), 9)
 
 		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 20 })
-		requireEqual(t, "minimum epoch with old spares", writer.MinimumEpoch(), 9)
+		extenttest.RequireEqual(t, "minimum epoch with old spares", writer.MinimumEpoch(), 9)
 		time.Sleep(cluster.Duration(f.Source.Map().Settings().ExtentMaxAgeMs))
-		requireEqual(t, "minimum epoch when idle", writer.MinimumEpoch(), 20)
+		extenttest.RequireEqual(t, "minimum epoch when idle", writer.MinimumEpoch(), 20)
 	})
 }
 
 func TestExtentsAtCollectableEpochAreNotUsed(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		f.writeRecords(writer, 1000)
 		f.updateHeader(func(header *clusterpb.Header) { header.Epoch, header.CollectableEpoch = 3, 1 })
-		requireEqual(t, "epoch", f.getRow(f.writeRecords(writer, 1000)[0].Locator.ExtentId).Epoch, 3)
+		extenttest.RequireEqual(t, "epoch", f.getRow(f.writeRecords(writer, 1000)[0].Locator.ExtentId).Epoch, 3)
 	})
 }
 
 func TestPrepareCommitEvaluatesDurabilityAgainstCurrentMap(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		upload := f.startWriter(WriterConfig{}).NewUpload()
+		upload := f.startWriter(writerConfig{}).NewUpload()
 		record, err := f.startWrite(upload, 1000)()
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		time.Sleep(time.Second)
 		f.updateDrive(f.Nodes[0].Address().DriveID, func(entity *clusterpb.Drive) { entity.State = clusterpb.Drive_FAILED })
 		_, err = upload.PrepareCommit(t.Context())
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 
 		f.replaceSlot(1, 1)
 		time.Sleep(time.Second)
 		_, err = upload.PrepareCommit(t.Context())
-		requireError(t, err, ErrUnavailable)
+		extenttest.RequireError(t, err, extent.ErrUnavailable)
 
 		repaired := f.getRow(record.Locator.ExtentId)
 		repaired.MissingSlots = 0
 		_, err = f.table.UpdateExtent(t.Context(), repaired)
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		_, err = upload.PrepareCommit(t.Context())
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 	})
 }
 
 func TestBackgroundWriterAllocatesOnDemandAndKeepsChecksums(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{Background: true, RequireAllSites: true})
-		requireEqual(t, "extent count before a write", len(f.listRows()), 0)
+		writer := f.startWriter(writerConfig{Background: true, RequireAllSites: true})
+		extenttest.RequireEqual(t, "extent count before a write", len(f.listRows()), 0)
 		original := f.writeSealedRecords(200_000)[0]
-		reader := f.startReader(ReaderConfig{Background: true})
+		reader := f.startReader(readerConfig{Background: true})
 		record, err := reader.ReadRecord(t.Context(), original.DirectoryEntry)
-		requireNoError(t, err)
+		extenttest.RequireNoError(t, err)
 		locator, err := writer.NewUpload().Append(record).Wait(t.Context())
-		requireNoError(t, err)
-		requireEqual(t, "checksum seed", locator.ChecksumSeed, original.Locator.ChecksumSeed)
-		f.requireReadable(reader, storedRecord{DirectoryEntry{original.Owner, locator}, original.data})
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "checksum seed", locator.ChecksumSeed, original.Locator.ChecksumSeed)
+		f.requireReadable(reader, storedRecord{format.DirectoryEntry{Owner: original.Owner, Locator: locator}, original.data})
 	})
 }
 
 func TestCloseFailsUnacknowledgedRecords(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		wait := f.startWrite(writer.NewUpload(), 1000)
-		requireNoError(t, writer.Close(t.Context()))
+		extenttest.RequireNoError(t, writer.Close(t.Context()))
 		_, err := wait()
-		requireError(t, err, ErrClosed)
+		extenttest.RequireError(t, err, extent.ErrClosed)
 		_, err = f.startWrite(writer.NewUpload(), 1000)()
-		requireError(t, err, ErrClosed)
+		extenttest.RequireError(t, err, extent.ErrClosed)
 	})
 }
 
@@ -564,20 +558,18 @@ func TestCloseFailsUnacknowledgedRecords(t *testing.T) {
 func TestRecordsOfReleasedUploadsAreNotWritten(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		const uploadCount, recordSize = 200, minBulkRecordSize / 2
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
 		for range uploadCount {
 			upload := writer.NewUpload()
 			f.startWrite(upload, recordSize)
 			upload.Release()
 		}
-		writer.mutex.Lock()
-		queuedBytes := writer.small.queuedBytes
-		writer.mutex.Unlock()
-		requireEqual(t, "queued bytes", queuedBytes, 0)
+		queuedBytes := writer.MeasureBacklog().QueuedBytes
+		extenttest.RequireEqual(t, "queued bytes", queuedBytes, 0)
 
 		record := f.writeRecords(writer, 1000)[0]
-		f.requireReadable(f.startReader(ReaderConfig{}), record)
-		if precedingBytes := int(record.Locator.StripeBlock) * drive.BlockPayloadSize * 6; precedingBytes > smallWindowBytes+maxStripePayload {
+		f.requireReadable(f.startReader(readerConfig{}), record)
+		if precedingBytes := int(record.Locator.StripeBlock) * drive.BlockPayloadSize * 6; precedingBytes > smallWindowBytes+format.MaxStripePayload {
 			t.Fatalf("%d bytes of released uploads were written, expected at most one window", precedingBytes)
 		}
 	})
@@ -585,14 +577,15 @@ func TestRecordsOfReleasedUploadsAreNotWritten(t *testing.T) {
 
 func TestRecordOfReleasedUploadIsNotWrittenAgainAfterFailover(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(WriterConfig{})
+		writer := f.startWriter(writerConfig{})
+		// The recovery seal fences the open extent, so its next stripe fails over.
+		_, err := seal.New(f.dependencies).Seal(t.Context(), f.writeRecords(writer, 100)[0].Locator.ExtentId)
+		extenttest.RequireNoError(t, err)
 		upload := writer.NewUpload()
-		wait := f.startWrite(upload, 1000)
+		wait := f.startWrite(upload, 100)
 		upload.Release()
-		writer.mutex.Lock()
-		writer.small.extent.abortLocked()
-		writer.mutex.Unlock()
-		_, err := wait()
-		requireError(t, err, ErrClosed)
+		_, err = wait()
+		extenttest.RequireError(t, err, extent.ErrClosed)
+		extenttest.RequireEqual(t, "failover count", f.getCounter("tristore_extent_failovers_total"), 1)
 	})
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/dashboard"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 )
 
 // Paths of the admin listener. Metrics and the two probes need no credentials.
@@ -35,7 +35,7 @@ const maxFaultsBytes = 1 << 20
 func (n *Node) startAdmin() {
 	n.adminService = admin.NewService(admin.Config{
 		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
-		Reader:   n.startReader(extent.ReaderConfig{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
+		Reader:   n.startReader(reader.Config{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
 		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
 		IndexServer: n.IndexServer, ControlServer: n.ControlServer, IsStopping: n.isStopping.Load,
 	})

@@ -12,6 +12,9 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -122,8 +125,8 @@ func (n *Node) startStorage() {
 	})
 	n.storeWitness.SetService(n.driveService)
 	dependencies := n.buildExtentDependencies("background")
-	reader := n.startReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
-	writer := n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
+	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})
+	writer := n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
 	runner := maintenance.NewRunner(maintenance.Dependencies{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
@@ -137,7 +140,7 @@ func (n *Node) startStorage() {
 	})
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
-		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: extent.NewSealer(dependencies),
+		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
 }
@@ -150,8 +153,8 @@ func (n *Node) startGateway() error {
 	dependencies := n.buildExtentDependencies("client")
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
-		Writer:      n.startWriter(extent.WriterConfig{Dependencies: dependencies, WriterID: n.writerID}),
-		Reader:      n.startReader(extent.ReaderConfig{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
+		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
+		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
 	})
 	options := s3.Options{
@@ -177,15 +180,15 @@ func (n *Node) buildExtentDependencies(origin string) extent.Dependencies {
 	}
 }
 
-func (n *Node) startReader(config extent.ReaderConfig) *extent.Reader {
-	reader := extent.NewReader(config)
+func (n *Node) startReader(config reader.Config) *reader.Reader {
+	reader := reader.New(config)
 	n.addCloser(reader.Close)
 	return reader
 }
 
-func (n *Node) startWriter(config extent.WriterConfig) *extent.Writer {
-	writer := extent.NewWriter(config)
-	n.writers = append(n.writers, writer)
+func (n *Node) startWriter(config writer.Config) *writer.Writer {
+	writer := writer.New(config)
+	n.writers = append(n.writers, &extent.Writer{LeaseHolder: writer})
 	n.addCloser(func() {
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel()

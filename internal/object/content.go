@@ -13,13 +13,14 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index"
 )
 
 const (
 	// Content below largeContentSize is cut into small records, so that its transfer, hashing and
-	// stripe writes overlap. Larger content uses extent.MaxRecordSize, to keep its index row small.
+	// stripe writes overlap. Larger content uses format.MaxRecordSize, to keep its index row small.
 	smallRecordSize  = 1 << 20
 	largeContentSize = 16 << 20
 	// maxRecordsInFlight bounds the records that one request writes or reads at a time.
@@ -48,7 +49,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	writer := contentWriter{
 		store:  s,
 		upload: s.config.Writer.NewUpload(),
-		owner:  extent.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: rand.Uint64()},
+		owner:  format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: rand.Uint64()},
 		md5:    md5.New(),
 	}
 	defer writer.upload.Release()
@@ -75,8 +76,8 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 // contentWriter streams one body into records.
 type contentWriter struct {
 	store    *Store
-	upload   *extent.Upload
-	owner    extent.Owner
+	upload   *writer.Upload
+	owner    format.Owner
 	md5      hash.Hash
 	hashed   chan struct{} // Closed when the last record given to a goroutine is hashed; initially nil.
 	inFlight []recordInFlight
@@ -84,7 +85,7 @@ type contentWriter struct {
 }
 
 type recordInFlight struct {
-	pending *extent.PendingRecord
+	pending *writer.PendingRecord
 	memory  reservation
 	hashed  chan struct{} // Nil if the record was hashed synchronously.
 }
@@ -158,7 +159,7 @@ func (w *contentWriter) appendRecords(ctx context.Context, content Content) (int
 // record is the last, the read of the next record.
 func (w *contentWriter) appendRecord(data *buffer.Buffer, memory reservation, isLast bool) {
 	record := recordInFlight{
-		pending: w.upload.Append(extent.Record{Owner: w.owner, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}),
+		pending: w.upload.Append(format.Record{Owner: w.owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}),
 		memory:  memory,
 	}
 	if isLast {
@@ -219,7 +220,7 @@ func (w *contentWriter) waitForOldestRecord(ctx context.Context) error {
 func chooseRecordSize(contentSize, offset int64) int {
 	recordSize := int64(smallRecordSize)
 	if max(contentSize, offset) >= largeContentSize {
-		recordSize = extent.MaxRecordSize
+		recordSize = format.MaxRecordSize
 	}
 	if contentSize >= 0 {
 		recordSize = min(recordSize, contentSize-offset)

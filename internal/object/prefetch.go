@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -49,6 +49,6 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 func (s *Store) runPrefetch(ctx context.Context, p *prefetch) {
 	defer close(p.done)
 	if memory, ok := s.downloadMemory.tryReserveLookahead(int(p.locator.Length)); ok {
-		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length), extent.CacheAlways}, memory).release()
+		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length), reader.CacheAlways}, memory).release()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -80,14 +81,14 @@ func (s *Store) OpenRange(ctx context.Context, object *Object, offset, length in
 type segment struct {
 	locator        *clusterpb.Locator
 	offset, length int
-	cachePolicy    extent.CachePolicy
+	cachePolicy    reader.CachePolicy
 }
 
 func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segment {
 	var segments []segment
-	cachePolicy := extent.CacheNever
+	cachePolicy := reader.CacheNever
 	if len(locators) == 1 {
-		cachePolicy = extent.CacheIfRepeated
+		cachePolicy = reader.CacheIfRepeated
 	}
 	for _, locator := range locators {
 		if length == 0 {
@@ -106,7 +107,7 @@ func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segme
 
 // segmentRead is the outcome of reading a segment, with the memory that it occupies.
 type segmentRead struct {
-	download *extent.Download
+	download *reader.Download
 	err      error
 	memory   reservation
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
@@ -46,8 +49,8 @@ type Config struct {
 	Extents cluster.ExtentTable
 	Buckets cluster.BucketTable
 	Index   *index.Client
-	Writer  *extent.Writer
-	Reader  *extent.Reader
+	Writer  *writer.Writer
+	Reader  *reader.Reader
 	// BufferBytes bounds the object bytes that requests hold; zero selects DefaultBufferBytes.
 	BufferBytes int64
 	// WaitForTime returns the cluster time, and blocks while that is unknown.
@@ -67,7 +70,7 @@ func NewStore(config Config) *Store {
 	if config.BufferBytes == 0 {
 		config.BufferBytes = DefaultBufferBytes
 	}
-	uploadMemory := newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, extent.MaxRecordSize))
+	uploadMemory := newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, format.MaxRecordSize))
 	uploadMemory.beginWait = config.Writer.SuspendPacing
 	return &Store{
 		config:       config,

@@ -23,6 +23,10 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -65,10 +69,10 @@ func runWithCluster(t *testing.T, width, groupCount int, test func(f *fixture)) 
 
 func (f *fixture) startRepair(node *drivetest.Node) {
 	dependencies := extent.Dependencies{Source: f.Source, Table: f.table, Drives: drive.NewClient(node.Transport)}
-	reader := extent.NewReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
+	reader := reader.New(reader.Config{Dependencies: dependencies, Background: true})
 	f.Cleanup(reader.Close)
 	f.services[node.ID] = Start(Config{
-		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: extent.NewSealer(dependencies), Reader: reader,
+		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: seal.New(dependencies), Reader: reader,
 		Clock: virtualClock{},
 		Hook: func(point fault.Point) {
 			if hook := f.hook.Load(); hook != nil {
@@ -109,12 +113,12 @@ func (f *fixture) requireNoError(err error) {
 // writer then crashes.
 func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *storedExtent {
 	f.Helper()
-	writer := extent.NewWriter(extent.WriterConfig{WriterID: uint64(groupID), Dependencies: extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, groupID}, Drives: f.Client}})
+	writer := writer.New(writer.Config{WriterID: uint64(groupID), Dependencies: extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, groupID}, Drives: f.Client}})
 	stored, upload := &storedExtent{}, writer.NewUpload()
 	for index, size := range sizes {
 		data := buffer.Get(size)
 		_, _ = f.random.Read(data.Bytes)
-		locator, err := upload.Append(extent.Record{Owner: extent.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}).Wait(f.Context())
+		locator, err := upload.Append(format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}).Wait(f.Context())
 		f.requireNoError(err)
 		stored.stripes = append(stored.stripes, locator)
 	}

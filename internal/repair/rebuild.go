@@ -12,7 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/repair/repairpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -136,7 +136,7 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 		return nil, 0, cmp.Or(ctx.Err(), err)
 	}
 	r.countInterSiteBytes(r.online, int(nextPosition-position)*drive.BlockSize)
-	r.response.HasLostStripe = r.response.HasLostStripe || errors.Is(err, extent.ErrCorrupt)
+	r.response.HasLostStripe = r.response.HasLostStripe || errors.Is(err, format.ErrCorrupt)
 	return unit, nextPosition, nil
 }
 
@@ -150,7 +150,7 @@ func (r *rebuild) queueWrite(ctx context.Context, position uint32, unit []byte) 
 		}
 	}
 	if r.pending == nil {
-		r.pending, r.pendingBlock = buffer.Get(int(min(r.blockCount-position, windowBlocks+extent.MaxUnitBlockCount))*drive.BlockSize), position
+		r.pending, r.pendingBlock = buffer.Get(int(min(r.blockCount-position, windowBlocks+format.MaxUnitBlockCount))*drive.BlockSize), position
 		r.pending.Bytes = r.pending.Bytes[:0]
 	}
 	r.pending.Bytes = append(r.pending.Bytes, unit...)

@@ -29,7 +29,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/repair/repairpb"
@@ -69,8 +70,8 @@ type Config struct {
 	Transport  *rpc.Transport
 	Source     cluster.Source
 	Table      cluster.ExtentTable
-	Sealer     *extent.Sealer
-	Reader     *extent.Reader
+	Sealer     *seal.Sealer
+	Reader     *reader.Reader
 	Clock      maintenance.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

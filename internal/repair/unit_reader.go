@@ -7,7 +7,7 @@ import (
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 )
 
 // windowBlocks is the size of one read, partial sum and write: 1 MiB.
@@ -35,7 +35,7 @@ func (r *unitReader) readUnit(ctx context.Context, position, readAheadEnd uint32
 	if err != nil {
 		return nil, err
 	}
-	header, err := extent.ParseUnitHeader(block, r.extentID, position)
+	header, err := format.ParseUnitHeader(block, r.extentID, position)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (r *unitReader) hasUnit(position uint32) bool {
 	if position < r.firstBlock || position >= r.getBufferEnd() {
 		return false
 	}
-	header, err := extent.ParseUnitHeader(r.buffer.Bytes[(position-r.firstBlock)*drive.BlockSize:][:drive.BlockSize], r.extentID, position)
+	header, err := format.ParseUnitHeader(r.buffer.Bytes[(position-r.firstBlock)*drive.BlockSize:][:drive.BlockSize], r.extentID, position)
 	return err == nil && header.BlockCount <= r.getBufferEnd()-position
 }
 

@@ -20,6 +20,9 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -33,7 +36,7 @@ type fixture struct {
 	*drivetest.Cluster
 	t        *testing.T
 	table    *extenttest.Table
-	reader   *extent.Reader
+	reader   *reader.Reader
 	extentID uint64
 	locators []*clusterpb.Locator
 	// oldDisk is the drive of slot 5 after the first stripe.
@@ -49,15 +52,15 @@ func runWithExtent(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f.table = extenttest.NewTable(f.Source)
 		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.ScrubPeriodMs = scrubPeriod.Milliseconds() })
 		dependencies := extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}
-		f.reader = extent.NewReader(extent.ReaderConfig{Dependencies: dependencies, Background: true})
+		f.reader = reader.New(reader.Config{Dependencies: dependencies, Background: true})
 		t.Cleanup(f.reader.Close)
-		writer, random := extent.NewWriter(extent.WriterConfig{Dependencies: dependencies}), rand.NewChaCha8([32]byte{})
+		writer, random := writer.New(writer.Config{Dependencies: dependencies}), rand.NewChaCha8([32]byte{})
 		for index := range 2 {
 			time.Sleep(time.Second)
 			f.oldDisk = f.Nodes[5].Memory.Clone()
 			data := buffer.Get(recordSize)
 			_, _ = random.Read(data.Bytes)
-			record := extent.Record{Owner: extent.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: extent.ComputeChecksums(data.Bytes)}
+			record := format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
 			locator, err := writer.NewUpload().Append(record).Wait(t.Context())
 			f.requireNoError(err)
 			f.extentID, f.locators = locator.ExtentId, append(f.locators, locator)

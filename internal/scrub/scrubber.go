@@ -23,6 +23,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/worker"
 )
 
@@ -40,7 +41,7 @@ type Config struct {
 	Source     cluster.Source
 	Table      cluster.ExtentTable
 	Drives     *drive.Client
-	Reader     *extent.Reader // It uses the background class.
+	Reader     *reader.Reader // It uses the background class.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -10,7 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
 )
 
 const (
@@ -82,7 +82,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		return nil
 	}
 	result := s.verifySlots(ctx, row, slots&online)
-	var inspection extent.Inspection
+	var inspection reader.Inspection
 	var inspectionErr error
 	if result.hasMismatch {
 		inspection, inspectionErr = s.inspectExtent(ctx, row)
@@ -148,7 +148,7 @@ func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots
 }
 
 // inspectExtent finds out exactly what is damaged, and logs what repair cannot restore.
-func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (extent.Inspection, error) {
+func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (reader.Inspection, error) {
 	inspection, err := s.config.Reader.InspectExtent(ctx, row)
 	if err != nil {
 		return inspection, err

@@ -27,7 +27,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
 )
@@ -57,8 +58,8 @@ const concurrentExtents = 4
 type Config struct {
 	Drives *drive.Client
 	// Reader and Writer use the background class, and Writer requires all sites.
-	Reader *extent.Reader
-	Writer *extent.Writer
+	Reader *reader.Reader
+	Writer *writer.Writer
 	Hook   fault.Hook
 }
 

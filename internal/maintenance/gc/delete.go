@@ -12,7 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -76,7 +76,7 @@ func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) er
 		return c.deleteOrRestore(ctx, row, measured)
 	}
 	geometry := erasure.Geometry(row.Geometry)
-	if !errors.Is(err, extent.ErrCorrupt) && geometry.Margin(geometry.Slots()&^erasure.SlotSet(row.MissingSlots)) >= 0 {
+	if !errors.Is(err, format.ErrCorrupt) && geometry.Margin(geometry.Slots()&^erasure.SlotSet(row.MissingSlots)) >= 0 {
 		return err
 	}
 	_, err = cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {

@@ -8,7 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
 )
@@ -85,9 +85,9 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 
 // measureLiveBytes scans a sealed extent completely, or fails. If visitReferenced is not nil, it
 // receives the referenced records in batches.
-func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []extent.DirectoryEntry) error) (usage, error) {
+func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.DirectoryEntry) error) (usage, error) {
 	var measured usage
-	var batch []extent.DirectoryEntry
+	var batch []format.DirectoryEntry
 	measureBatch := func() error {
 		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
 		if err != nil {
@@ -102,7 +102,7 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 		}
 		return visitReferenced(ctx, referenced)
 	}
-	err := c.config.Reader.ScanExtent(ctx, row, func(entry extent.DirectoryEntry) error {
+	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.DirectoryEntry) error {
 		measured.recordBytes += uint64(entry.Locator.Length)
 		batch = append(batch, entry)
 		if len(batch) < lookupBatchSize {
@@ -118,7 +118,7 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 
 // selectReferenced returns those of one extent's entries, of which there is at least one, that are not
 // proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
-func (c *collector) selectReferenced(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) ([]extent.DirectoryEntry, error) {
+func (c *collector) selectReferenced(ctx context.Context, entries []format.DirectoryEntry, epoch uint64) ([]format.DirectoryEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
@@ -138,7 +138,7 @@ func (c *collector) selectReferenced(ctx context.Context, entries []extent.Direc
 }
 
 // classifyEntries reads the index once. An entry in neither result is proved unreferenced.
-func (c *collector) classifyEntries(ctx context.Context, entries []extent.DirectoryEntry, epoch uint64) (referenced, undecided []extent.DirectoryEntry, err error) {
+func (c *collector) classifyEntries(ctx context.Context, entries []format.DirectoryEntry, epoch uint64) (referenced, undecided []format.DirectoryEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
 	// Without the filter, the parts of an upload can exceed a message.
 	references, err := c.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
@@ -158,7 +158,7 @@ func (c *collector) classifyEntries(ctx context.Context, entries []extent.Direct
 }
 
 // collectKeys returns the distinct keys of entries, and for each entry the index of its key.
-func collectKeys(entries []extent.DirectoryEntry) (keys []index.Key, keyIndexes []int) {
+func collectKeys(entries []format.DirectoryEntry) (keys []index.Key, keyIndexes []int) {
 	known := make(map[index.Key]int, len(entries))
 	for _, entry := range entries {
 		key := index.Key{BucketID: entry.BucketID, Name: entry.Key}

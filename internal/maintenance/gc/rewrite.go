@@ -8,19 +8,19 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
 const (
 	// rewriteBufferBytes and concurrentRewrites bound the records of one extent that are being moved.
-	rewriteBufferBytes = 2 * extent.MaxRecordSize
+	rewriteBufferBytes = 2 * format.MaxRecordSize
 	concurrentRewrites = 64
 )
 
 // rewriteRecords moves records to other extents. It serves compaction and re-encoding alike.
-func (c *collector) rewriteRecords(ctx context.Context, entries []extent.DirectoryEntry) error {
+func (c *collector) rewriteRecords(ctx context.Context, entries []format.DirectoryEntry) error {
 	var workers errgroup.Group
 	workers.SetLimit(concurrentRewrites)
 	memory := semaphore.NewWeighted(rewriteBufferBytes)
@@ -38,7 +38,7 @@ func (c *collector) rewriteRecords(ctx context.Context, entries []extent.Directo
 			if err == nil {
 				return nil
 			}
-			if !errors.Is(err, extent.ErrCorrupt) {
+			if !errors.Is(err, format.ErrCorrupt) {
 				cancel()
 			}
 			return fmt.Errorf("rewrite a record of key %q in bucket %d: %w", entry.Key, entry.BucketID, err)
@@ -47,7 +47,7 @@ func (c *collector) rewriteRecords(ctx context.Context, entries []extent.Directo
 	return workers.Wait()
 }
 
-func (c *collector) rewriteRecord(ctx context.Context, entry extent.DirectoryEntry) error {
+func (c *collector) rewriteRecord(ctx context.Context, entry format.DirectoryEntry) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	record, err := c.config.Reader.ReadRecord(ctx, entry)

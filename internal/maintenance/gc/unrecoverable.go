@@ -14,7 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -95,7 +95,7 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 	var mutex sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(concurrentEvacuations)
-	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry extent.DirectoryEntry) {
+	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.DirectoryEntry) {
 		workers.Go(func() error {
 			row := rows[entry.Locator.ExtentId]
 			byteCount, err := c.evacuateRecord(ctx, entry, row)
@@ -129,14 +129,14 @@ func (c *collector) applySearchResult(ctx context.Context, row *clusterpb.Extent
 
 // evacuateRecord rewrites a record if it is readable, and returns its bytes if it is still referenced.
 // A record in a quarantined extent stays, so that the extent is restored.
-func (c *collector) evacuateRecord(ctx context.Context, entry extent.DirectoryEntry, row *clusterpb.Extent) (uint64, error) {
+func (c *collector) evacuateRecord(ctx context.Context, entry format.DirectoryEntry, row *clusterpb.Extent) (uint64, error) {
 	if row.State == clusterpb.Extent_QUARANTINED {
 		return uint64(entry.Locator.Length), nil
 	}
-	if err := c.rewriteRecord(ctx, entry); err != nil && !errors.Is(err, extent.ErrCorrupt) {
+	if err := c.rewriteRecord(ctx, entry); err != nil && !errors.Is(err, format.ErrCorrupt) {
 		return 0, fmt.Errorf("rewrite a record of key %q in bucket %d: %w", entry.Key, entry.BucketID, err)
 	}
-	if referenced, err := c.selectReferenced(ctx, []extent.DirectoryEntry{entry}, row.Epoch); err != nil || len(referenced) == 0 {
+	if referenced, err := c.selectReferenced(ctx, []format.DirectoryEntry{entry}, row.Epoch); err != nil || len(referenced) == 0 {
 		return 0, err
 	}
 	return uint64(entry.Locator.Length), nil
@@ -144,7 +144,7 @@ func (c *collector) evacuateRecord(ctx context.Context, entry extent.DirectoryEn
 
 // searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.
 // Only a page has a timeout, because the whole scan can take hours.
-func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(extent.DirectoryEntry)) error {
+func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.DirectoryEntry)) error {
 	for cursor := []byte(nil); ; {
 		pageContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 		keys, nextCursor, err := c.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
@@ -154,7 +154,7 @@ func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit f
 		}
 		for _, key := range keys {
 			for _, locator := range key.Locators {
-				visit(extent.DirectoryEntry{Owner: extent.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
+				visit(format.DirectoryEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
 			}
 		}
 		if cursor = nextCursor; cursor == nil {

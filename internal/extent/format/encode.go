@@ -1,0 +1,80 @@
+package format
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// ComputePayloadShare returns the bytes that record adds to a stripe's payload.
+func ComputePayloadShare(record Record) int {
+	return computeEntrySize(record.Owner) + computeStoredSize(len(record.Data.Bytes))
+}
+
+// PlanStripe lays out records in a stripe at block start. The header still lacks its unit checksums.
+func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, records []Record) (UnitHeader, []DirectoryEntry) {
+	directorySize, payloadSize := directoryPrefixSize, directoryPrefixSize
+	for _, record := range records {
+		directorySize += computeEntrySize(record.Owner)
+		payloadSize += ComputePayloadShare(record)
+	}
+	header := UnitHeader{
+		Geometry:        geometry,
+		ExtentID:        extentID,
+		StripeBlock:     start,
+		BlockCount:      newStripeLayout(geometry, start, payloadSize).Blocks.Count(),
+		PayloadLength:   uint32(payloadSize),
+		DirectoryLength: uint32(directorySize),
+	}
+	entries := make([]DirectoryEntry, len(records))
+	offset := directorySize
+	for index, record := range records {
+		entries[index] = DirectoryEntry{record.Owner, header.newLocator(offset, len(record.Data.Bytes), record.Checksums.Seed)}
+		offset += computeStoredSize(len(record.Data.Bytes))
+	}
+	return header, entries
+}
+
+// EncodeStripe returns the disk bytes of a planned stripe: one buffer for each slot of the geometry.
+// It copies each record byte once, and passes over each unit byte once for parity and once for checksums.
+func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []DirectoryEntry, records []Record) []*buffer.Buffer {
+	width := header.Geometry.Width()
+	units, shards, windows := make([]*buffer.Buffer, width), make([][]byte, width), make([]BlockWindow, width)
+	for slot := range header.Geometry.Slots().All() {
+		units[slot] = buffer.Get(int(header.BlockCount) * drive.BlockSize)
+		shards[slot] = units[slot].Bytes
+		windows[slot] = BlockWindow{header.StripeBlock, shards[slot]}
+	}
+
+	cursor := PayloadCursor{Layout: header.Layout(), Windows: windows}
+	cursor.write(encodeDirectory(entries, int(header.DirectoryLength)))
+	var encodedChecksum [checksumSize]byte
+	for _, record := range records {
+		for index, checksum := range record.Checksums.Chunks {
+			cursor.write(getChunk(record.Data.Bytes, index))
+			binary.LittleEndian.PutUint32(encodedChecksum[:], checksum)
+			cursor.write(encodedChecksum[:])
+		}
+	}
+	cursor.clearRemainder()
+
+	// Columns are independent, so the undefined header and trailer bytes affect only each other.
+	if err := encoder.Encode(shards); err != nil {
+		panic(fmt.Sprintf("extent: encode stripe at block %d of extent %#x: %v", header.StripeBlock, header.ExtentID, err))
+	}
+
+	header.UnitChecksums = make([]uint32, width)
+	for slot := range header.Geometry.Slots().All() {
+		drive.WriteTrailers(shards[slot][drive.BlockSize:], header.ExtentID, slot, header.StripeBlock+1)
+		header.UnitChecksums[slot] = ComputeUnitChecksum(header.Geometry, shards[slot])
+	}
+	encodedHeader := header.Encode()
+	for slot := range header.Geometry.Slots().All() {
+		copy(shards[slot], encodedHeader)
+		drive.WriteTrailers(shards[slot][:drive.BlockSize], header.ExtentID, slot, header.StripeBlock)
+	}
+	return units
+}

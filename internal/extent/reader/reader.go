@@ -1,0 +1,156 @@
+// Package reader reads and verifies records, and decodes those whose drives are slow, unreachable or damaged.
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+)
+
+// Config configures a Reader.
+type Config struct {
+	extent.Dependencies
+	// CacheBytes bounds the record cache; zero disables it.
+	CacheBytes int64
+	// Background selects the repair I/O class and disables early hedging.
+	Background bool
+}
+
+// Reader reads and verifies records. It is safe for concurrent use.
+type Reader struct {
+	config  Config
+	class   drive.Class
+	health  *extent.DriveHealth
+	hedging hedgingPolicy
+	cache   *recordCache
+	damage  *damageReporter
+	metrics readerMetrics
+	// fastestRemoteRead is of the drives in other sites, in nanoseconds; zero before the first.
+	fastestRemoteRead atomic.Int64
+
+	ctx    context.Context // Of background work.
+	cancel context.CancelFunc
+}
+
+// New returns a Reader.
+func New(config Config) *Reader {
+	config.Dependencies = config.ApplyDefaults()
+	r := &Reader{config: config, health: extent.NewDriveHealth(config.Drives), cache: newRecordCache(config.CacheBytes)}
+	r.class = extent.SelectClass(config.Background)
+	r.metrics = newReaderMetrics(config.Registerer, r.class)
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.damage = &damageReporter{reader: r, suspects: map[drive.Shard]struct{}{}}
+	return r
+}
+
+// Close cancels the Reader's background work.
+func (r *Reader) Close() { r.cancel() }
+
+// FastestRemoteRead returns the shortest time in which a drive of another site has answered, or zero.
+// Unlike a mean, it shows the distance between the sites under any load.
+func (r *Reader) FastestRemoteRead() time.Duration { return time.Duration(r.fastestRemoteRead.Load()) }
+
+func (r *Reader) recordLatency(slot int, latency time.Duration) {
+	r.hedging.recordLatency(slot, latency)
+	// A lost update is repeated by a later read.
+	if fastest := r.FastestRemoteRead(); erasure.SlotSite(slot) != r.config.Site && (fastest == 0 || latency < fastest) {
+		r.fastestRemoteRead.Store(max(1, int64(latency)))
+	}
+}
+
+// Data is a verified byte range of a record. Bytes is read-only, and valid until Release.
+type Data struct {
+	Bytes []byte
+	owner *buffer.Buffer
+}
+
+// Release frees the bytes. The zero Data is ignored.
+func (d Data) Release() { d.owner.Release() }
+
+// Read returns length object bytes of the record at locator, starting at offset. A whole record enters the cache.
+func (r *Reader) Read(ctx context.Context, locator *clusterpb.Locator, offset, length int) (Data, error) {
+	download, err := r.Fetch(ctx, locator, offset, length, CacheAlways)
+	if err == nil && download.blocks != nil {
+		err = download.verifyRemainder(ctx, nil)
+	}
+	if err != nil {
+		return Data{}, err
+	}
+	return download.verified, nil
+}
+
+// ReadRecord returns a whole record with its stored checksums, ready for Upload.Append. The caller
+// releases Record.Data.
+func (r *Reader) ReadRecord(ctx context.Context, entry format.DirectoryEntry) (format.Record, error) {
+	locator := entry.Locator
+	layout, err := format.ParseLocator(locator)
+	if err != nil {
+		return format.Record{}, err
+	}
+	data, checksums := buffer.Get(int(locator.Length)), make([]uint32, format.CountChunks(int(locator.Length)))
+	payloadOffset, payloadLength := format.LocateChunks(locator, 0, len(checksums))
+	err = r.readPayload(ctx, locator.ExtentId, layout, payloadOffset, payloadLength, func(cursor *format.PayloadCursor) error {
+		return format.CopyChunks(data.Bytes, cursor, locator, 0, checksums)
+	})
+	if err != nil {
+		data.Release()
+		return format.Record{}, err
+	}
+	return format.Record{Owner: entry.Owner, Data: data, Checksums: format.Checksums{Seed: locator.ChecksumSeed, Chunks: checksums}}, nil
+}
+
+// readPayload gives consume a cursor over length payload bytes from offset. consume verifies them. If
+// it fails, or the needed blocks cannot be read, it is called again with the whole recovered stripe.
+func (r *Reader) readPayload(ctx context.Context, extentID uint64, layout format.StripeLayout, offset, length int, consume func(*format.PayloadCursor) error) error {
+	err := r.readSegments(ctx, extentID, layout.Geometry, layout.FindSegments(offset, length), func(windows []format.BlockWindow) error {
+		return consume(&format.PayloadCursor{Layout: layout, Windows: windows, Offset: offset})
+	})
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return r.recoverPayload(ctx, extentID, layout, offset, length, consume)
+}
+
+// recoverPayload is readPayload from the whole stripe.
+func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout format.StripeLayout, offset, length int, consume func(*format.PayloadCursor) error) error {
+	if err := r.checkExtentExists(ctx, extentID); err != nil {
+		return err
+	}
+	err := r.recoverSegments(ctx, extentID, layout, layout.FindSegments(offset, length), func(windows []format.BlockWindow) error {
+		return consume(&format.PayloadCursor{Layout: layout, Windows: windows, Offset: offset})
+	})
+	if err == nil {
+		return nil
+	}
+	// The deletion of the shard files may have begun after the first check.
+	if goneErr := r.checkExtentExists(ctx, extentID); goneErr != nil {
+		return goneErr
+	}
+	r.metrics.failedReads.Inc()
+	return fmt.Errorf("read the stripe at block %d of extent %#x: %w", layout.Blocks.Start, extentID, err)
+}
+
+// checkExtentExists returns ErrExtentDeleted if control says so, and brings the cached map up to date. If
+// control does not answer, the drives are still worth another attempt.
+func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) error {
+	controlContext, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
+	defer cancel()
+	row, err := r.config.Table.GetExtent(controlContext, extentID)
+	if errors.Is(err, cluster.ErrExtentNotFound) || row.GetState() == clusterpb.Extent_QUARANTINED {
+		return fmt.Errorf("read extent %#x: %w", extentID, extent.ErrExtentDeleted)
+	}
+	if _, err := r.config.Source.RefreshMap(controlContext); err != nil {
+		r.config.Logger.Debug("cluster map was not refreshed after a failed read", "extent", extentID, "error", err)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,198 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// limitOverrunFactor bounds how far an extent exceeds its size and age while it has no successor.
+	limitOverrunFactor = 8
+	// minDegradedAge limits how often a flapping drive makes a stream change extent.
+	minDegradedAge = time.Second
+	// stragglerTimeout is how long a seal waits for the last units before it marks their slots missing.
+	stragglerTimeout  = 2 * time.Second
+	sealRetryInterval = 500 * time.Millisecond
+)
+
+// openExtent is an extent from its first stripe to its seal. writer.mutex guards the variable fields.
+type openExtent struct {
+	allocation
+	writer   *Writer
+	stream   *stream
+	geometry erasure.Geometry
+	shards   []drive.Shard
+	openTime time.Time
+
+	nextBlock          uint32
+	acknowledgedBlocks uint32
+	payloadBytes       uint64
+	inFlight           []*stripe            // Unacknowledged, in order.
+	stragglers         map[*stripe]struct{} // Finished, with units still being written.
+	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.
+	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
+	isRetired          bool                 // It gets no more stripes.
+	hasFullDrive       bool                 // A drive refused a unit for lack of space.
+
+	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
+	retainedSlots erasure.SlotSet
+}
+
+func newOpenExtent(stream *stream, spare allocation, geometry erasure.Geometry) *openExtent {
+	extent := &openExtent{
+		allocation:         spare,
+		writer:             stream.writer,
+		stream:             stream,
+		geometry:           geometry,
+		openTime:           time.Now(),
+		stragglers:         map[*stripe]struct{}{},
+		stragglersFinished: make(chan struct{}, 1),
+	}
+	clusterMap := stream.writer.config.Source.Map()
+	for slot, driveID := range spare.driveIDs {
+		extent.shards = append(extent.shards, drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: spare.row.Id, Slot: slot})
+	}
+	return extent
+}
+
+// hasReachedLimit reports whether the extent has factor times the configured size or age.
+func (e *openExtent) hasReachedLimit(clusterMap *cluster.Map, factor int64) bool {
+	settings := clusterMap.Settings()
+	return e.payloadBytes >= uint64(factor)*settings.ExtentMaxBytes || time.Since(e.allocationTime) >= cluster.Duration(factor*settings.ExtentMaxAgeMs)
+}
+
+// selectTargetsLocked returns the slots to which the next stripe would be sent, and whether they suffice.
+func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotSet, bool) {
+	unavailable, isFull := e.writer.selector.assessGroup(clusterMap, e.driveIDs)
+	targets := e.geometry.Slots() &^ (unavailable | e.missing)
+	return targets, !isFull && !e.isObsolete(clusterMap) && extent.CanAcknowledge(e.geometry, targets)
+}
+
+// findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability.
+func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.SlotSet {
+	if e.retainedMap != clusterMap {
+		e.retainedMap, e.retainedSlots = clusterMap, 0
+		for slot, driveID := range clusterMap.Groups[e.groupID()].GetDriveIds() {
+			if driveID == e.driveIDs[slot] && clusterMap.IsDriveUsable(driveID) {
+				e.retainedSlots = e.retainedSlots.With(slot)
+			}
+		}
+	}
+	return e.retainedSlots
+}
+
+// checkStateLocked gives up stalled stripes and retires the extent when it is due. It returns the time
+// until it needs another check.
+func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
+	w := e.writer
+	unavailable, isFull := w.selector.assessGroup(clusterMap, e.driveIDs)
+	if len(e.inFlight) > 0 {
+		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
+		first := e.inFlight[0]
+		if !extent.CanAcknowledge(e.geometry, first.synced|first.pending&^unavailable) && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+			e.failOverLocked(errors.New("drives are unreachable or stalled"), first.pending&unavailable)
+			return 0
+		}
+	}
+	penalty := computePenalty(e.geometry, unavailable|e.missing)
+	switch {
+	case e.isRetired:
+	case isFull || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
+		e.retireLocked()
+	case e.hasReachedLimit(clusterMap, 1) && (w.config.Background || w.pool.hasSpare(clusterMap, unwritablePenalty)):
+		e.retireLocked()
+	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
+		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
+		if w.pool.hasSpare(clusterMap, penalty) || e.missing&^unavailable != 0 && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+			e.retireLocked()
+		}
+	}
+	if penalty > 0 || len(e.stragglers) > 0 || !e.stream.isIdle() {
+		return 0
+	}
+	return time.Until(e.allocationTime.Add(cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs)))
+}
+
+// retireLocked detaches the extent from its stream. It is sealed after its last stripe is acknowledged.
+func (e *openExtent) retireLocked() {
+	e.isRetired = true
+	if e.stream.extent == e {
+		e.stream.extent = nil
+	}
+	if _, isOpen := e.writer.extents[e]; isOpen && len(e.inFlight) == 0 {
+		delete(e.writer.extents, e)
+		e.writer.tasks.Go(e.seal)
+	}
+}
+
+// abortLocked returns the records of all unacknowledged stripes to the queue and retires the extent.
+func (e *openExtent) abortLocked() {
+	var records []*PendingRecord
+	for _, stripe := range e.inFlight {
+		records = append(records, stripe.records...)
+		stripe.finishLocked(stripeAborted)
+	}
+	e.inFlight = nil
+	e.stream.requeueLocked(records)
+	e.retireLocked()
+}
+
+func (e *openExtent) failOverLocked(cause error, slots erasure.SlotSet) {
+	e.writer.config.Logger.Info("writing stripes again in another extent", "extent", e.row.Id, "stripe_count", len(e.inFlight), "slots", slots, "cause", cause)
+	e.writer.metrics.failovers.Inc()
+	e.abortLocked()
+}
+
+// seal records the acknowledged prefix. The single writer knows that prefix, so it needs no fence: a
+// unit that arrives later is either beyond the prefix or has the bytes that repair would write.
+func (e *openExtent) seal() {
+	w := e.writer
+	timer := time.NewTimer(stragglerTimeout)
+	defer timer.Stop()
+	w.mutex.Lock()
+	for isWaiting := true; isWaiting && len(e.stragglers) > 0; {
+		w.mutex.Unlock()
+		select {
+		case <-e.stragglersFinished:
+		case <-timer.C:
+			isWaiting = false
+		case <-w.sealContext.Done():
+			isWaiting = false
+		}
+		w.mutex.Lock()
+	}
+	request := cluster.Seal{ExtentID: e.row.Id}
+	if e.acknowledgedBlocks > 0 {
+		for stripe := range e.stragglers {
+			if stripe.state == stripeAcknowledged {
+				e.missing |= stripe.pending
+			}
+		}
+		request.Geometry, request.BlockCount, request.MissingSlots = uint32(e.geometry), e.acknowledgedBlocks, uint64(e.missing)
+	}
+	w.mutex.Unlock()
+	w.recordSealUntilClosed(request, e.shards)
+}
+
+func (w *Writer) sealUnusedExtent(spare allocation) {
+	w.tasks.Go(func() { w.recordSealUntilClosed(cluster.Seal{ExtentID: spare.row.Id}, nil) })
+}
+
+func (w *Writer) recordSealUntilClosed(request cluster.Seal, shards []drive.Shard) {
+	for w.sealContext.Err() == nil {
+		_, err := seal.RecordSeal(w.sealContext, w.config.Dependencies, request, shards)
+		if err == nil || errors.Is(err, cluster.ErrExtentNotFound) || errors.Is(err, context.Canceled) {
+			return
+		}
+		w.config.Logger.Warn("seal was not recorded", "extent", request.ExtentID, "error", err)
+		timing.Sleep(w.sealContext, sealRetryInterval)
+	}
+}

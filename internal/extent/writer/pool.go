@@ -1,0 +1,302 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// spareExtentCount lets both streams change extent twice while control is unavailable.
+	spareExtentCount = 4
+	// preferredGroupCount groups receive a Writer's extents in turn: few connections, but an alternative.
+	// Control moves the Writer to other groups as these fill.
+	preferredGroupCount = 2
+
+	allocationRetryInterval = 250 * time.Millisecond
+	// groupSearchInterval limits how often the whole map is searched for a healthier group. While a spare is
+	// writable, the interval also grows with the cluster. Until control notices an outage, every group of
+	// nodes that the Writer has never contacted looks healthy, and each attempt opens connections to them.
+	groupSearchInterval        = 500 * time.Millisecond
+	groupSearchIntervalPerNode = 10 * time.Millisecond
+	// demandPeriod is how long the pool stays active after a stream asked for an extent.
+	demandPeriod = 2 * time.Second
+)
+
+// allocation is an extent that control assigned to this Writer.
+type allocation struct {
+	row            *clusterpb.Extent
+	driveIDs       []uint64 // The group's drives in the generation of row.
+	allocationTime time.Time
+}
+
+func (a allocation) groupID() uint32 { return cluster.ExtentGroupID(a.row.Id) }
+
+// isObsolete reports that drives or index ranges will reject the extent's writes or commits.
+func (a allocation) isObsolete(clusterMap *cluster.Map) bool {
+	return clusterMap.Groups[a.groupID()].GetGeneration() != a.row.GroupGeneration || a.row.Epoch <= clusterMap.Header.CollectableEpoch
+}
+
+// extentPool keeps allocated, unwritten extents, so that no write waits for control.
+type extentPool struct {
+	config    Config
+	selector  geometrySelector
+	onChange  func()           // Called without the mutex when take may give another answer.
+	onDiscard func(allocation) // Seals an extent that will not be used.
+	wakeup    chan struct{}
+
+	mutex           sync.Mutex
+	spares          []allocation // Oldest first.
+	allocatingEpoch uint64       // The map's epoch when the allocation in progress began, or zero.
+	demandTime      time.Time
+	isFull          bool // The last search found no group with space.
+
+	// Used only by run.
+	preferredGroups [preferredGroupCount][]uint32
+	allocationCount int
+	searchTime      time.Time
+}
+
+// findBestLocked returns the index of the spare with the lowest penalty, which is the oldest among equals.
+func (p *extentPool) findBestLocked(clusterMap *cluster.Map) (index int, geometry erasure.Geometry, penalty int) {
+	penalty = unwritablePenalty
+	for candidate, spare := range p.spares {
+		if penalty == 0 || spare.isObsolete(clusterMap) {
+			continue
+		}
+		if candidateGeometry, candidatePenalty := p.selector.selectGeometry(clusterMap, spare.driveIDs); candidatePenalty < penalty {
+			index, geometry, penalty = candidate, candidateGeometry, candidatePenalty
+		}
+	}
+	return index, geometry, penalty
+}
+
+// offerLocked is findBestLocked for a stream that needs a penalty below limit. Without such a spare,
+// the pool looks for one in the background.
+func (p *extentPool) offerLocked(clusterMap *cluster.Map, limit int) (index int, geometry erasure.Geometry, ok bool) {
+	index, geometry, penalty := p.findBestLocked(clusterMap)
+	if penalty >= limit || penalty > 0 {
+		if time.Since(p.demandTime) >= allocationRetryInterval {
+			p.demandTime = time.Now()
+			timing.Notify(p.wakeup)
+		}
+	}
+	return index, geometry, penalty < limit
+}
+
+// hasSpare reports whether a spare has a penalty below limit.
+func (p *extentPool) hasSpare(clusterMap *cluster.Map, limit int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, _, ok := p.offerLocked(clusterMap, limit)
+	return ok
+}
+
+// take removes the best writable spare.
+func (p *extentPool) take(clusterMap *cluster.Map) (allocation, erasure.Geometry, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, geometry, ok := p.offerLocked(clusterMap, unwritablePenalty)
+	if !ok {
+		return allocation{}, 0, false
+	}
+	taken := p.spares[index]
+	p.spares = slices.Delete(p.spares, index, index+1)
+	timing.Notify(p.wakeup)
+	return taken, geometry, true
+}
+
+// discard removes the spares that match.
+func (p *extentPool) discard(matches func(allocation) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.spares = slices.DeleteFunc(p.spares, func(spare allocation) bool {
+		if !matches(spare) {
+			return false
+		}
+		p.onDiscard(spare)
+		timing.Notify(p.wakeup)
+		return true
+	})
+}
+
+func (p *extentPool) isOutOfSpace() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isFull
+}
+
+// limitEpoch returns the lowest of epoch and the epochs of the extents that the pool may hand out.
+func (p *extentPool) limitEpoch(epoch uint64) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, spare := range p.spares {
+		epoch = min(epoch, spare.row.Epoch)
+	}
+	if p.allocatingEpoch != 0 {
+		epoch = min(epoch, p.allocatingEpoch)
+	}
+	return epoch
+}
+
+// run keeps the pool filled with recent extents in healthy groups until ctx ends.
+func (p *extentPool) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		mapChanged := p.config.Source.MapChanged()
+		clusterMap := p.config.Source.Map()
+		request, delay := p.planAllocation(clusterMap)
+		if request != nil {
+			if err := p.allocate(ctx, clusterMap, *request); err != nil {
+				p.config.Logger.Debug("extent allocation failed", "error", err)
+				timing.Sleep(ctx, allocationRetryInterval)
+			}
+			continue
+		}
+		timer := time.NewTimer(delay)
+		select {
+		case <-timer.C:
+		case <-mapChanged:
+		case <-p.wakeup:
+		case <-ctx.Done():
+		}
+		timer.Stop()
+	}
+}
+
+// planAllocation discards useless spares, and returns the next request or the time until one may be due.
+func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.AllocationRequest, time.Duration) {
+	// A spare is replaced at half of the maximum age, because its epoch holds the collector back.
+	refreshAge := cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs) / 2
+	delay := max(refreshAge/2, allocationRetryInterval)
+
+	p.mutex.Lock()
+	hasDemand := time.Since(p.demandTime) < demandPeriod
+	targetCount := spareExtentCount
+	if p.config.Background {
+		targetCount = 0
+		if hasDemand {
+			targetCount = 1
+		}
+	}
+	var useful []allocation
+	bestPenalty := unwritablePenalty
+	for _, spare := range p.spares {
+		if !spare.isObsolete(clusterMap) && time.Since(spare.allocationTime) < refreshAge {
+			useful = append(useful, spare)
+			_, penalty := p.selector.selectGeometry(clusterMap, spare.driveIDs)
+			bestPenalty = min(bestPenalty, penalty)
+		}
+	}
+	p.mutex.Unlock()
+
+	// Old spares stay until their replacements exist, so that writes continue while control is down.
+	isFilled := len(useful) >= targetCount
+	useful = useful[max(0, len(useful)-spareExtentCount):]
+	isOld := func(spare allocation) bool {
+		return !slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
+	}
+	p.discard(func(spare allocation) bool { return isOld(spare) && (isFilled || spare.isObsolete(clusterMap)) })
+	searchInterval := groupSearchInterval
+	if bestPenalty < unwritablePenalty {
+		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)
+	}
+	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < searchInterval) {
+		return nil, delay
+	}
+	request, penalty := p.chooseGroups(clusterMap)
+	p.setFull(penalty == noSpacePenalty)
+	if penalty == noSpacePenalty {
+		p.discard(isOld) // No replacement exists before the collector, which their epochs hold back, frees space.
+	}
+	if penalty >= unwritablePenalty || isFilled && penalty >= bestPenalty {
+		return nil, delay
+	}
+	return &request, 0
+}
+
+// chooseGroups returns a request for the next preferred group if that is healthy, and otherwise for the
+// healthiest groups of the map, together with their penalty.
+func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRequest, int) {
+	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1, UseReserve: p.config.Background}
+	rateGroup := func(group *clusterpb.Group) int {
+		if group == nil || !cluster.AcceptsExtents(group) {
+			return unwritablePenalty
+		}
+		_, penalty := p.selector.selectGeometry(clusterMap, group.DriveIds)
+		return penalty
+	}
+	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
+	if len(preferred) > 0 && rateGroup(clusterMap.Groups[preferred[0]]) == 0 {
+		request.PreferredGroups = preferred
+		return request, 0
+	}
+
+	p.searchTime = time.Now()
+	penalties := make(map[uint32]int, len(clusterMap.Groups))
+	bestPenalty, isAnyFull := unwritablePenalty, false
+	for id, group := range clusterMap.Groups {
+		penalties[id] = rateGroup(group)
+		bestPenalty, isAnyFull = min(bestPenalty, penalties[id]), isAnyFull || penalties[id] == noSpacePenalty
+	}
+	if bestPenalty == unwritablePenalty && isAnyFull {
+		return request, noSpacePenalty
+	}
+	for id, penalty := range penalties {
+		if penalty > bestPenalty {
+			request.AvoidedGroups = append(request.AvoidedGroups, id)
+		}
+	}
+	if len(preferred) > 0 && bestPenalty > 0 && penalties[preferred[0]] == bestPenalty {
+		request.PreferredGroups = preferred
+	} else if len(penalties)-len(request.AvoidedGroups) > preferredGroupCount {
+		request.AvoidedGroups = append(request.AvoidedGroups, slices.Concat(p.preferredGroups[:]...)...)
+	}
+	return request, bestPenalty
+}
+
+func (p *extentPool) setFull(isFull bool) {
+	p.mutex.Lock()
+	p.isFull = isFull
+	p.mutex.Unlock()
+	if isFull {
+		p.onChange()
+	}
+}
+
+func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, request cluster.AllocationRequest) error {
+	p.mutex.Lock()
+	p.allocatingEpoch = clusterMap.Header.Epoch
+	p.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
+	defer cancel()
+	rows, err := p.config.Table.AllocateExtents(ctx, request)
+
+	clusterMap = p.config.Source.Map()
+	p.mutex.Lock()
+	p.allocatingEpoch = 0
+	for _, row := range rows {
+		// If the group has changed since the allocation, these are the wrong drives, but the spare is obsolete.
+		spare := allocation{row, clusterMap.Groups[cluster.ExtentGroupID(row.Id)].GetDriveIds(), time.Now()}
+		p.spares = append(p.spares, spare)
+		p.preferredGroups[p.allocationCount%preferredGroupCount] = []uint32{spare.groupID()}
+		p.allocationCount++
+		for _, driveID := range spare.driveIDs {
+			p.config.Drives.Connect(clusterMap.Drives[driveID].GetNodeId())
+		}
+		if spare.isObsolete(clusterMap) {
+			err = errors.New("allocated extent is already obsolete")
+		}
+	}
+	p.mutex.Unlock()
+	p.onChange()
+	return err
+}

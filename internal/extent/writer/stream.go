@@ -1,0 +1,161 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+)
+
+// stream is a queue of records and the extent that receives them. writer.mutex guards it.
+type stream struct {
+	writer       *Writer
+	policy       batchingPolicy
+	queue        []*PendingRecord
+	queuedBytes  int
+	extent       *openExtent // Nil until the next stripe needs one.
+	progressTime time.Time   // Of the last acknowledgment.
+	timer        *time.Timer
+	timerExpiry  time.Time // Zero unless the timer is running.
+}
+
+func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.policy.inFlightCount == 0 }
+
+func (s *stream) countBacklogBytes() int { return s.queuedBytes + s.policy.inFlightBytes }
+
+func (s *stream) enqueueLocked(pending *PendingRecord) {
+	s.queue = append(s.queue, pending)
+	s.queuedBytes += pending.payloadShare
+	s.writer.activateLocked()
+	s.dispatchLocked()
+}
+
+// requeueLocked puts the records of failed stripes before all others.
+func (s *stream) requeueLocked(records []*PendingRecord) {
+	s.queue = append(records, s.queue...)
+	for _, pending := range records {
+		s.queuedBytes += pending.payloadShare
+	}
+	s.failReleasedLocked()
+}
+
+// failReleasedLocked removes the queued records that no commit will refer to.
+func (s *stream) failReleasedLocked() {
+	s.failQueuedLocked(func(pending *PendingRecord) bool { return pending.upload.isReleased }, extent.ErrClosed)
+}
+
+// dispatchLocked closes and sends as many stripes as the batching policy and the drives allow.
+func (s *stream) dispatchLocked() {
+	for len(s.queue) > 0 && !s.policy.isWindowFull(s.writer.overload.isOverloaded()) && !s.writer.isClosed {
+		now := time.Now()
+		delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount())
+		if s.policy.isBulk {
+			delay = max(delay, s.writer.pacer.computeDelay(now))
+		}
+		if delay > 0 {
+			s.startTimerLocked(now, delay)
+			return
+		}
+		targets, ok := s.prepareExtentLocked()
+		if !ok {
+			return // The maintenance loop tries again.
+		}
+		s.stopTimerLocked()
+		s.extent.appendStripeLocked(s.takeBatchLocked(), targets, now)
+	}
+}
+
+func (s *stream) takeBatchLocked() []*PendingRecord {
+	count, payloadBytes := 1, s.queue[0].payloadShare
+	for ; count < len(s.queue) && payloadBytes+s.queue[count].payloadShare <= format.MaxStripePayload; count++ {
+		payloadBytes += s.queue[count].payloadShare
+	}
+	batch := slices.Clone(s.queue[:count])
+	s.queue = slices.Delete(s.queue, 0, count)
+	s.queuedBytes -= payloadBytes
+	return batch
+}
+
+// prepareExtentLocked makes s.extent an extent that can acknowledge a stripe, and returns the slots to write.
+func (s *stream) prepareExtentLocked() (erasure.SlotSet, bool) {
+	w := s.writer
+	clusterMap := w.config.Source.Map()
+	var targets erasure.SlotSet
+	isWritable := false
+	if s.extent != nil {
+		targets, isWritable = s.extent.selectTargetsLocked(clusterMap)
+		if isWritable && !s.extent.hasReachedLimit(clusterMap, 1) {
+			return targets, true
+		}
+	}
+	spare, geometry, ok := w.pool.take(clusterMap)
+	if !ok {
+		// The limits on size and age yield to availability while control cannot allocate.
+		return targets, isWritable && !s.extent.hasReachedLimit(clusterMap, limitOverrunFactor)
+	}
+	if s.extent != nil {
+		s.extent.retireLocked()
+	}
+	s.extent = newOpenExtent(s, spare, geometry)
+	w.extents[s.extent] = struct{}{}
+	return s.extent.selectTargetsLocked(clusterMap)
+}
+
+// expireQueuedLocked fails the records that have no prospect of being written.
+func (s *stream) expireQueuedLocked() {
+	if len(s.queue) == 0 {
+		return
+	}
+	var failedCount int
+	if s.writer.pool.isOutOfSpace() && s.policy.inFlightCount == 0 && s.timerExpiry.IsZero() {
+		failedCount = s.failQueuedLocked(func(*PendingRecord) bool { return true }, fmt.Errorf("%w: every writable placement group has a full drive", extent.ErrNoSpace))
+	} else if time.Since(s.progressTime) > queueTimeout {
+		failedCount = s.failOlderThanLocked(queueTimeout, fmt.Errorf("%w: no stripe satisfied the durability rule for %v", extent.ErrUnavailable, queueTimeout))
+	}
+	s.writer.metrics.failedRecords.Add(float64(failedCount))
+}
+
+func (s *stream) failOlderThanLocked(maxAge time.Duration, err error) (failedCount int) {
+	return s.failQueuedLocked(func(pending *PendingRecord) bool { return time.Since(pending.appendTime) > maxAge }, err)
+}
+
+func (s *stream) failQueuedLocked(matches func(*PendingRecord) bool, err error) (failedCount int) {
+	s.queue = slices.DeleteFunc(s.queue, func(pending *PendingRecord) bool {
+		if !matches(pending) {
+			return false
+		}
+		s.queuedBytes -= pending.payloadShare
+		pending.complete(nil, err)
+		failedCount++
+		return true
+	})
+	return failedCount
+}
+
+func (s *stream) startTimerLocked(now time.Time, delay time.Duration) {
+	expiry := now.Add(delay)
+	if !s.timerExpiry.IsZero() && !expiry.Before(s.timerExpiry) {
+		return
+	}
+	s.timerExpiry = expiry
+	if s.timer != nil {
+		s.timer.Reset(delay)
+		return
+	}
+	s.timer = time.AfterFunc(delay, func() {
+		s.writer.mutex.Lock()
+		defer s.writer.mutex.Unlock()
+		s.timerExpiry = time.Time{}
+		s.dispatchLocked()
+	})
+}
+
+func (s *stream) stopTimerLocked() {
+	if !s.timerExpiry.IsZero() {
+		s.timer.Stop()
+		s.timerExpiry = time.Time{}
+	}
+}

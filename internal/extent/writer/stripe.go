@@ -1,0 +1,201 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// appendTimeout ends an append to a drive that never answers. Failover does not wait for it.
+const appendTimeout = 15 * time.Second
+
+type stripeState int
+
+const (
+	stripeInFlight stripeState = iota
+	stripeAcknowledged
+	stripeAborted
+)
+
+// stripe tracks the units of one stripe. writer.mutex guards the variable fields.
+type stripe struct {
+	extent       *openExtent
+	blocks       format.BlockRange
+	payloadBytes int
+	closeTime    time.Time
+	// The units are spread over sendDuration from closeTime, unless pacingInterrupt is closed.
+	sendDuration    time.Duration
+	pacingInterrupt <-chan struct{}
+
+	state   stripeState
+	synced  erasure.SlotSet
+	pending erasure.SlotSet         // Sent, or about to be, and not yet answered.
+	records []*PendingRecord        // While in flight.
+	entries []format.DirectoryEntry // While in flight.
+}
+
+func (s *stripe) unitBytes() int { return int(s.blocks.Count()) * drive.BlockSize }
+
+// appendStripeLocked assigns the extent's next blocks to a stripe of batch, and starts to send it.
+func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.SlotSet, now time.Time) {
+	w := e.writer
+	records := make([]format.Record, len(batch))
+	for index, pending := range batch {
+		records[index] = pending.record
+		pending.record.Data.Retain() // The record may be completed elsewhere before it is encoded here.
+	}
+	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.nextBlock, records)
+	s := &stripe{
+		extent: e, blocks: header.Layout().Blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
+		pending: targets, records: batch, entries: entries,
+	}
+	if e.stream.policy.isBulk {
+		s.sendDuration = w.pacer.scheduleBulkStripe(now, s.payloadBytes, w.small.policy.getQueueingDelay())
+		s.pacingInterrupt = w.pacer.interrupt
+	} else if !w.config.Background {
+		w.pacer.recordSmallStripe(now, s.payloadBytes)
+	}
+	e.nextBlock = s.blocks.End
+	e.payloadBytes += uint64(s.payloadBytes)
+	e.inFlight = append(e.inFlight, s)
+	e.stream.policy.recordClose(now, e.geometry.Width(), s.payloadBytes)
+
+	encoder := w.findEncoderLocked(e.geometry)
+	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })
+}
+
+func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entries []format.DirectoryEntry, records []format.Record, targets erasure.SlotSet) {
+	e, w := s.extent, s.extent.writer
+	units := format.EncodeStripe(encoder, header, entries, records)
+	for _, record := range records {
+		record.Data.Release()
+	}
+	w.config.Hook.Reach(extent.PointBeforeAppend)
+	sentCount := 0
+	for slot := range targets.All() {
+		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
+		if delay := time.Until(sendTime); delay >= minPacingSleep {
+			select {
+			case <-time.After(delay):
+			case <-s.pacingInterrupt:
+			}
+		}
+		shard, unit := e.shards[slot], units[slot]
+		startTime := w.health.StartRequest(shard.DriveID)
+		w.config.Drives.Append(w.class, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
+			w.health.FinishRequest(shard.DriveID, startTime, err)
+			s.handleResponse(slot, err)
+		})
+		if sentCount++; sentCount == targets.Count()/2 {
+			w.config.Hook.Reach(extent.PointDuringAppend)
+		}
+	}
+	for _, unit := range units {
+		unit.Release()
+	}
+
+	w.metrics.stripeRecords.Observe(float64(len(records)))
+	w.metrics.payloadBytes.Add(float64(s.payloadBytes))
+	w.metrics.unitBytes.Add(float64(s.unitBytes() * sentCount))
+	w.metrics.skippedUnits.Add(float64(e.geometry.Slots().Count() - sentCount))
+	if _, excluded := e.geometry.ExcludedSite(); excluded {
+		w.metrics.twoSiteStripes.Inc()
+	}
+}
+
+func (s *stripe) handleResponse(slot int, err error) {
+	e, w := s.extent, s.extent.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	s.pending = s.pending.Without(slot)
+	if err == nil {
+		s.synced = s.synced.With(slot)
+	}
+	e.hasFullDrive = e.hasFullDrive || errors.Is(err, drive.ErrNoSpace)
+	if s.state != stripeInFlight {
+		s.finishStragglerLocked(slot)
+		return
+	}
+	switch {
+	case err == nil:
+		if !e.acknowledgeStripesLocked() {
+			return
+		}
+	case errors.Is(err, drive.ErrFenced):
+		// The fence may be the group's, or this writer was declared dead: either way its spares there are void.
+		w.pool.discard(func(spare allocation) bool { return spare.groupID() == e.groupID() })
+		e.failOverLocked(err, erasure.SlotSetOf(slot))
+	case !extent.CanAcknowledge(e.geometry, s.synced|s.pending):
+		e.failOverLocked(err, e.geometry.Slots()&^(s.synced|s.pending))
+	default:
+		return
+	}
+	e.stream.dispatchLocked()
+}
+
+// acknowledgeStripesLocked acknowledges the longest durable prefix of the stripes in flight, and
+// reports whether there is one.
+func (e *openExtent) acknowledgeStripesLocked() bool {
+	count := 0
+	for ; count < len(e.inFlight) && extent.CanAcknowledge(e.geometry, e.inFlight[count].synced); count++ {
+		e.inFlight[count].acknowledgeLocked()
+	}
+	e.inFlight = slices.Delete(e.inFlight, 0, count)
+	if e.isRetired {
+		e.retireLocked()
+	}
+	return count > 0
+}
+
+func (s *stripe) acknowledgeLocked() {
+	e, now := s.extent, time.Now()
+	for index, pending := range s.records {
+		pending.upload.addStripeLocked(s)
+		pending.complete(s.entries[index].Locator, nil)
+	}
+	e.acknowledgedBlocks = s.blocks.End
+	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
+	e.stream.progressTime = now
+	e.stream.policy.recordAcknowledgment(now.Sub(s.closeTime))
+	if !e.stream.policy.isBulk && !e.writer.config.Background {
+		delay := now.Sub(s.records[len(s.records)-1].appendTime)
+		e.writer.overload.recordAcknowledgment(now, s.payloadBytes, delay, e.stream.policy.baseLatency)
+	}
+	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
+	s.finishLocked(stripeAcknowledged)
+}
+
+// finishLocked takes the stripe out of the window. Its unanswered units become stragglers.
+func (s *stripe) finishLocked(state stripeState) {
+	s.state, s.records, s.entries = state, nil, nil
+	s.extent.stream.policy.recordFinish(s.payloadBytes)
+	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
+	// worth a delay of the seal only if space is short.
+	if s.pending != 0 && (state == stripeAcknowledged || s.extent.hasFullDrive) {
+		s.extent.stragglers[s] = struct{}{}
+	}
+	for slot := range s.pending.All() {
+		s.extent.writer.health.AddStragglerBytes(s.extent.driveIDs[slot], s.unitBytes())
+	}
+}
+
+func (s *stripe) finishStragglerLocked(slot int) {
+	e := s.extent
+	e.writer.health.AddStragglerBytes(e.driveIDs[slot], -s.unitBytes())
+	if s.state == stripeAcknowledged && !s.synced.Contains(slot) {
+		e.missing = e.missing.With(slot)
+	}
+	if s.pending == 0 {
+		delete(e.stragglers, s)
+		if len(e.stragglers) == 0 {
+			timing.Notify(e.stragglersFinished)
+		}
+	}
+}

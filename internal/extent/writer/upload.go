@@ -1,0 +1,193 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+)
+
+// Upload holds the epoch lease of the records of one index commit. It is safe for concurrent use.
+type Upload struct {
+	writer *Writer
+
+	// Guarded by writer.mutex.
+	stripes      []*stripe // Those that hold its acknowledged records.
+	epoch        uint64    // The minimum of their extents.
+	isStarted    bool      // It has appended a record.
+	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
+	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
+	isReleased   bool
+	pendingCount int // Records that are queued or in flight.
+}
+
+// PendingRecord is a record that was appended to an Upload.
+type PendingRecord struct {
+	record       format.Record
+	payloadShare int
+	upload       *Upload
+	appendTime   time.Time
+	isBulk       bool
+
+	done    chan struct{}
+	locator *clusterpb.Locator
+	err     error
+}
+
+// NewUpload returns the handle for the records of one index commit.
+func (w *Writer) NewUpload() *Upload { return &Upload{writer: w} }
+
+// Append queues record and returns at once. It takes its own reference to record.Data, which must not
+// be modified or resliced afterwards. The caller bounds the memory of its unacknowledged records.
+func (u *Upload) Append(record format.Record) *PendingRecord {
+	size := len(record.Data.Bytes)
+	if size == 0 || size > format.MaxRecordSize || len(record.Checksums.Chunks) != format.CountChunks(size) || len(record.Key) > format.MaxKeySize {
+		panic(fmt.Sprintf("extent: record of %d bytes with %d checksums and a key of %d bytes", size, len(record.Checksums.Chunks), len(record.Key)))
+	}
+	record.Data.Retain()
+	pending := &PendingRecord{record: record, payloadShare: format.ComputePayloadShare(record), upload: u, appendTime: time.Now(), done: make(chan struct{})}
+
+	w := u.writer
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	u.pendingCount++
+	if w.isClosed || u.isReleased {
+		pending.complete(nil, extent.ErrClosed)
+		return pending
+	}
+	if !u.isStarted {
+		u.isStarted = true
+		w.concurrency.addUpload(pending.appendTime)
+	}
+	if u.isBulk = u.isBulk || size >= MinBulkRecordSize; u.isBulk {
+		pending.isBulk, u.isAwaited = true, size < MinBulkRecordSize
+		w.bulk.enqueueLocked(pending)
+	} else {
+		w.small.enqueueLocked(pending)
+	}
+	return pending
+}
+
+// Wait returns the record's locator once its stripe satisfies the durability rule. The pieces of a large
+// object share stripes if they are appended before the first of them is awaited.
+func (p *PendingRecord) Wait(ctx context.Context) (*clusterpb.Locator, error) {
+	if w := p.upload.writer; p.isBulk {
+		w.mutex.Lock()
+		p.upload.isAwaited = true
+		w.bulk.dispatchLocked()
+		w.mutex.Unlock()
+	}
+	select {
+	case <-p.done:
+		return p.locator, p.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for a stripe: %w", ctx.Err())
+	}
+}
+
+func (p *PendingRecord) complete(locator *clusterpb.Locator, err error) {
+	p.upload.pendingCount--
+	p.record.Data.Release()
+	p.record, p.locator, p.err = format.Record{}, locator, err
+	close(p.done)
+}
+
+// addStripeLocked extends the lease to an acknowledged stripe. Until then the open extent holds its epoch.
+func (u *Upload) addStripeLocked(acknowledged *stripe) {
+	if u.isReleased {
+		return
+	}
+	if epoch := acknowledged.extent.row.Epoch; len(u.stripes) == 0 || epoch < u.epoch {
+		u.dropLeaseLocked()
+		u.epoch = epoch
+		u.writer.leaseCounts[epoch]++
+	}
+	u.stripes = append(u.stripes, acknowledged)
+}
+
+func (u *Upload) dropLeaseLocked() {
+	if len(u.stripes) == 0 {
+		return
+	}
+	if u.writer.leaseCounts[u.epoch]--; u.writer.leaseCounts[u.epoch] == 0 {
+		delete(u.writer.leaseCounts, u.epoch)
+	}
+}
+
+// Release ends the lease, once the commit has an outcome or is abandoned. Records that are still
+// queued fail with ErrClosed, because the caller no longer accounts for their memory. It is idempotent.
+func (u *Upload) Release() {
+	u.writer.mutex.Lock()
+	defer u.writer.mutex.Unlock()
+	u.dropLeaseLocked()
+	if u.isStarted && !u.isReleased {
+		u.writer.concurrency.removeUpload()
+	}
+	u.stripes, u.isReleased = nil, true
+	if u.pendingCount > 0 {
+		for _, stream := range u.writer.listStreams() {
+			stream.failReleasedLocked()
+		}
+	}
+}
+
+// PrepareCommit evaluates the durability rule against the current map for every acknowledged record,
+// and returns the minimum epoch of their extents, or the current epoch if there is no record. It calls
+// control only if drives that held a record have failed or were replaced.
+func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
+	clusterMap := u.writer.config.Source.Map()
+	var weakened map[*openExtent]erasure.SlotSet // The slots that still hold all the weakened stripes.
+
+	u.writer.mutex.Lock()
+	epoch = clusterMap.Header.Epoch
+	if len(u.stripes) > 0 {
+		epoch = u.epoch
+	}
+	for _, stripe := range u.stripes {
+		extent := stripe.extent
+		if intact := stripe.synced & extent.findRetainedSlotsLocked(clusterMap); !extent.geometry.IsDurable(intact) {
+			if weakened == nil {
+				weakened = map[*openExtent]erasure.SlotSet{}
+			}
+			if previous, ok := weakened[extent]; ok {
+				intact &= previous
+			}
+			weakened[extent] = intact
+		}
+	}
+	u.writer.mutex.Unlock()
+
+	for extent, intact := range weakened {
+		if err := u.checkRepaired(ctx, clusterMap, extent, intact); err != nil {
+			return 0, err
+		}
+	}
+	return epoch, nil
+}
+
+// checkRepaired succeeds if repair has restored the durability rule, as it may during a long upload.
+// The row is read after clusterMap, so a slot that is empty on the map's drive is missing in the row.
+func (u *Upload) checkRepaired(ctx context.Context, clusterMap *cluster.Map, target *openExtent, intact erasure.SlotSet) error {
+	ctx, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
+	defer cancel()
+	row, err := u.writer.config.Table.GetExtent(ctx, target.row.Id)
+	if err != nil {
+		return fmt.Errorf("%w: extent %#x remains in slots %v, and its row is unknown: %w", extent.ErrUnavailable, target.row.Id, intact, err)
+	}
+	if row.State == clusterpb.Extent_SEALED {
+		for slot, driveID := range clusterMap.Groups[target.groupID()].GetDriveIds() {
+			if !erasure.SlotSet(row.MissingSlots).Contains(slot) && clusterMap.IsDriveUsable(driveID) {
+				intact = intact.With(slot)
+			}
+		}
+	}
+	if !target.geometry.IsDurable(intact) {
+		return fmt.Errorf("%w: extent %#x with geometry %v remains only in slots %v", extent.ErrUnavailable, row.Id, target.geometry, intact)
+	}
+	return nil
+}
