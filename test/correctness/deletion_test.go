@@ -99,9 +99,13 @@ func (f *deletionFixture) requireObjectsIntact() {
 
 func (f *deletionFixture) waitForRow(isExpected func(*clusterpb.Extent) bool) (row *clusterpb.Extent) {
 	f.t.Helper()
+	start := time.Now()
 	f.WaitUntil(func() (err error) {
 		row, err = f.Node(0).Control.GetExtent(f.t.Context(), f.extentID)
 		requireNoError(f.t, err)
+		if time.Since(start) > time.Minute {
+			f.t.Fatalf("the extent still has row %v after a minute", row)
+		}
 		if !isExpected(row) {
 			return fmt.Errorf("the extent has row %v", row)
 		}
@@ -224,12 +228,10 @@ func TestAuditThatIsDueDuringRestartRecordsDanglingEntries(t *testing.T) {
 			time.Sleep(24 * time.Hour)
 			f.Start(f.ListNodes()...)
 			f.WaitUntilReady()
-			f.WaitUntil(func() error {
-				if actual := f.Node(0).Control.Map().CountDanglingEntries(); actual != expected {
-					return fmt.Errorf("the map has %d dangling entries, expected %d", actual, expected)
-				}
-				return nil
-			})
+			time.Sleep(20 * time.Second)
+			if actual := f.Node(0).Control.Map().CountDanglingEntries(); actual != expected {
+				t.Fatalf("the map has %d dangling entries, expected %d", actual, expected)
+			}
 			f.deleteAllObjects()
 		}
 	})
