@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type serverFlags struct {
 	configPath, nodeName string
 	logLevel, logFormat  string
+	drainDelay           time.Duration
 	drainTimeout         time.Duration
 }
 
@@ -28,8 +30,9 @@ func newServerCommand() *cobra.Command {
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
 
-On a signal the node finishes its requests, seals its extents and transfers its leaderships. A
-second signal ends it at once, which loses nothing that was acknowledged.`,
+On a signal the node fails /readyz, finishes its requests, seals its extents and transfers its
+leaderships. After SIGTERM a gateway first serves for --drain-delay, which SIGINT skips. Repeating
+the signal ends the node at once, which loses nothing that was acknowledged.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runServer(command.Context(), command.ErrOrStderr(), values)
@@ -40,6 +43,7 @@ second signal ends it at once, which loses nothing that was acknowledged.`,
 	flags.StringVar(&values.nodeName, "node", "", "name of this node in the cluster file")
 	flags.StringVar(&values.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&values.logFormat, "log-format", "text", "text or json")
+	flags.DurationVar(&values.drainDelay, "drain-delay", 5*time.Second, "how long a gateway serves after SIGTERM, so that load balancers see /readyz fail")
 	flags.DurationVar(&values.drainTimeout, "drain-timeout", 30*time.Second, "how long a shutdown waits for S3 requests in progress")
 	cobra.CheckErr(command.MarkFlagRequired("node"))
 	return command
@@ -81,6 +85,8 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 		return err
 	}
 	configureHeap(self.MemoryLimit)
+	interrupted, stopInterrupts := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT)
+	defer stopInterrupts()
 	running, err := node.Start(cluster, self, environment)
 	if err != nil {
 		return err
@@ -91,6 +97,8 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 		return err
 	}
 	logger.Info("node is shutting down")
+	running.AnnounceShutdown(interrupted, values.drainDelay)
+	stopInterrupts()
 	if err := running.Shutdown(values.drainTimeout); err != nil {
 		return err
 	}

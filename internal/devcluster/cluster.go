@@ -24,7 +24,7 @@ const Bucket = "photos"
 
 const (
 	startTimeout = 2 * time.Minute
-	// stopTimeout is the time between SIGTERM and SIGKILL.
+	// stopTimeout is the time between SIGINT and SIGKILL.
 	stopTimeout = 10 * time.Second
 )
 
@@ -119,7 +119,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 func (c *Cluster) ConfigPath() string { return filepath.Join(c.directory, "cluster.toml") }
 
 // Stop ends every node and releases the data directory.
-func (c *Cluster) Stop() { c.stopOnce.Do(func() { c.stop(syscall.SIGTERM) }) }
+func (c *Cluster) Stop() { c.stopOnce.Do(func() { c.stop(syscall.SIGINT) }) }
 
 func (c *Cluster) stop(signal syscall.Signal) {
 	c.isServing.Store(false)

@@ -109,7 +109,7 @@ func (c *Cluster) SignalNode(name string, signal syscall.Signal) error {
 	return nil
 }
 
-// StopNode sends signal, SIGKILL or SIGTERM, to the process of a node and waits for its exit.
+// StopNode sends signal, SIGKILL, SIGTERM or SIGINT, to the process of a node and waits for its exit.
 func (c *Cluster) StopNode(name string, signal syscall.Signal) error {
 	if err := c.SignalNode(name, signal); err != nil {
 		return err

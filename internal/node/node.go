@@ -69,6 +69,9 @@ type Node struct {
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
 
+	prober            *connectivityProber
+	hasFailedListener atomic.Bool
+
 	isStopping atomic.Bool
 	closers    []func() // run in reverse order
 	closeOnce  sync.Once
@@ -175,6 +178,7 @@ func (n *Node) startClients() (err error) {
 	n.addCloser(n.identity.Close)
 	n.Control.Start(n.Transport)
 	n.addCloser(n.Control.Close)
+	n.prober = newConnectivityProber(n.Transport, n.Control)
 	n.Drives = drive.NewClient(n.Transport)
 	n.Index = index.NewClient(index.ClientConfig{
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
@@ -197,6 +201,7 @@ func (n *Node) listen(key, address string) (net.Listener, error) {
 func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 	n.goroutines.Go(func() {
 		if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) {
+			n.hasFailedListener.Store(true)
 			n.logger.Error("listener failed", "address", listener.Addr().String(), "error", err)
 		}
 	})
@@ -222,25 +227,4 @@ func (n *Node) buildReport() control.Report {
 		report.ControlFailure = controlServer.Err()
 	}
 	return report
-}
-
-// CheckReady returns nil if the node has joined a cluster that can serve, and is not stopping.
-func (n *Node) CheckReady() error {
-	clusterMap := n.Control.Map()
-	refusal := n.Control.Refusal()
-	switch {
-	case n.isStopping.Load():
-		return errors.New("the node is shutting down")
-	case refusal != nil:
-		return refusal
-	case clusterMap.Version == 0:
-		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
-	case !n.Control.IsTimeKnown():
-		return errors.New("the node has not received the cluster time yet")
-	case !clusterMap.Header.IndexBootstrapped:
-		return errors.New("the index has not been created yet")
-	case len(clusterMap.Groups) == 0:
-		return errors.New("no placement group has been created yet")
-	}
-	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // handOffTimeout bounds the sealing of extents, and then the transfer of leaderships, in a
@@ -15,6 +17,15 @@ const handOffTimeout = 2 * time.Second
 // stopTimeout bounds all of a shutdown after the S3 requests have drained. Disk I/O cannot be
 // canceled, so Close takes as long as the slowest disk.
 const stopTimeout = 2*handOffTimeout + 6*time.Second
+
+// AnnounceShutdown fails the readiness check. A gateway then serves for delay, or until ctx ends, so that
+// load balancers stop using it before Shutdown closes its listener.
+func (n *Node) AnnounceShutdown(ctx context.Context, delay time.Duration) {
+	n.isStopping.Store(true)
+	if n.s3Server != nil {
+		timing.Sleep(ctx, delay)
+	}
+}
 
 // Shutdown waits up to drainTimeout for the S3 requests in progress, seals the open extents,
 // transfers the leaderships, and then calls Close. It returns an error if the steps after the drain

@@ -100,7 +100,7 @@ func (s *schedule) newRollingRestart() fault {
 	return fault{description: fmt.Sprint("rolling restart of ", listNames(members)), stoppedNodes: s.members, isMasked: members[0].site == s.victimSite,
 		failedGateways: members, inject: func() {
 			for _, m := range members {
-				s.stopNodes(syscall.SIGTERM, m)
+				s.stopNodes(syscall.SIGINT, m)
 				s.startNodes(m)
 				time.Sleep(2 * time.Second)
 			}

@@ -200,7 +200,7 @@ func TestRollingRestartFailsNoRequestOnOtherGateways(t *testing.T) {
 	var times []time.Time
 	for _, m := range c.members {
 		times = append(times, time.Now())
-		c.stopNodes(syscall.SIGTERM, m)
+		c.stopNodes(syscall.SIGINT, m)
 		c.startNodes(m)
 		c.waitUntilReady(m)
 		time.Sleep(time.Second)
