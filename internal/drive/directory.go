@@ -173,6 +173,10 @@ func (c *directory) buildReport() *clusterpb.DriveReport {
 		}
 		report.CapacityBytes, report.AvailableBytes = uint64(d.volume.CapacityBytes), uint64(d.volume.AvailableBytes)
 		report.Full = d.volume.AvailableBytes < d.computeReserve(d.volume, ClassClient)+d.refusedBytes
+		if lacksInodes(d.volume, ClassClient) {
+			report.Full = true
+			report.AvailableBytes = 0
+		}
 		for _, groupBytes := range d.groupBytes {
 			report.ShardBytes += uint64(max(groupBytes, 0))
 		}

@@ -115,10 +115,20 @@ func (d *drive) computeReserve(volume drivefs.Volume, class Class) int64 {
 	if reserve == 0 {
 		reserve = min(volume.CapacityBytes/20, maxDefaultReserveBytes)
 	}
+	return scaleReserve(reserve, class)
+}
+
+// scaleReserve converts the reserve of clients to that of class.
+func scaleReserve[T int64 | uint64](reserve T, class Class) T {
 	if class != ClassClient {
-		reserve /= 8
+		return reserve / 8
 	}
 	return reserve
+}
+
+// lacksInodes reports whether a new file would use the inode reserve of class.
+func lacksInodes(volume drivefs.Volume, class Class) bool {
+	return volume.LacksInodes(scaleReserve(volume.ComputeInodeReserve(), class))
 }
 
 // isResourceShortage reports whether err is caused by the process and not by the drive.

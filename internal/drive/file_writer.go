@@ -158,7 +158,7 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 }
 
 func (w *fileWriter) writeAndSync(batch []operation) error {
-	if err := w.openFile(drivefs.ModeCreate); err != nil {
+	if err := w.openOrCreateFile(batch[0].class); err != nil {
 		return err
 	}
 	var end int64
@@ -216,6 +216,25 @@ func (w *fileWriter) setAllocatedSize(size int64) {
 	w.drive.groupBytes[w.key.groupID()] += size - w.allocatedSize
 	w.drive.mutex.Unlock()
 	w.allocatedSize = size
+}
+
+// openOrCreateFile creates a missing file, unless that would use the class's reserve of inodes.
+func (w *fileWriter) openOrCreateFile(class Class) error {
+	if w.file != nil {
+		return nil
+	}
+	volume, err := w.drive.refreshVolume()
+	if err != nil {
+		return err
+	}
+	if !lacksInodes(volume, class) {
+		return w.openFile(drivefs.ModeCreate)
+	}
+	err = w.openFile(drivefs.ModeWrite)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %d of %d inodes are available, which class %v must leave", ErrNoSpace, volume.AvailableInodeCount, volume.InodeCount, class)
+	}
+	return err
 }
 
 func (w *fileWriter) openFile(mode drivefs.Mode) error {

@@ -364,6 +364,39 @@ func TestClientsStopAtReserveAndFullDriveStillFencesAndDeletes(t *testing.T) {
 	})
 }
 
+func TestDriveWithoutInodesIsFullAndKeepsReserve(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.node.Memory.SetInodeCount(128)
+		f.requireError(f.appendBlocks(0, 1), nil)
+		first := f.shard
+		var created []drive.Shard
+		createFiles := func(write func(firstBlock, blockCount uint32) error, expectedFileCount int) {
+			for {
+				f.shard.ExtentID++
+				if err := write(0, 1); err != nil {
+					f.requireError(err, drive.ErrNoSpace)
+					break
+				}
+				created = append(created, f.shard)
+			}
+			report := f.node.Service.Reports()[0]
+			if actual := len(f.node.Memory.ListFiles()); actual != expectedFileCount || !report.Full || report.AvailableBytes != 0 {
+				f.Fatalf("the drive has %d files and reports %v, expected %d and a full drive", actual, report, expectedFileCount)
+			}
+		}
+		createFiles(f.appendBlocks, 112)
+		createFiles(f.repairBlocks, 126)
+		f.requireError(<-f.startAppend(first, 1, 1, 1), nil)
+		for _, shard := range created {
+			f.requireError(f.Client.Delete(f.Context(), shard), nil)
+		}
+		f.requireError(f.appendBlocks(0, 1), nil)
+		if report := f.node.Service.Reports()[0]; report.Full || report.Failure != "" {
+			f.Errorf("the report after the deletions is %v, expected a working drive with space", report)
+		}
+	})
+}
+
 func TestENOSPCDoesNotFailDrive(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.countSyncs(syscall.ENOSPC)

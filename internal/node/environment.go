@@ -49,7 +49,7 @@ type Environment struct {
 
 // LoadEnvironment returns the operating system's environment for a node of cluster.
 func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Logger) (environment Environment, err error) {
-	environment = Environment{Dial: tcp.Dial, IndexFS: vfs.Default, Now: time.Now, Logger: logger}
+	environment = Environment{Dial: tcp.Dial, IndexFS: newIndexFS(), Now: time.Now, Logger: logger}
 	environment.Listen = func(address string) (net.Listener, error) {
 		if cluster.ListenHost != "" {
 			_, port, _ := net.SplitHostPort(address) // validated with the cluster file

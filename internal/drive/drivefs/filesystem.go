@@ -65,8 +65,21 @@ type Entry struct {
 // Volume describes a filesystem.
 type Volume struct {
 	CapacityBytes, AvailableBytes int64
+	// InodeCount is zero if the filesystem does not limit the number of files.
+	InodeCount, AvailableInodeCount uint64
 	// IsMountPoint reports whether the directory is on another device than its parent.
 	IsMountPoint bool
 	// DeviceID and Inode identify the directory on its machine. They are zero for one in memory.
 	DeviceID, Inode uint64
+}
+
+// ComputeInodeReserve returns the number of inodes that client writes must leave available.
+func (v Volume) ComputeInodeReserve() uint64 {
+	const reserveDivisor, maxReserve = 8, 4096
+	return min(v.InodeCount/reserveDivisor, maxReserve)
+}
+
+// LacksInodes reports whether a new file would leave fewer than reserve inodes available.
+func (v Volume) LacksInodes(reserve uint64) bool {
+	return v.InodeCount > 0 && v.AvailableInodeCount <= reserve
 }

@@ -31,6 +31,7 @@ type Memory struct {
 	root          *inode
 	capacityBytes int64
 	usedBytes     int64
+	inodeCount    uint64
 	isMountPoint  bool
 	inject        func(operation Operation, name string) error
 }
@@ -60,6 +61,7 @@ func (m *Memory) cloneWith(survives func() bool) *Memory {
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.path, m.random.Uint64())
 	clone.capacityBytes, clone.isMountPoint, clone.root = m.capacityBytes, m.isMountPoint, nil
+	clone.inodeCount = m.inodeCount
 	if m.root != nil {
 		clone.root = m.root.clone(survives)
 		clone.root.visitFiles(".", func(_ string, file *inode) { clone.usedBytes += file.current.size })
@@ -72,6 +74,22 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.capacityBytes = capacityBytes
+}
+
+// SetInodeCount sets the number of files beyond which creations fail with ENOSPC. Zero is no limit.
+func (m *Memory) SetInodeCount(inodeCount uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.inodeCount = inodeCount
+}
+
+func (m *Memory) countAvailableInodes() uint64 {
+	if m.inodeCount == 0 {
+		return 0
+	}
+	var fileCount uint64
+	m.root.visitFiles(".", func(string, *inode) { fileCount++ })
+	return m.inodeCount - min(fileCount, m.inodeCount)
 }
 
 // SetMountPoint sets Volume.IsMountPoint.
@@ -179,6 +197,9 @@ func (m *Memory) Open(name string, mode Mode) (file File, err error) {
 			if mode != ModeCreate {
 				return fs.ErrNotExist
 			}
+			if m.inodeCount > 0 && m.countAvailableInodes() == 0 {
+				return syscall.ENOSPC
+			}
 			directory.children[path.Base(name)] = newFileInode()
 		}
 		file = &memoryFile{owner: m, name: name, inode: directory.children[path.Base(name)]}
@@ -237,6 +258,8 @@ func (m *Memory) SyncDirectory(directory string) error {
 func (m *Memory) Stat(directory string) (volume Volume, err error) {
 	err = m.runInDirectory(OperationMetadata, directory, func(node *inode) error {
 		volume = Volume{CapacityBytes: m.capacityBytes, AvailableBytes: max(0, m.capacityBytes-m.usedBytes), IsMountPoint: m.isMountPoint && node == m.root}
+		volume.InodeCount = m.inodeCount
+		volume.AvailableInodeCount = m.countAvailableInodes()
 		return nil
 	})
 	return volume, err

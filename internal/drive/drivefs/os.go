@@ -114,11 +114,13 @@ func (o OS) Stat(directory string) (Volume, error) {
 	}
 	blockSize := getBlockSize(&volume)
 	return Volume{
-		CapacityBytes:  int64(volume.Blocks * blockSize),
-		AvailableBytes: int64(volume.Bavail * blockSize),
-		IsMountPoint:   self.Dev != parent.Dev,
-		DeviceID:       self.Dev,
-		Inode:          self.Ino,
+		CapacityBytes:       int64(volume.Blocks * blockSize),
+		AvailableBytes:      int64(volume.Bavail * blockSize),
+		InodeCount:          volume.Files,
+		AvailableInodeCount: volume.Ffree,
+		IsMountPoint:        self.Dev != parent.Dev,
+		DeviceID:            self.Dev,
+		Inode:               self.Ino,
 	}, nil
 }
 
