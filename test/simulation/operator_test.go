@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
@@ -132,7 +133,10 @@ func (s *simulation) checkHealthy() error {
 	ctx, cancel := newCheckContext()
 	defer cancel()
 	status, err := adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
-	if slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID != "RANGE_CANNOT_SPLIT" }) {
+	hasOtherReason := func(affected string) bool { return !strings.Contains(affected, "too few objects to divide") }
+	if slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool {
+		return finding.ID != "RANGE_CANNOT_SPLIT" || slices.ContainsFunc(finding.Affected, hasOtherReason)
+	}) {
 		err = fmt.Errorf("health is %s: %+v", status.Health, status.Findings)
 	}
 	return err
