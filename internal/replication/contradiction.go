@@ -2,9 +2,11 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tristore/tristore/internal/replication/election"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -47,11 +49,11 @@ func (p logPosition) conflictsWith(other logPosition) bool {
 	return (p.index <= other.index && p.term > other.term) || (p.index >= other.index && p.term < other.term)
 }
 
-// checkLeaderEntry reports whether a log with the entry at position can hold all the committed entries
-// of r, and marks r as contradicted otherwise. A proposalID of 0 is unknown.
-func (r *replica) checkLeaderEntry(nodeID uint32, position logPosition, proposalID uint64) bool {
+// findConflict returns an error unless a log with the entry at position can hold all the committed
+// entries of r. A proposalID of 0 is unknown.
+func (r *replica) findConflict(nodeID uint32, position logPosition, proposalID uint64) error {
 	if position.term == 0 {
-		return true
+		return nil
 	}
 	keptIndex := max(r.hardState.commit, r.protectedIndex)
 	kept := logPosition{keptIndex, r.log.findTerm(keptIndex)}
@@ -61,38 +63,57 @@ func (r *replica) checkLeaderEntry(nodeID uint32, position logPosition, proposal
 	ownProposalID := r.log.findProposalID(position.index)
 	hasOtherProposal := ownTerm == position.term && ownProposalID != 0 && proposalID != 0 && ownProposalID != proposalID
 	if position.conflictsWith(kept) || hasOtherTerm || hasOtherProposal {
-		r.markContradicted(fmt.Sprintf("entry %d of term %d from node %d conflicts with the local log up to entry %d of term %d",
-			position.index, position.term, nodeID, kept.index, kept.term))
-		return false
+		return fmt.Errorf("entry %d of term %d from node %d conflicts with the local log up to entry %d of term %d",
+			position.index, position.term, nodeID, kept.index, kept.term)
 	}
-	return true
+	return nil
 }
 
-// checkLeaderMessage applies checkLeaderEntry to an append or a heartbeat of the current or a later term.
+// checkLeaderMessage reports whether an append or a heartbeat of the current or a later term is free of conflicts.
 func (r *replica) checkLeaderMessage(message *pb.Message) bool {
 	nodeID := r.findNodeID(message.FromReplicaId)
-	if !r.checkLeaderEntry(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce) {
-		return false
-	}
+	conflict := r.findConflict(nodeID, logPosition{message.Index, message.LogTerm}, message.Nonce)
 	for _, entry := range message.Entries {
-		if entry.Index > r.log.lastIndex() {
+		if conflict != nil || entry.Index > r.log.lastIndex() {
 			break
 		}
-		if !r.checkLeaderEntry(nodeID, logPosition{entry.Index, entry.Term}, getProposalID(entry.Data)) {
-			return false
-		}
+		conflict = r.findConflict(nodeID, logPosition{entry.Index, entry.Term}, getProposalID(entry.Data))
+	}
+	if conflict != nil {
+		r.handleLeaderConflict(conflict.Error())
+		return false
+	}
+	if message.Commit >= r.hardState.commit {
+		r.isCommitTermUnknown = false
 	}
 	return true
 }
 
-// checkSnapshotOffer applies checkLeaderEntry to the committed entries that offer names.
+// handleLeaderConflict marks r as contradicted, unless the leader may be older than the commit. A deposed
+// leader can lack an entry of an earlier term that its successor has committed. In that case r starts a new
+// run, whose term poll makes it ignore a deposed leader. A current leader then repeats the conflict.
+func (r *replica) handleLeaderConflict(reason string) {
+	if !r.isCommitTermUnknown {
+		r.markContradicted(reason)
+		return
+	}
+	r.isCommitTermUnknown = false
+	r.freeze(func() {
+		r.election = election.NewMachine(r.id, newRandomID(), r.descriptor)
+		r.unfreeze()
+	})
+}
+
+// checkSnapshotOffer reports whether the committed entries that offer names are free of conflicts, and marks r
+// as contradicted otherwise.
 func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) bool {
-	for _, position := range offer.TermHistory.GetPositions() {
-		if !r.checkLeaderEntry(nodeID, decodePosition(position), 0) {
+	for _, position := range append(slices.Clip(offer.TermHistory.GetPositions()), offer.Applied) {
+		if conflict := r.findConflict(nodeID, decodePosition(position), 0); conflict != nil {
+			r.markContradicted(conflict.Error())
 			return false
 		}
 	}
-	return r.checkLeaderEntry(nodeID, decodePosition(offer.Applied), 0)
+	return true
 }
 
 // checkFollowerCommit reports whether the leader's log reaches the commit index of a response in its
@@ -109,7 +130,7 @@ func (r *replica) handleMissingCommit(message *pb.Message) {
 	if message.Term != r.hardState.term {
 		return // a response that waited for a log write carried the commit index of a later term
 	}
-	r.markContradicted(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
+	r.handleLeaderConflict(fmt.Sprintf("the log of node %d, which leads term %d, ends at entry %d, before the local commit index %d",
 		r.findNodeID(message.FromReplicaId), message.Term, message.Index, r.hardState.commit))
 }
 

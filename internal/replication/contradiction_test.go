@@ -217,3 +217,40 @@ func TestLeaderReportsCommitIndexBeyondItsLog(t *testing.T) {
 		requireEqual(t, "recipient", peers.await(isKind(pb.MessageKind_KIND_COMMIT_MISSING)).ToReplicaId, 2)
 	})
 }
+
+// Node 2 wins the next term without an uncommitted entry. A later leader commits that entry, which the
+// subject learns from a descriptor before it has heard of either term.
+func TestDeposedLeaderDoesNotContradictCommitOfLaterTerm(t *testing.T) {
+	for name, isDeposed := range map[string]bool{"deposed leader": true, "current leader": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				peers := newScriptedPeers(c)
+				status := c.getStatus(subjectNodeID, rootGroupID)
+				appendEntry := func(nodeID uint32, term uint64) {
+					peers.send(&pb.Message{
+						RaftType: int32(raftpb.MsgApp), Term: term, Index: status.AppliedIndex, LogTerm: status.Term,
+						Entries: []*pb.Entry{{Index: status.AppliedIndex + 1, Term: term}},
+					}, nodeID)
+				}
+				appendEntry(1, status.Term)
+				descriptor := peers.descriptor.CloneVT()
+				descriptor.Generation++
+				descriptor.Replicas = descriptor.Replicas[1:]
+				descriptor.EntryIndex = status.AppliedIndex + 1
+				descriptor.EntryTerm = status.Term
+				peers.send(&pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor}, 1)
+				appendEntry(2, status.Term+1)
+				requireEqual(t, "contradiction before a term poll", c.getStatus(subjectNodeID, rootGroupID).IsContradicted, false)
+
+				response := &pb.Message{Kind: pb.MessageKind_KIND_TERM_RESPONSE, Term: status.Term + 1, ProofLevel: pb.ProofLevel_PROOF_LEVEL_CONFIRMED}
+				response.Nonce = peers.await(isKind(pb.MessageKind_KIND_TERM_REQUEST)).Nonce
+				if isDeposed {
+					response.Term++
+				}
+				peers.send(response, 3, 4, 5, 6, 7)
+				appendEntry(2, status.Term+1)
+				requireEqual(t, "contradiction after the poll", c.getStatus(subjectNodeID, rootGroupID).IsContradicted, !isDeposed)
+			})
+		})
+	}
+}

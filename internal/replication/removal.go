@@ -32,6 +32,7 @@ func (r *replica) learnDescriptor(descriptor *Descriptor) {
 		// The outgoing voters may have retired before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
 		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
+			r.isCommitTermUnknown = true
 			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
 		}
 		if r.leaderID != 0 {

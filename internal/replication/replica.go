@@ -75,6 +75,8 @@ type replica struct {
 	contradiction string
 	// The entries up to protectedIndex are kept as if they were known to be committed.
 	protectedIndex uint64
+	// isCommitTermUnknown is set while only a snapshot or a descriptor, and no leader, has reported the commit index.
+	isCommitTermUnknown bool
 
 	// historyPoll is nil once the history is verified.
 	historyPoll *historyPoll

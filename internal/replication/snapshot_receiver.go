@@ -238,6 +238,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		r.historyPoll = nil
 		r.needsComparison = false
 		r.checksum = nil
+		r.isCommitTermUnknown = true
 		if !plan.keepsLogSuffix {
 			r.log = newRaftLog(h.store, r.groupID, session.offer.Applied)
 		} else if applied.index > r.log.truncated.index {
