@@ -44,6 +44,10 @@ heartbeat remains between followers, so after a restart the longest reported log
 leader returned later, contradicted those stores again, and kept an uncommitted entry as if it were lost. A store now
 records that it knew of a rollback before it served. The other 59 of the first 60 schedules passed.
 
+**Every leader of a later term than the entry's was expected to hold it.** Raft guarantees that only for terms after the
+one that commits the entry. A replica that learned of the commit from a descriptor or a snapshot
+lacked that term, and a deposed leader could contradict it. A tombstone has no term to send, so the replica polls the terms instead.
+
 ## Cost
 
 `BenchmarkPropose` at 80,000 commands/s, with and without the counter, the witnessed counters and the check of appends.
