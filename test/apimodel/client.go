@@ -2,6 +2,7 @@ package apimodel
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"fmt"
@@ -66,9 +67,17 @@ func (w *Workload) sendToBucket(bucketName, method, key string, header http.Head
 	if result.body, result.err = io.ReadAll(received.Body); result.err == nil {
 		result.status = received.StatusCode
 	}
-	var document struct{ Code string }
-	if received.StatusCode/100 != 2 && xml.Unmarshal(result.body, &document) == nil {
-		result.errorCode = document.Code
+	var document struct {
+		XMLName xml.Name `xml:"Error"`
+		Code    string
+	}
+	if (method == http.MethodGet && received.StatusCode/100 == 2) || xml.Unmarshal(result.body, &document) != nil {
+		return result
+	}
+	result.errorCode = document.Code
+	if result.isSuccess() { // As in Amazon S3, a copy that takes long reports its error in the body of a 200.
+		statuses := map[string]int{"SlowDown": http.StatusServiceUnavailable, "PreconditionFailed": http.StatusPreconditionFailed, noSuchKey: http.StatusNotFound}
+		result.status = cmp.Or(statuses[document.Code], http.StatusInternalServerError)
 	}
 	return result
 }

@@ -186,8 +186,9 @@ func (s *schedule) newIndexDamage() fault {
 		return s.rollBackDirectory(victim, victim.IndexDirectory)
 	}
 	damage := s.killNodes([]*member{victim}, true)
-	switch restart := damage.end; {
-	case seed%3 == 0:
+	restart := damage.end
+	switch seed % 3 {
+	case 0:
 		damage.description += " and corrupt its index tables"
 		damage.end = func() {
 			s.damageFiles(seed, listFiles(victim.IndexDirectory, ".sst"), flipBits)

@@ -21,6 +21,8 @@ type event struct {
 	offset      time.Duration
 	description string
 	run         func()
+	// endsFault makes the event run even if a slow start of a node has delayed it past the schedule's end.
+	endsFault bool
 }
 
 // trigger is an action that waits for a node to reach a fault point.
@@ -68,6 +70,12 @@ func (j *injector) runEvents(events []event, duration time.Duration) {
 			delay = min(delay, events[0].offset-time.Since(start))
 		}
 		time.Sleep(delay)
+	}
+	for _, late := range events {
+		if late.endsFault {
+			logEvent(j.t, "%s", late.description)
+			late.run()
+		}
 	}
 }
 

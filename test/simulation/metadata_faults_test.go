@@ -179,6 +179,9 @@ func (s *schedule) addRestore(members []int, offset time.Duration) {
 	for _, index := range members {
 		s.suspectIndexDisks[index] = true
 	}
+	if includesDrives {
+		s.restoredMachines = members
+	}
 	s.add(drawDuration(s.random, 0, offset), func() {
 		for _, index := range members {
 			copies[index] = s.cluster.CopyDisks(index)
@@ -192,6 +195,27 @@ func (s *schedule) addRestore(members []int, offset time.Duration) {
 			s.replaceDisks(index, downtime, disks)
 		}
 	}, "metadata fault restore: restore %s (data drives too: %v), down for %v", s.formatNodes(members...), includesDrives, downtime)
+}
+
+// replaceRemovedDrives follows the remedy of DRIVE_FAILED where a restore has brought back a drive that was
+// destroyed, replaced and removed after the copy. The cluster never takes a removed drive back unasked.
+func (s *simulation) replaceRemovedDrives() {
+	if len(s.plan.restoredMachines) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	client := s.cluster.Node(0).Control
+	status, _ := client.GetStatus(ctx) // The caller repeats this.
+	for _, reported := range status.GetNodes() {
+		index := slices.Index(s.cluster.ListNodeIDs(s.cluster.ListNodes()...), reported.Id)
+		for driveIndex, report := range reported.LastHeartbeat.GetDrives() {
+			if slices.Contains(s.plan.restoredMachines, index) && client.Map().Drives[report.Id].GetState() == clusterpb.Drive_REMOVED {
+				logEvent(s.t, "replace the removed drive %s", report.Path)
+				s.cluster.Disks(index).Drives[driveIndex].Empty()
+			}
+		}
+	}
 }
 
 // addWrongDirectories restarts nodes on the index directories of buildImage. Later, the operator
@@ -219,6 +243,7 @@ func (s *schedule) addWrongDirectories(indexes []int, description string, buildI
 			s.replaceDisks(index, downtime, disks)
 		}
 	}, "restart %s on their own index directories", s.formatNodes(indexes...))
+	s.events[len(s.events)-1].endsFault = true
 }
 
 func (s *schedule) addUnmountedDirectories(indexes ...int) {

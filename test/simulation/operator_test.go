@@ -86,7 +86,7 @@ func (s *simulation) watchHealth(ctx context.Context) {
 func (s *simulation) getTruth() operator.Truth {
 	indexHosts, indexErr := listHosts(s.cluster, config.RoleIndex)
 	controlHosts, controlErr := listHosts(s.cluster, config.RoleControl)
-	truth := operator.Truth{IndexVoterCount: countFewestHolders(indexHosts), ControlVoterCount: countFewestHolders(controlHosts)}
+	truth := operator.Truth{IndexVoterCount: s.countFewestHolders(indexHosts), ControlVoterCount: s.countFewestHolders(controlHosts)}
 	// A node that the operator has removed is no impairment.
 	if s.plan.operator == nil && (indexErr != nil || controlErr != nil) {
 		truth.Impairment = fmt.Sprint(indexErr, controlErr)
@@ -96,7 +96,7 @@ func (s *simulation) getTruth() operator.Truth {
 
 // countFewestHolders returns the lowest number, over all keys, of running stores that hold the key
 // and that its newest descriptor names.
-func countFewestHolders(hosts map[uint32]*replication.Host) int {
+func (s *simulation) countFewestHolders(hosts map[uint32]*replication.Host) int {
 	boundaries := map[string]bool{"": true}
 	for _, host := range hosts {
 		for _, status := range host.ListReplicas() {
@@ -109,7 +109,7 @@ func countFewestHolders(hosts map[uint32]*replication.Host) int {
 		var newest *replication.Descriptor
 		holders := make(map[uint64]bool)
 		for _, host := range hosts {
-			if status, found := host.Lookup([]byte(key)); found {
+			if status, found := host.Lookup([]byte(key)); found && status.Descriptor.ClusterId == s.clusterID {
 				holders[host.StoreID()] = true
 				if status.Descriptor.Generation >= newest.GetGeneration() {
 					newest = status.Descriptor

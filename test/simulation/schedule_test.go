@@ -55,6 +55,7 @@ type schedule struct {
 	damagedSite []int
 	// suspectIndexDisks has the nodes whose index disks are lost, damaged or rolled back.
 	suspectIndexDisks map[int]bool
+	restoredMachines  []int
 	operator          *operator.Operator
 	// The caller sets foreignImages before it runs the events, if needsForeignImages is set.
 	needsForeignImages bool

@@ -39,6 +39,7 @@ type simulation struct {
 	workload      *workload
 	modelWorkload *apimodel.Workload
 	plan          *schedule
+	clusterID     uint64
 }
 
 func TestSchedules(t *testing.T) {
@@ -97,6 +98,7 @@ func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	options.Hook, options.Log = s.injector.reachPoint, logInspector{t}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
+	s.clusterID = s.cluster.Node(0).Control.Map().Header.ClusterId
 	s.workload = newWorkload(s.cluster, options.Seed)
 	s.modelWorkload = newModelWorkload(s.cluster, options.Seed)
 	s.cluster.WaitUntil(s.modelWorkload.CreateBucket)
@@ -185,6 +187,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 			s.logClusterState()
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
+		s.replaceRemovedDrives()
 		if s.plan.needsAttestation() {
 			s.attestStores()
 		}
