@@ -47,6 +47,9 @@ skipped 30 days. The map now has nine audit watermarks, and each replica stores 
 Dangling counts are a sorted list, because the encoding of a protobuf map has no fixed order and would make control
 replicas differ. They are keyed by index key, so that splits leave no stale count.
 
-## Not measured
+## Cost
 
-The cost of the second read and the second scan on collection throughput.
+The first version kept the limit of four extents at a time, on the guess that more round trips would not matter.
+Simulation seed 1143, with 70 ms between sites and hundreds of nearly empty extents, then still had shard files
+two minutes after the last DELETE. The limit now counts size, and admits up to 64 small extents. One run of that seed
+then emptied the drives in 8 s. Throughput on large extents was not measured.

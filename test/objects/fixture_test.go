@@ -177,6 +177,7 @@ func (f *fixture) waitUntilCollected() {
 		}
 		return nil
 	})
+	time.Sleep(250 * time.Millisecond) // Shard files are deleted a few round trips after their row.
 }
 
 func (f *fixture) countShardBytes() (total int64) {

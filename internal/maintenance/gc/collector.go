@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -51,8 +52,13 @@ var FaultPoints = []fault.Point{
 	PointAfterFloor, PointBeforeRelocate, PointAfterRelocate, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,
 }
 
-// concurrentExtents is the number of extents that one node collects at a time.
-const concurrentExtents = 4
+// One node collects extents with a total weight of maxConcurrentWeight at a time: four large ones, which
+// cost memory and drive reads, or many small ones, which cost only round trips between sites.
+const (
+	maxConcurrentWeight = 64
+	maxExtentWeight     = 16
+	blocksPerWeight     = 4
+)
 
 // Config holds the dependencies of the collector that its runner lacks.
 type Config struct {
@@ -83,10 +89,15 @@ func Start(runner *maintenance.Runner, config Config) {
 func (c *collector) collectGroups(ctx context.Context) error {
 	groupIDs := c.Source.Map().ListMaintainedGroups(c.NodeID)
 	var workers errgroup.Group
-	workers.SetLimit(concurrentExtents)
+	limit := semaphore.NewWeighted(maxConcurrentWeight)
 	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
 	err := cluster.VisitExtents(ctx, c.Table, query, func(row *clusterpb.Extent) error {
+		weight := min(1+int64(row.BlockCount)/blocksPerWeight, maxExtentWeight)
+		if err := limit.Acquire(ctx, weight); err != nil {
+			return err
+		}
 		workers.Go(func() error {
+			defer limit.Release(weight)
 			extentContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 			defer cancel()
 			if err := c.collectExtent(extentContext, row.Id); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
