@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 const photoSize = 200_000
@@ -24,7 +24,7 @@ func (f *fixture) offerUploads(t *testing.T, writer *writer.Writer, uploadsPerSe
 		mutex.Lock()
 		defer mutex.Unlock()
 		maxLatency = max(maxLatency, latency)
-		if errors.Is(err, extent.ErrOverloaded) {
+		if errors.Is(err, flow.ErrStorageOverloaded) {
 			refusedCount++
 		} else if err != nil {
 			t.Error(err)
@@ -32,7 +32,7 @@ func (f *fixture) offerUploads(t *testing.T, writer *writer.Writer, uploadsPerSe
 	}
 	record := f.makeRecord(photoSize)
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(uploadsPerSecond)) {
-		if err := writer.CheckAdmission(photoSize); err != nil {
+		if err := writer.Admit(0, photoSize); err != nil {
 			recordOutcome(err, 0)
 			continue
 		}
@@ -90,7 +90,7 @@ func TestLargeUploadsAloneAreNotRefused(t *testing.T) {
 		writer := f.startWriter(writerConfig{})
 		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
 		for range 12 {
-			extenttest.RequireNoError(t, writer.CheckAdmission(format.MaxRecordSize))
+			extenttest.RequireNoError(t, writer.Admit(0, format.MaxRecordSize))
 			f.startWrite(writer.NewUpload(), format.MaxRecordSize)
 			time.Sleep(300 * time.Millisecond)
 		}

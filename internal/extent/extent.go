@@ -24,14 +24,13 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 var (
 	// ErrUnavailable reports that the durability rule cannot be met, or that too few drives answer a
 	// read. The request may be retried later: it maps to SlowDown.
 	ErrUnavailable = errors.New("too few drives are available")
-	// ErrOverloaded means that the Writer refuses new uploads until its backlog is shorter.
-	ErrOverloaded = errors.New("writer is overloaded")
 	// ErrNoSpace reports that the drives are full. It maps to SlowDown.
 	ErrNoSpace = errors.New("drives are full")
 	// ErrExtentDeleted reports that the extent was deleted. The caller resolves the key again.
@@ -67,12 +66,15 @@ type Dependencies struct {
 	// Registerer may be nil. Any number of Writers and Readers may share one.
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
+	// Flow may be nil, for the default.
+	Flow *flow.Policy
 }
 
 func (d Dependencies) ApplyDefaults() Dependencies {
 	if d.Logger == nil {
 		d.Logger = slog.New(slog.DiscardHandler)
 	}
+	d.Flow = d.Flow.OrDefault()
 	return d
 }
 
@@ -100,12 +102,4 @@ func RunForSlots(slots erasure.SlotSet, function func(slot int)) {
 		calls.Go(func() { function(slot) })
 	}
 	calls.Wait()
-}
-
-// UpdateAverage returns an exponentially weighted moving average after one more sample.
-func UpdateAverage(average, sample time.Duration) time.Duration {
-	if average == 0 {
-		return sample
-	}
-	return average + (sample-average)/8
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 const (
@@ -72,7 +73,7 @@ func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err err
 	case err == nil:
 		activity.progressTime, activity.backoff = now, 0
 		// One slow drive must not raise the timeout by which it is judged.
-		h.averageLatency = UpdateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
+		h.averageLatency = flow.UpdateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
 	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced):
 		activity.progressTime = now
 	case errors.Is(err, context.Canceled):

@@ -21,6 +21,8 @@ func defineRefusal(reason, message string) *Refusal {
 // Refusals for load.
 var (
 	ErrStorageOverloaded = defineRefusal("storage_overloaded", "the drives or the links to them are overloaded")
+	ErrReadsOverloaded   = defineRefusal("reads_overloaded", "reads overload the drives or the links from them")
+	ErrGatewayOverloaded = defineRefusal("gateway_overloaded", "the processors of the gateway are overloaded")
 	ErrRangeOverloaded   = defineRefusal("range_overloaded", "the index range of the key is overloaded")
 	ErrMemoryExhausted   = defineRefusal("memory_exhausted", "the gateway has no free buffer memory")
 	ErrConnectionLimit   = defineRefusal("connection_limit", "the gateway has too many connections")

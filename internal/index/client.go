@@ -24,7 +24,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/fault"
-	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -38,6 +38,8 @@ type ClientConfig struct {
 	WriterID   uint64
 	Registerer prometheus.Registerer
 	FaultHook  fault.Hook
+	// Flow may be nil, for the default.
+	Flow *flow.Policy
 }
 
 // Client is safe for concurrent use. Every call blocks, and retries until its context ends.
@@ -46,6 +48,7 @@ type Client struct {
 	routes           routeCache
 	directory        directory
 	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	limiters         sync.Map // The *rangeLimiter by rangeVersion.
 	sequences        sequenceWindow
 	retries          *prometheus.CounterVec
 	fastestGet       atomic.Int64 // In nanoseconds; zero before the first Get.
@@ -53,7 +56,7 @@ type Client struct {
 	lastCongestion   atomic.Pointer[time.Time]
 
 	queueMutex sync.RWMutex
-	queues     map[queueKey]*batching.Queue[*operation]
+	queues     map[queueKey]*flow.BatchQueue[*operation]
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -69,7 +72,8 @@ func (k Key) encode() []byte { return indexkey.Encode(k.BucketID, k.Name) }
 
 // NewClient returns a client that has no goroutine or timer while it is idle.
 func NewClient(config ClientConfig) *Client {
-	c := &Client{config: config, queues: make(map[queueKey]*batching.Queue[*operation])}
+	config.Flow = config.Flow.OrDefault()
+	c := &Client{config: config, queues: make(map[queueKey]*flow.BatchQueue[*operation])}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt.",
@@ -152,7 +156,10 @@ func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, muta
 	}
 	if err == nil {
 		err = convertStatus(op.result.Status)
-		if op.result.Status != indexpb.Status_BELOW_EPOCH_FLOOR && op.result.Status != indexpb.Status_BELOW_WATERMARK {
+		switch op.result.Status {
+		case indexpb.Status_BELOW_EPOCH_FLOOR, indexpb.Status_BELOW_WATERMARK, indexpb.Status_OVERLOADED:
+			// These say nothing about earlier attempts.
+		default:
 			return op.result, err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -133,9 +133,9 @@ func (c *Client) finishLookup(operations []*operation, isComplete bool) {
 	}
 	c.retryAfterBackoff(operations)
 	// All gateways look up at the same moments, and keep doing so while a range has no leader.
-	pause := batching.ComputeFairInterval(c.countGateways()) / 8
+	pause := c.config.Flow.IndexBatches.ComputeFairInterval(c.countGateways()) / 8
 	if len(operations) > 0 {
 		pause *= 4
 	}
-	time.AfterFunc(batching.AddJitter(pause), c.startLookup)
+	time.AfterFunc(flow.AddJitter(pause), c.startLookup)
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tristore/tristore/internal/index/batching"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -67,6 +67,7 @@ func (c *Client) sendToLeader(op *operation) bool {
 	if nodeID == 0 || (!c.config.Transport.IsReachable(nodeID) && c.chooseRelay(nodeID, op.key) == 0) {
 		return false
 	}
+	op.dispatchTime = time.Now()
 	if class := op.classify(); class == classUnbatched {
 		c.sendBatch(nodeID, []*operation{op}, func(bool) bool { return false })
 	} else {
@@ -75,7 +76,7 @@ func (c *Client) sendToLeader(op *operation) bool {
 	return true
 }
 
-func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
+func (c *Client) findQueue(key queueKey) *flow.BatchQueue[*operation] {
 	c.queueMutex.RLock()
 	queue := c.queues[key]
 	c.queueMutex.RUnlock()
@@ -85,11 +86,11 @@ func (c *Client) findQueue(key queueKey) *batching.Queue[*operation] {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
 	if c.queues[key] == nil {
-		depth := batching.WriteDepth
+		depth := c.config.Flow.IndexBatches.WriteDepth
 		if key.class == classGet {
-			depth = batching.ReadDepth
+			depth = c.config.Flow.IndexBatches.ReadDepth
 		}
-		c.queues[key] = batching.NewQueue(depth, func(operations []*operation, finish batching.Finish) {
+		c.queues[key] = flow.NewBatchQueue(c.config.Flow, depth, func(operations []*operation, finish flow.Finish) {
 			c.sendBatch(key.nodeID, operations, finish)
 		}, c.countGateways)
 	}
@@ -103,7 +104,7 @@ func (c *Client) reroute(op *operation, nodeID uint32) bool {
 }
 
 // sendBatch sends operations, which are all mutations or all reads, in one request.
-func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish batching.Finish) {
+func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.Finish) {
 	operations = slices.DeleteFunc(operations, func(op *operation) bool { return c.reroute(op, nodeID) || !op.beginAttempt() })
 	if len(operations) == 0 {
 		finish(false)
@@ -160,12 +161,21 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		failure = &indexpb.Result{Status: indexpb.Status_WRONG_OWNER}
 	}
 	var delayed []*operation
+	now := time.Now()
 	for i, op := range operations {
 		result := failure
 		if result == nil {
 			result = response.Results[i]
 		}
-		if !op.endAttempt(result) {
+		isExpired := false
+		switch {
+		case op.classify() != classMutation, result.Status == indexpb.Status_UNKNOWN, result.Status == indexpb.Status_WRONG_OWNER:
+		case result.Status == indexpb.Status_OVERLOADED:
+			isExpired = c.recordRefusal(op, now)
+		default:
+			c.recordQueueDelay(op, response.Loads, now)
+		}
+		if !op.endAttempt(result, isExpired) {
 			continue
 		}
 		c.retries.WithLabelValues(result.Status.String()).Inc()

@@ -15,7 +15,7 @@ var (
 	ErrOutcomeUnknown = errors.New("index mutation has an unknown outcome")
 	// ErrUnavailable means that the context ended, or the client closed, before a leader answered.
 	ErrUnavailable = errors.New("index range is unavailable")
-	// ErrOverloaded means that the context ended while the range refused load.
+	// ErrOverloaded means that the range refused load until the context ended, or for longer than flow control allows.
 	ErrOverloaded = errors.New("index range is overloaded")
 	// ErrBelowEpochFloor means that the mutation's epoch is below the range's epoch floor.
 	ErrBelowEpochFloor = errors.New("epoch is below the range's epoch floor")
@@ -56,6 +56,8 @@ func convertStatus(status indexpb.Status) error {
 		return ErrBucketDeleted
 	case indexpb.Status_BELOW_EPOCH_FLOOR:
 		return ErrBelowEpochFloor
+	case indexpb.Status_OVERLOADED:
+		return ErrOverloaded
 	default:
 		return fmt.Errorf("%w: status %v", ErrInvalidRequest, status)
 	}

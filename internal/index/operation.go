@@ -22,8 +22,10 @@ type operation struct {
 	redirectCount    int // Since the last backoff.
 	backoffCount     int
 	timeoutCount     int
-	routeUpdateCount uint64 // Of the route cache, when the destination was chosen.
-	needsAllCells    bool   // The stores of the cached route do not know the key.
+	routeUpdateCount uint64    // Of the route cache, when the destination was chosen.
+	dispatchTime     time.Time // When the destination was chosen.
+	firstRefusalTime time.Time // Of the first OVERLOADED result of a mutation.
+	needsAllCells    bool      // The stores of the cached route do not know the key.
 
 	mutex       sync.Mutex
 	isInFlight  bool
@@ -50,7 +52,8 @@ func (op *operation) beginAttempt() bool {
 }
 
 // endAttempt records the result of an attempt, and reports whether another one is needed.
-func (op *operation) endAttempt(result *indexpb.Result) (needsRetry bool) {
+// If isExpired is set, OVERLOADED is final.
+func (op *operation) endAttempt(result *indexpb.Result, isExpired bool) (needsRetry bool) {
 	op.mutex.Lock()
 	defer op.mutex.Unlock()
 	if op.isAbandoned {
@@ -64,8 +67,12 @@ func (op *operation) endAttempt(result *indexpb.Result) (needsRetry bool) {
 			op.mutation.Ambiguous = true
 		}
 		return true
-	case indexpb.Status_WRONG_OWNER, indexpb.Status_OVERLOADED:
+	case indexpb.Status_WRONG_OWNER:
 		return true
+	case indexpb.Status_OVERLOADED:
+		if !isExpired {
+			return true
+		}
 	}
 	op.result = result
 	if op.completion.remainingCount.Add(-1) == 0 {

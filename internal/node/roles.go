@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -151,6 +152,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	dependencies := n.buildExtentDependencies("client")
+	dependencies.Flow = flow.NewPolicy(flow.DefaultConfig(), n.registry)
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
@@ -160,8 +162,8 @@ func (n *Node) startGateway() error {
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal,
-		MaxConnections: int(n.cluster.S3.MaxConnections),
-		Now:            n.Control.Now, Logger: n.logger, Registerer: n.registry,
+		MaxConnections: int(n.cluster.S3.MaxConnections), Flow: dependencies.Flow,
+		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {
 		options.Domains = []string{n.cluster.S3.Domain}

@@ -43,8 +43,8 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	if content.Size > MaxPutSize {
 		return fmt.Errorf("%w: size %d, limit %d", ErrTooLarge, content.Size, int64(MaxPutSize))
 	}
-	if err := s.config.Writer.CheckAdmission(content.Size); err != nil {
-		return translateError(err)
+	if err := s.admitUpload(address, content); err != nil {
+		return err
 	}
 	writer := contentWriter{
 		store:  s,

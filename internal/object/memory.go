@@ -26,8 +26,6 @@ const (
 // therefore have their own share too, and slow clients with large bodies delay only each other.
 type memoryBudget struct {
 	small, large, lookahead *memoryShare
-	// beginWait, if not nil, is called when a request starts to wait, and its result when the wait ends.
-	beginWait func() (endWait func())
 }
 
 // memoryShare is a FIFO queue for memory that detects overload. A queue that advances slowly is
@@ -70,9 +68,6 @@ func (b *memoryBudget) reserve(ctx context.Context, size int, isNewRequest bool)
 	if !share.TryAcquire(int64(size)) {
 		if isNewRequest && share.isOverloaded.Load() {
 			return reservation{}, fmt.Errorf("%w: requests wait more than %v for buffer memory", flow.ErrMemoryExhausted, overloadDelay)
-		}
-		if b.beginWait != nil {
-			defer b.beginWait()()
 		}
 		startTime := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, memoryTimeout)

@@ -71,7 +71,6 @@ func NewStore(config Config) *Store {
 		config.BufferBytes = DefaultBufferBytes
 	}
 	uploadMemory := newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, format.MaxRecordSize))
-	uploadMemory.beginWait = config.Writer.SuspendPacing
 	return &Store{
 		config:       config,
 		uploadMemory: uploadMemory,
@@ -142,7 +141,6 @@ var errorTranslations = []struct{ cause, result error }{
 	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
 	{index.ErrUnavailable, flow.ErrRangeUnavailable},
 	{index.ErrOverloaded, flow.ErrRangeOverloaded},
-	{extent.ErrOverloaded, flow.ErrStorageOverloaded},
 	{index.ErrBelowEpochFloor, flow.ErrLeaseExpired},
 	{extent.ErrUnavailable, flow.ErrDrivesUnavailable},
 	{extent.ErrNoSpace, flow.ErrDrivesFull},

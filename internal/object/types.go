@@ -32,8 +32,6 @@ var (
 	ErrInvalidPart        = errors.New("part is absent or has another ETag or checksum")
 	ErrPartTooSmall       = errors.New("part other than the last is smaller than 5 MiB")
 	ErrSizeMismatch       = errors.New("parts do not add up to the declared object size")
-	// ErrSlowDown is the refusal of a request that needs control.
-	ErrSlowDown = flow.ErrControlUnavailable
 )
 
 // Address names an object. BucketID is a clusterpb.Bucket ID.
@@ -73,7 +71,9 @@ type Body interface {
 
 // Content is a Body with its declared properties.
 type Content struct {
-	Body Body
+	// Client selects the share of an overloaded write path.
+	Client flow.Client
+	Body   Body
 	// Size is -1 if the body ends at io.EOF.
 	Size int64
 	// MD5 is the expected digest, or nil.

@@ -65,6 +65,9 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 
 // Delete removes the object. An absent object is not an error.
 func (s *Store) Delete(ctx context.Context, address Address, conditions Conditions) error {
+	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
+		return err
+	}
 	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		return s.config.Index.Delete(ctx, address.toKey(), epoch, conditions.toIndex())
 	})

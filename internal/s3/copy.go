@@ -176,7 +176,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	if body.hash != nil {
 		body.source = io.TeeReader(reader, body.hash)
 	}
-	return write(object.Content{Body: body, Size: selected.length})
+	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length})
 }
 
 // copyBody is an object.Body of bytes that were verified when they were read from storage.

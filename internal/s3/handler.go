@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
@@ -31,6 +32,7 @@ type handler struct {
 	now      func() time.Time
 	logger   *slog.Logger
 	metrics  *metrics
+	cpu      *flow.CPULimiter
 	recorder *trace.Recorder
 
 	checkAuthority func() error
@@ -50,6 +52,7 @@ func newHandler(options Options) *handler {
 		now:       options.Now,
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		metrics:   newMetrics(options.Registerer),
+		cpu:       options.Flow.OrDefault().NewCPULimiter(),
 		recorder:  options.Recorder,
 		xmlBudget: semaphore.NewWeighted(xmlBudgetBytes),
 	}
@@ -94,6 +97,10 @@ func (r *request) execute() error {
 	if err := r.admit(); err != nil {
 		return err
 	}
+	if err := r.admitToCPU(); err != nil {
+		return err
+	}
+	defer r.cpu.FinishRequest()
 	err := r.operation.handle(r)
 	if !errors.Is(err, object.ErrNoSuchBucket) || r.status != 0 {
 		return err
@@ -110,7 +117,7 @@ func (r *request) execute() error {
 	case !r.isBodyOpened:
 		return r.operation.handle(r)
 	case r.bucket.GetId() != staleBucketID:
-		return errSlowDown.withMessage("The bucket was created again during the request. Send the request again.")
+		return flow.ErrConcurrentChange
 	}
 	return err
 }
@@ -121,7 +128,7 @@ func (r *request) refreshMap() error {
 	defer cancel()
 	clusterMap, err := r.source.RefreshMap(ctx)
 	if err != nil {
-		return fmt.Errorf("refresh cluster map: %w: %w", object.ErrSlowDown, err)
+		return fmt.Errorf("refresh cluster map: %w: %w", flow.ErrControlUnavailable, err)
 	}
 	r.clusterMap, r.isMapFresh = clusterMap, true
 	return nil

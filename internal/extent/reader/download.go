@@ -38,6 +38,7 @@ func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 		return d, nil
 	}
 	r.metrics.reads.Inc()
+	defer r.limiter.RecordCompletion(length)
 	if cached := r.cache.get(locator); cached != nil {
 		r.metrics.cacheHits.Inc()
 		d.verified = Data{cached.Bytes[offset:d.end], cached}

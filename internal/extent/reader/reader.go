@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // Config configures a Reader.
@@ -31,7 +32,8 @@ type Reader struct {
 	config  Config
 	class   drive.Class
 	health  *extent.DriveHealth
-	hedging hedgingPolicy
+	hedger  *flow.Hedger
+	limiter *flow.Limiter
 	cache   *recordCache
 	damage  *damageReporter
 	metrics readerMetrics
@@ -46,11 +48,18 @@ type Reader struct {
 func New(config Config) *Reader {
 	config.Dependencies = config.ApplyDefaults()
 	r := &Reader{config: config, health: extent.NewDriveHealth(config.Drives), cache: newRecordCache(config.CacheBytes)}
+	r.hedger = config.Flow.NewHedger()
+	r.limiter = config.Flow.NewLimiter(config.Flow.Reads)
 	r.class = extent.SelectClass(config.Background)
 	r.metrics = newReaderMetrics(config.Registerer, r.class)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.damage = &damageReporter{reader: r, suspects: map[drive.Shard]struct{}{}}
 	return r
+}
+
+// Admit returns a flow.Refusal if client may not start a download of size bytes.
+func (r *Reader) Admit(client flow.Client, size int64) error {
+	return r.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
 }
 
 // Close cancels the Reader's background work.
@@ -61,7 +70,7 @@ func (r *Reader) Close() { r.cancel() }
 func (r *Reader) FastestRemoteRead() time.Duration { return time.Duration(r.fastestRemoteRead.Load()) }
 
 func (r *Reader) recordLatency(slot int, latency time.Duration) {
-	r.hedging.recordLatency(slot, latency)
+	r.hedger.RecordLatency(slot, latency)
 	// A lost update is repeated by a later read.
 	if fastest := r.FastestRemoteRead(); erasure.SlotSite(slot) != r.config.Site && (fastest == 0 || latency < fastest) {
 		r.fastestRemoteRead.Store(max(1, int64(latency)))

@@ -19,6 +19,10 @@ import (
 // readTimeout ends a request to a drive that never answers. Hedging does not wait for it.
 const readTimeout = 10 * time.Second
 
+// A hedge asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
+// the slowest of k drives, which is rarely faster than the late one.
+const sourcesPerSpareSource = 5
+
 // fetch is one read request to a drive.
 type fetch struct {
 	format.Segment
@@ -97,7 +101,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 		}
 	}
 
-	delay := r.hedging.computeDelay(slots, blockCount, r.config.Background)
+	delay := r.hedger.StartRead(slots, blockCount, r.config.Background)
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	startTime, hasHedgeToken := time.Now(), false
@@ -108,7 +112,11 @@ func (s *segmentRead) run(ctx context.Context) error {
 		}
 		if len(s.unresolved) == 0 {
 			if hasHedgeToken && len(s.decoded) > 0 {
-				r.hedging.returnToken()
+				r.hedger.ReturnToken()
+			}
+			if !r.config.Background {
+				now := time.Now()
+				r.limiter.RecordDelay(now, now.Sub(startTime))
 			}
 			return nil
 		}
@@ -121,12 +129,12 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
 			outstanding := s.findOutstandingSlots()
-			hasHedgeToken = hasHedgeToken || r.hedging.takeToken(outstanding)
-			if !hasHedgeToken && !r.config.Background && !r.hedging.isOutlier(outstanding, time.Since(startTime)) {
+			hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
+			if !hasHedgeToken && !r.config.Background && !r.hedger.IsOutlier(outstanding, time.Since(startTime)) {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
 			s.hedgeSlots(outstanding)
-			delay = min(2*delay, maxHedgeDelay)
+			delay = min(2*delay, r.config.Flow.Hedging.MaxDelay)
 			timer.Reset(delay)
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())

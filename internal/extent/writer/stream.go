@@ -8,12 +8,15 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 )
 
 // stream is a queue of records and the extent that receives them. writer.mutex guards it.
 type stream struct {
 	writer       *Writer
-	policy       batchingPolicy
+	isBulk       bool
+	batcher      *flow.StripeBatcher
+	limiter      *flow.Limiter
 	queue        []*PendingRecord
 	queuedBytes  int
 	extent       *openExtent // Nil until the next stripe needs one.
@@ -22,9 +25,7 @@ type stream struct {
 	timerExpiry  time.Time // Zero unless the timer is running.
 }
 
-func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.policy.inFlightCount == 0 }
-
-func (s *stream) countBacklogBytes() int { return s.queuedBytes + s.policy.inFlightBytes }
+func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.batcher.InFlightBytes() == 0 }
 
 func (s *stream) enqueueLocked(pending *PendingRecord) {
 	s.queue = append(s.queue, pending)
@@ -49,13 +50,13 @@ func (s *stream) failReleasedLocked() {
 
 // dispatchLocked closes and sends as many stripes as the batching policy and the drives allow.
 func (s *stream) dispatchLocked() {
-	for len(s.queue) > 0 && !s.policy.isWindowFull(s.writer.overload.isOverloaded()) && !s.writer.isClosed {
+	for len(s.queue) > 0 && !s.writer.isClosed {
 		now := time.Now()
-		delay := s.policy.computeDelay(now, s.queue, s.queuedBytes, s.writer.concurrency.peakUploadCount())
-		if s.policy.isBulk {
-			delay = max(delay, s.writer.pacer.computeDelay(now))
+		windowBytes, stripeBytes := s.computeLimitsLocked(now)
+		if s.batcher.InFlightBytes() >= windowBytes {
+			return
 		}
-		if delay > 0 {
+		if delay := s.computeDelayLocked(now); delay > 0 {
 			s.startTimerLocked(now, delay)
 			return
 		}
@@ -64,13 +65,29 @@ func (s *stream) dispatchLocked() {
 			return // The maintenance loop tries again.
 		}
 		s.stopTimerLocked()
-		s.extent.appendStripeLocked(s.takeBatchLocked(), targets, now)
+		s.extent.appendStripeLocked(s.takeBatchLocked(stripeBytes), targets, now)
 	}
 }
 
-func (s *stream) takeBatchLocked() []*PendingRecord {
+// computeDelayLocked returns how much longer the queued records wait for their stripe.
+func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
+	if s.queuedBytes < format.MaxRecordSize {
+		queue := flow.StripeQueue{
+			RecordCount:      len(s.queue),
+			OldestAppendTime: s.queue[0].appendTime,
+			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
+		}
+		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
+	}
+	if s.isBulk {
+		delay = max(delay, s.writer.pacer.ComputeDelay(now))
+	}
+	return delay
+}
+
+func (s *stream) takeBatchLocked(maxBytes int) []*PendingRecord {
 	count, payloadBytes := 1, s.queue[0].payloadShare
-	for ; count < len(s.queue) && payloadBytes+s.queue[count].payloadShare <= format.MaxStripePayload; count++ {
+	for ; count < len(s.queue) && payloadBytes+s.queue[count].payloadShare <= maxBytes; count++ {
 		payloadBytes += s.queue[count].payloadShare
 	}
 	batch := slices.Clone(s.queue[:count])
@@ -110,7 +127,7 @@ func (s *stream) expireQueuedLocked() {
 		return
 	}
 	var failedCount int
-	if s.writer.pool.isOutOfSpace() && s.policy.inFlightCount == 0 && s.timerExpiry.IsZero() {
+	if s.writer.pool.isOutOfSpace() && s.batcher.InFlightBytes() == 0 && s.timerExpiry.IsZero() {
 		failedCount = s.failQueuedLocked(func(*PendingRecord) bool { return true }, fmt.Errorf("%w: every writable placement group has a full drive", extent.ErrNoSpace))
 	} else if time.Since(s.progressTime) > queueTimeout {
 		failedCount = s.failOlderThanLocked(queueTimeout, fmt.Errorf("%w: no stripe satisfied the durability rule for %v", extent.ErrUnavailable, queueTimeout))

@@ -16,6 +16,9 @@ import (
 // appendTimeout ends an append to a drive that never answers. Failover does not wait for it.
 const appendTimeout = 15 * time.Second
 
+// minPacingSleep bounds the timer wakeups of a stripe.
+const minPacingSleep = 2 * time.Millisecond
+
 type stripeState int
 
 const (
@@ -29,10 +32,10 @@ type stripe struct {
 	extent       *openExtent
 	blocks       format.BlockRange
 	payloadBytes int
+	objectBytes  int // The payload without directory and checksums.
 	closeTime    time.Time
-	// The units are spread over sendDuration from closeTime, unless pacingInterrupt is closed.
-	sendDuration    time.Duration
-	pacingInterrupt <-chan struct{}
+	// The units are spread over sendDuration from closeTime.
+	sendDuration time.Duration
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -47,25 +50,27 @@ func (s *stripe) unitBytes() int { return int(s.blocks.Count()) * drive.BlockSiz
 func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.SlotSet, now time.Time) {
 	w := e.writer
 	records := make([]format.Record, len(batch))
+	objectBytes := 0
 	for index, pending := range batch {
+		objectBytes += len(pending.record.Data.Bytes)
+		pending.upload.hasStripe = true
 		records[index] = pending.record
 		pending.record.Data.Retain() // The record may be completed elsewhere before it is encoded here.
 	}
 	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.nextBlock, records)
 	s := &stripe{
 		extent: e, blocks: header.Layout().Blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
-		pending: targets, records: batch, entries: entries,
+		objectBytes: objectBytes, pending: targets, records: batch, entries: entries,
 	}
-	if e.stream.policy.isBulk {
-		s.sendDuration = w.pacer.scheduleBulkStripe(now, s.payloadBytes, w.small.policy.getQueueingDelay())
-		s.pacingInterrupt = w.pacer.interrupt
+	if e.stream.isBulk {
+		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
 	} else if !w.config.Background {
-		w.pacer.recordSmallStripe(now, s.payloadBytes)
+		w.pacer.RecordSmallStripe(now, s.payloadBytes)
 	}
 	e.nextBlock = s.blocks.End
 	e.payloadBytes += uint64(s.payloadBytes)
 	e.inFlight = append(e.inFlight, s)
-	e.stream.policy.recordClose(now, e.geometry.Width(), s.payloadBytes)
+	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.payloadBytes)
 
 	encoder := w.findEncoderLocked(e.geometry)
 	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })
@@ -82,10 +87,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	for slot := range targets.All() {
 		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
 		if delay := time.Until(sendTime); delay >= minPacingSleep {
-			select {
-			case <-time.After(delay):
-			case <-s.pacingInterrupt:
-			}
+			time.Sleep(delay)
 		}
 		shard, unit := e.shards[slot], units[slot]
 		startTime := w.health.StartRequest(shard.DriveID)
@@ -162,12 +164,7 @@ func (s *stripe) acknowledgeLocked() {
 	}
 	e.acknowledgedBlocks = s.blocks.End
 	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
-	e.stream.progressTime = now
-	e.stream.policy.recordAcknowledgment(now.Sub(s.closeTime))
-	if !e.stream.policy.isBulk && !e.writer.config.Background {
-		delay := now.Sub(s.records[len(s.records)-1].appendTime)
-		e.writer.overload.recordAcknowledgment(now, s.payloadBytes, delay, e.stream.policy.baseLatency)
-	}
+	e.stream.recordAcknowledgmentLocked(s, now)
 	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
 	s.finishLocked(stripeAcknowledged)
 }
@@ -175,7 +172,7 @@ func (s *stripe) acknowledgeLocked() {
 // finishLocked takes the stripe out of the window. Its unanswered units become stragglers.
 func (s *stripe) finishLocked(state stripeState) {
 	s.state, s.records, s.entries = state, nil, nil
-	s.extent.stream.policy.recordFinish(s.payloadBytes)
+	s.extent.stream.batcher.RecordFinish(s.payloadBytes)
 	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
 	// worth a delay of the seal only if space is short.
 	if s.pending != 0 && (state == stripeAcknowledged || s.extent.hasFullDrive) {

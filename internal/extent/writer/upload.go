@@ -22,6 +22,7 @@ type Upload struct {
 	isStarted    bool      // It has appended a record.
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
 	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
+	hasStripe    bool      // One of its records was sent to the drives.
 	isReleased   bool
 	pendingCount int // Records that are queued or in flight.
 }
@@ -62,7 +63,7 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 	}
 	if !u.isStarted {
 		u.isStarted = true
-		w.concurrency.addUpload(pending.appendTime)
+		w.uploads.Add(pending.appendTime)
 	}
 	if u.isBulk = u.isBulk || size >= MinBulkRecordSize; u.isBulk {
 		pending.isBulk, u.isAwaited = true, size < MinBulkRecordSize
@@ -126,7 +127,7 @@ func (u *Upload) Release() {
 	defer u.writer.mutex.Unlock()
 	u.dropLeaseLocked()
 	if u.isStarted && !u.isReleased {
-		u.writer.concurrency.removeUpload()
+		u.writer.uploads.Remove()
 	}
 	u.stripes, u.isReleased = nil, true
 	if u.pendingCount > 0 {

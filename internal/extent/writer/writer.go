@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -56,9 +57,8 @@ type Writer struct {
 	isClosed    bool
 	isActive    bool // The maintenance loop runs every activeCheckInterval.
 	small, bulk stream
-	concurrency concurrencyTracker
-	pacer       bulkPacer
-	overload    overloadDetector
+	uploads     *flow.UploadCounter
+	pacer       *flow.Pacer
 	extents     map[*openExtent]struct{} // Those that may still acknowledge a record.
 	leaseCounts map[uint64]int           // Uploads by minimum epoch.
 	encoders    map[erasure.Geometry]*erasure.Encoder
@@ -85,8 +85,11 @@ func New(config Config) *Writer {
 		onDiscard: w.sealUnusedExtent,
 		wakeup:    make(chan struct{}, 1),
 	}
-	w.small.writer, w.bulk.writer = w, w
-	w.bulk.policy.isBulk = true
+	policy := config.Flow
+	w.small = stream{writer: w, batcher: policy.NewStripeBatcher(false), limiter: policy.NewLimiter(policy.SmallWrites)}
+	w.bulk = stream{writer: w, isBulk: true, batcher: policy.NewStripeBatcher(true), limiter: policy.NewLimiter(policy.BulkWrites)}
+	w.uploads = policy.NewUploadCounter()
+	w.pacer = policy.NewPacer()
 	w.sealContext, w.cancelSeals = context.WithCancel(context.Background())
 	loopContext, cancelLoops := context.WithCancel(w.sealContext)
 	w.cancelLoops = cancelLoops
@@ -185,8 +188,8 @@ func (w *Writer) checkExtentsAndQueues(clusterMap *cluster.Map) time.Duration {
 	for extent := range w.extents {
 		delay = min(delay, extent.checkStateLocked(clusterMap))
 	}
-	w.shedBacklogLocked()
 	for _, stream := range w.listStreams() {
+		stream.shedBacklogLocked(time.Now())
 		stream.dispatchLocked()
 		stream.expireQueuedLocked()
 		if !stream.isIdle() {

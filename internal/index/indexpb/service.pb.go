@@ -265,6 +265,55 @@ func (Read_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6, 0}
 }
 
+type RangeLoad_KeyPattern int32
+
+const (
+	RangeLoad_DIVISIBLE  RangeLoad_KeyPattern = 0 // As far as the leader knows, a split would divide the writes.
+	RangeLoad_MONOTONIC  RangeLoad_KeyPattern = 1
+	RangeLoad_SINGLE_KEY RangeLoad_KeyPattern = 2
+)
+
+// Enum value maps for RangeLoad_KeyPattern.
+var (
+	RangeLoad_KeyPattern_name = map[int32]string{
+		0: "DIVISIBLE",
+		1: "MONOTONIC",
+		2: "SINGLE_KEY",
+	}
+	RangeLoad_KeyPattern_value = map[string]int32{
+		"DIVISIBLE":  0,
+		"MONOTONIC":  1,
+		"SINGLE_KEY": 2,
+	}
+)
+
+func (x RangeLoad_KeyPattern) Enum() *RangeLoad_KeyPattern {
+	p := new(RangeLoad_KeyPattern)
+	*p = x
+	return p
+}
+
+func (x RangeLoad_KeyPattern) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RangeLoad_KeyPattern) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_index_indexpb_service_proto_enumTypes[3].Descriptor()
+}
+
+func (RangeLoad_KeyPattern) Type() protoreflect.EnumType {
+	return &file_internal_index_indexpb_service_proto_enumTypes[3]
+}
+
+func (x RangeLoad_KeyPattern) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RangeLoad_KeyPattern.Descriptor instead.
+func (RangeLoad_KeyPattern) EnumDescriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type SplitRecord_Reason int32
 
 const (
@@ -301,11 +350,11 @@ func (x SplitRecord_Reason) String() string {
 }
 
 func (SplitRecord_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_index_indexpb_service_proto_enumTypes[3].Descriptor()
+	return file_internal_index_indexpb_service_proto_enumTypes[4].Descriptor()
 }
 
 func (SplitRecord_Reason) Type() protoreflect.EnumType {
-	return &file_internal_index_indexpb_service_proto_enumTypes[3]
+	return &file_internal_index_indexpb_service_proto_enumTypes[4]
 }
 
 func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
@@ -314,7 +363,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -1280,6 +1329,7 @@ type Response struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Loads         []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"` // Of the ranges that were offered mutations, unless they have only defaults.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1378,75 @@ func (x *Response) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *Response) GetLoads() []*RangeLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+// RangeLoad is advice for the admission control of gateways. A client may ignore it.
+type RangeLoad struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// How long the request would have waited in a queue that is served at range_write_limit.
+	LimitDelayUs  uint32               `protobuf:"varint,2,opt,name=limit_delay_us,json=limitDelayUs,proto3" json:"limit_delay_us,omitempty"`
+	KeyPattern    RangeLoad_KeyPattern `protobuf:"varint,3,opt,name=key_pattern,json=keyPattern,proto3,enum=tristore.index.RangeLoad_KeyPattern" json:"key_pattern,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLoad) Reset() {
+	*x = RangeLoad{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLoad) ProtoMessage() {}
+
+func (x *RangeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
+func (*RangeLoad) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RangeLoad) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetLimitDelayUs() uint32 {
+	if x != nil {
+		return x.LimitDelayUs
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetKeyPattern() RangeLoad_KeyPattern {
+	if x != nil {
+		return x.KeyPattern
+	}
+	return RangeLoad_DIVISIBLE
+}
+
 // Route is one store's view of a range.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1344,7 +1463,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1475,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1488,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetRangeId() uint64 {
@@ -1432,7 +1551,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1563,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1576,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRequest) GetKeys() [][]byte {
@@ -1483,7 +1602,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1614,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1627,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -1537,7 +1656,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1668,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1681,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -1649,7 +1768,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1780,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1793,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -1729,7 +1848,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1860,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1873,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -1780,7 +1899,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1911,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1924,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -1970,10 +2089,22 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
-	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"k\n" +
+	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"\x9c\x01\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
-	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\"\xcd\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
+	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\"\xcf\x01\n" +
+	"\tRangeLoad\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
+	"\x0elimit_delay_us\x18\x02 \x01(\rR\flimitDelayUs\x12E\n" +
+	"\vkey_pattern\x18\x03 \x01(\x0e2$.tristore.index.RangeLoad.KeyPatternR\n" +
+	"keyPattern\":\n" +
+	"\n" +
+	"KeyPattern\x12\r\n" +
+	"\tDIVISIBLE\x10\x00\x12\r\n" +
+	"\tMONOTONIC\x10\x01\x12\x0e\n" +
+	"\n" +
+	"SINGLE_KEY\x10\x02\"\xcd\x01\n" +
 	"\x05Route\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -2057,79 +2188,83 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 	return file_internal_index_indexpb_service_proto_rawDescData
 }
 
-var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
 	(Read_Kind)(0),                // 2: tristore.index.Read.Kind
-	(SplitRecord_Reason)(0),       // 3: tristore.index.SplitRecord.Reason
-	(*Mutation)(nil),              // 4: tristore.index.Mutation
-	(*Arguments)(nil),             // 5: tristore.index.Arguments
-	(*ETag)(nil),                  // 6: tristore.index.ETag
-	(*ObjectVersion)(nil),         // 7: tristore.index.ObjectVersion
-	(*PartVersion)(nil),           // 8: tristore.index.PartVersion
-	(*WriterBatch)(nil),           // 9: tristore.index.WriterBatch
-	(*Read)(nil),                  // 10: tristore.index.Read
-	(*ReadBatch)(nil),             // 11: tristore.index.ReadBatch
-	(*Result)(nil),                // 12: tristore.index.Result
-	(*Details)(nil),               // 13: tristore.index.Details
-	(*ListedUpload)(nil),          // 14: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 15: tristore.index.KeyReferences
-	(*Response)(nil),              // 16: tristore.index.Response
-	(*Route)(nil),                 // 17: tristore.index.Route
-	(*LookupRequest)(nil),         // 18: tristore.index.LookupRequest
-	(*RangeStatusList)(nil),       // 19: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 20: tristore.index.RangeStatus
-	(*SplitRecord)(nil),           // 21: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 22: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 23: tristore.index.StoreLoad
-	nil,                           // 24: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 25: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 26: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 27: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 28: tristore.index.Upload
-	(*Part)(nil),                  // 29: tristore.index.Part
+	(RangeLoad_KeyPattern)(0),     // 3: tristore.index.RangeLoad.KeyPattern
+	(SplitRecord_Reason)(0),       // 4: tristore.index.SplitRecord.Reason
+	(*Mutation)(nil),              // 5: tristore.index.Mutation
+	(*Arguments)(nil),             // 6: tristore.index.Arguments
+	(*ETag)(nil),                  // 7: tristore.index.ETag
+	(*ObjectVersion)(nil),         // 8: tristore.index.ObjectVersion
+	(*PartVersion)(nil),           // 9: tristore.index.PartVersion
+	(*WriterBatch)(nil),           // 10: tristore.index.WriterBatch
+	(*Read)(nil),                  // 11: tristore.index.Read
+	(*ReadBatch)(nil),             // 12: tristore.index.ReadBatch
+	(*Result)(nil),                // 13: tristore.index.Result
+	(*Details)(nil),               // 14: tristore.index.Details
+	(*ListedUpload)(nil),          // 15: tristore.index.ListedUpload
+	(*KeyReferences)(nil),         // 16: tristore.index.KeyReferences
+	(*Response)(nil),              // 17: tristore.index.Response
+	(*RangeLoad)(nil),             // 18: tristore.index.RangeLoad
+	(*Route)(nil),                 // 19: tristore.index.Route
+	(*LookupRequest)(nil),         // 20: tristore.index.LookupRequest
+	(*RangeStatusList)(nil),       // 21: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 22: tristore.index.RangeStatus
+	(*SplitRecord)(nil),           // 23: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 24: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 25: tristore.index.StoreLoad
+	nil,                           // 26: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 27: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 28: tristore.index.BucketMarker
+	(*clusterpb.ExtentBytes)(nil), // 29: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 30: tristore.index.Upload
+	(*Part)(nil),                  // 31: tristore.index.Part
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
-	5,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
-	6,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
-	8,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	25, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	25, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	26, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
-	3,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
-	7,  // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
-	4,  // 9: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	6,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
+	7,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
+	9,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
+	27, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	27, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	28, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	4,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
+	8,  // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
+	5,  // 9: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	10, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	11, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status
-	27, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	13, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
-	26, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	25, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	28, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	29, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
-	14, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	15, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	17, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
-	28, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	25, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	28, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	12, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
-	17, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
-	20, // 27: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	17, // 28: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	21, // 29: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	3,  // 30: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	21, // 31: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	24, // 32: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	14, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
+	28, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	27, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	30, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	31, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
+	15, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	16, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	19, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
+	30, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	27, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	30, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	13, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
+	19, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
+	18, // 27: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	3,  // 28: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	22, // 29: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	19, // 30: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	23, // 31: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	4,  // 32: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	23, // 33: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	26, // 34: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2143,8 +2278,8 @@ func file_internal_index_indexpb_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   21,
+			NumEnums:      5,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

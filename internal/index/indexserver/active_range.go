@@ -75,6 +75,34 @@ func (s *Server) listActiveRanges() []*activeRange {
 	return slices.Collect(maps.Values(s.activeRanges))
 }
 
+// refillTokensLocked returns the number of tokens that the full bucket has.
+func (r *activeRange) refillTokensLocked(now time.Time, writeLimit float64) float64 {
+	maxTokens := max(1, writeLimitBurst.Seconds()*writeLimit)
+	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*writeLimit, maxTokens)
+	r.lastRefill = now
+	return maxTokens
+}
+
+var keyPatterns = map[string]indexpb.RangeLoad_KeyPattern{
+	splitpolicy.BlockedByMonotonicKeys: indexpb.RangeLoad_MONOTONIC,
+	splitpolicy.BlockedBySingleKey:     indexpb.RangeLoad_SINGLE_KEY,
+}
+
+// reportLoad adds the range's load to response. The missing tokens of the write limit are a virtual
+// queue, so gateways can keep the range busy without any mutation being refused.
+func (r *activeRange) reportLoad(writeLimit uint32, response *indexpb.Response) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var delayUs uint32
+	if limit := float64(writeLimit); limit > 0 {
+		maxTokens := r.refillTokensLocked(time.Now(), limit)
+		delayUs = uint32(1e6 * (maxTokens - r.tokens) / limit)
+	}
+	if pattern := keyPatterns[r.writeDetector.SplitBlockedReason()]; delayUs > 0 || pattern != indexpb.RangeLoad_DIVISIBLE {
+		response.Loads = append(response.Loads, &indexpb.RangeLoad{RangeId: r.id, LimitDelayUs: delayUs, KeyPattern: pattern})
+	}
+}
+
 // admit returns those of indexes, whose memory it reuses, that may be proposed, and a plan if the
 // offered load calls for a split.
 func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeLimit uint32, isSpaceLow bool) ([]int, *splitpolicy.Plan) {
@@ -82,8 +110,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	limit := float64(writeLimit)
-	r.tokens = min(r.tokens+now.Sub(r.lastRefill).Seconds()*limit, max(1, writeLimitBurst.Seconds()*limit))
-	r.lastRefill = now
+	r.refillTokensLocked(now, limit)
 	plan := r.writeDetector.Evaluate(now, r.estimateRatesLocked().computeCapacity(writeLimit, r.targetRequestRate))
 
 	admitted := indexes[:0]

@@ -71,7 +71,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, response *indexpb.Response, done chan<- commandOutcome) bool {
 	setStatus(response, share.indexes, indexpb.Status_OVERLOADED)
 	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor)
-	admitted, plan := active.admit(request.Mutations, share.indexes, s.config.Source.Map().Settings().RangeWriteLimit, s.host.IsSpaceLow())
+	writeLimit := s.config.Source.Map().Settings().RangeWriteLimit
+	active.reportLoad(writeLimit, response)
+	admitted, plan := active.admit(request.Mutations, share.indexes, writeLimit, s.host.IsSpaceLow())
 	if plan != nil {
 		s.startSplitByLoad(active, plan, rangeRates{offered: plan.OfferedRate})
 	}

@@ -38,6 +38,8 @@ const (
 	sustainedDuration = 500 * time.Millisecond
 	// After this many hot windows, a key distribution that drifts is judged by the first window.
 	driftWindowCount  = 10
+	driftRangeCount   = 4
+	maxDriftShare     = 0.85
 	maxStableDistance = 0.25
 	indivisibleShare  = 0.9
 	// blockedReasonRetention keeps a splitBlockedReason through the short lulls of a bursty load.
@@ -123,7 +125,7 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	rangeCount := min(int(math.Ceil(rate/(TargetUtilization*capacity))), MaxRangeCount)
 	isSustained := (rate > 2*capacity && d.hotWindowCount >= severeWindowCount) || d.hotDuration >= sustainedDuration
 	isStable := d.addHotWindow(current)
-	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.judgeDrift(current) {
+	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.checkDrift(current) {
 		return nil
 	}
 	maxRangeCount := min(rangeCount*3/2, MaxRangeCount, len(d.pool))
@@ -151,7 +153,7 @@ func (d *Detector) addHotWindow(current sample) (isStable bool) {
 	// Two samples of one distribution are closer than this with probability 0.99.
 	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(previous)))
 	// Delays reorder increasing keys, so that adjacent windows can look alike by chance. Once keys
-	// are known to increase, only judgeDrift can allow a split.
+	// are known to increase, only checkDrift can allow a split.
 	if d.splitBlockedReason == BlockedByMonotonicKeys || current.measureDistance(previous) > max(maxStableDistance, min(samplingError, 0.5)) {
 		return false
 	}
@@ -160,15 +162,15 @@ func (d *Detector) addHotWindow(current sample) (isStable bool) {
 	return true
 }
 
-// judgeDrift reports, every driftWindowCount windows, whether a useful share of the operations still
-// falls among the keys of the first of them.
-func (d *Detector) judgeDrift(current sample) bool {
+// checkDrift reports, every driftWindowCount windows, whether a split at the keys of the first of
+// them would still divide the operations. A few delayed or unrelated keys do not change that.
+func (d *Detector) checkDrift(current sample) bool {
 	if d.hotWindowCount%driftWindowCount != 0 || current.measureMedianShare() >= indivisibleShare {
 		return false
 	}
 	baseline := d.baseline
 	d.baseline = current
-	if current.measureShareOutside(baseline) >= indivisibleShare {
+	if current.measureLargestShare(baseline.chooseQuantiles(driftRangeCount)) >= maxDriftShare {
 		d.splitBlockedReason = BlockedByMonotonicKeys
 		return false
 	}

@@ -53,11 +53,15 @@ func (s sample) measureDistance(other sample) float64 {
 	return distance
 }
 
-// measureShareOutside returns the larger of the shares of s that are below and above all of other.
-func (s sample) measureShareOutside(other sample) float64 {
-	belowCount, _ := slices.BinarySearchFunc(s, other[0], bytes.Compare)
-	notAboveCount, _ := slices.BinarySearchFunc(s, indexkey.Successor(other[len(other)-1]), bytes.Compare)
-	return float64(max(belowCount, len(s)-notAboveCount)) / float64(len(s))
+// measureLargestShare returns the largest share of s that lies between two adjacent boundaries, or beyond them.
+func (s sample) measureLargestShare(boundaries [][]byte) float64 {
+	start, largestCount := 0, 0
+	for _, boundary := range boundaries {
+		end, _ := slices.BinarySearchFunc(s, boundary, bytes.Compare)
+		largestCount = max(largestCount, end-start)
+		start = end
+	}
+	return float64(max(largestCount, len(s)-start)) / float64(len(s))
 }
 
 // measureMedianShare returns the share of s that equals its median.

@@ -93,6 +93,18 @@ func TestIndivisibleLoadDoesNotSplit(t *testing.T) {
 		"increasing, reordered by up to 200 ms": {func(elapsed time.Duration) []byte {
 			return fmt.Appendf(nil, "%020d", elapsed+time.Duration(random.Int64N(int64(200*time.Millisecond))))
 		}, BlockedByMonotonicKeys},
+		"increasing, beside 2% of higher keys": {func(elapsed time.Duration) []byte {
+			if random.IntN(50) == 0 {
+				return fmt.Appendf(nil, "photo/%016x", random.Uint64())
+			}
+			return fmt.Appendf(nil, "%020d", elapsed)
+		}, BlockedByMonotonicKeys},
+		"increasing, with 3% from a clock that is a minute ahead": {func(elapsed time.Duration) []byte {
+			if random.IntN(33) == 0 {
+				elapsed += time.Minute
+			}
+			return fmt.Appendf(nil, "%020d", elapsed)
+		}, BlockedByMonotonicKeys},
 		"one key": {func(time.Duration) []byte { return []byte("key") }, BlockedBySingleKey},
 	} {
 		var detector Detector

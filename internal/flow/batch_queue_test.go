@@ -1,4 +1,4 @@
-package batching
+package flow
 
 import (
 	"slices"
@@ -9,6 +9,10 @@ import (
 )
 
 const roundTrip = 8 * time.Millisecond
+
+var writeDepth = DefaultConfig().IndexBatches.WriteDepth
+
+func newTestPolicy() *Policy { return NewPolicy(DefaultConfig(), nil) }
 
 // receiver answers each batch after roundTrip. An item is the time at which it was added.
 type receiver struct {
@@ -32,15 +36,15 @@ func TestQueue(t *testing.T) {
 		maxBatchCount int
 		maxDelay      time.Duration
 	}{
-		"a lone item never waits":          {WriteDepth, 2 * roundTrip, 1, 1000, 0},
-		"load shares batches":              {WriteDepth, roundTrip / 100, 1, 150, roundTrip / WriteDepth},
-		"reads share larger batches":       {ReadDepth, roundTrip / 100, 1, 120, roundTrip},
-		"a full batch is sent immediately": {WriteDepth, roundTrip / 100, maxBatchBytes, 1000, 0},
+		"a lone item never waits":          {writeDepth, 2 * roundTrip, 1, 1000, 0},
+		"load shares batches":              {writeDepth, roundTrip / 100, 1, 150, roundTrip / time.Duration(writeDepth)},
+		"reads share larger batches":       {DefaultConfig().IndexBatches.ReadDepth, roundTrip / 100, 1, 120, roundTrip},
+		"a full batch is sent immediately": {writeDepth, roundTrip / 100, maxBatchBytes, 1000, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var r receiver
-				queue := NewQueue(test.depth, r.send, func() int { return 1 })
+				queue := NewBatchQueue(newTestPolicy(), test.depth, r.send, func() int { return 1 })
 				for range 1000 {
 					queue.Add(time.Now(), test.itemBytes)
 					time.Sleep(test.interval)
@@ -60,7 +64,7 @@ func TestBurstSharesOneBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const burstCount = 20
 		var r receiver
-		queue := NewQueue(WriteDepth, r.send, func() int { return 1 })
+		queue := NewBatchQueue(newTestPolicy(), writeDepth, r.send, func() int { return 1 })
 		for range burstCount {
 			for range 10 {
 				queue.Add(time.Now(), 1)
@@ -81,7 +85,7 @@ func TestBurstSharesOneBatch(t *testing.T) {
 // served, and its items are added again.
 type sharedReceiver struct {
 	serviceTime time.Duration
-	queues      []*Queue[time.Time]
+	queues      []*BatchQueue[time.Time]
 
 	mutex      sync.Mutex
 	busyUntil  time.Time
@@ -93,9 +97,9 @@ type sharedReceiver struct {
 }
 
 func newSharedReceiver(t *testing.T, senderCount, capacity int) *sharedReceiver {
-	r := &sharedReceiver{serviceTime: time.Second / time.Duration(capacity), queues: make([]*Queue[time.Time], 2*senderCount)} // For writes and for reads.
+	r := &sharedReceiver{serviceTime: time.Second / time.Duration(capacity), queues: make([]*BatchQueue[time.Time], 2*senderCount)} // For writes and for reads.
 	for i := range r.queues {
-		r.queues[i] = NewQueue(WriteDepth, func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
+		r.queues[i] = NewBatchQueue(newTestPolicy(), writeDepth, func(items []time.Time, finish Finish) { r.receive(r.queues[i], items, finish) }, func() int { return senderCount })
 	}
 	t.Cleanup(func() {
 		r.mutex.Lock()
@@ -115,7 +119,7 @@ func (r *sharedReceiver) occupy(duration time.Duration) time.Duration {
 	return backlog
 }
 
-func (r *sharedReceiver) receive(queue *Queue[time.Time], items []time.Time, finish Finish) {
+func (r *sharedReceiver) receive(queue *BatchQueue[time.Time], items []time.Time, finish Finish) {
 	const commitLatency, timeout = 40 * time.Millisecond, 1300 * time.Millisecond
 	latency := r.occupy(r.serviceTime) + commitLatency
 	time.AfterFunc(min(latency, timeout), func() {

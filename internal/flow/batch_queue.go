@@ -1,41 +1,25 @@
-// Package batching groups concurrent requests without delaying a lone one, and keeps many senders
-// from congesting one receiver.
-package batching
+package flow
 
 import (
 	"math/rand/v2"
 	"sync"
 	"time"
-)
 
-// The pipeline depths under load, in batches per round trip. An item waits for at most that fraction
-// of the observed latency and maxInterval, so batches grow when the receiver slows down.
-const (
-	WriteDepth = 4
-	// ReadDepth is lower because the messages are most of a read's cost (journal/read-path.md).
-	ReadDepth = 1
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
-	maxInterval = 8 * time.Millisecond
 	// Items often arrive in bursts, such as the commits of one stripe. If the last batch had several
 	// items, an idle queue waits this fraction of an interval for the rest of the next burst.
 	burstDelayDivisor = 16
 	maxBatchItems     = 1024
 	maxBatchBytes     = 1 << 20
-
-	// All senders' queues of one kind together have about sharedWindow batches in flight to a
-	// receiver, and send it sharedRate batches per second while it is congested.
-	sharedWindow = 1000
-	minWindow    = 2
-	sharedRate   = 2000
-	// slowLatency is the latency of a slow answer.
-	slowLatency = 250 * time.Millisecond
+	minWindow         = 2
 )
 
 // ComputeFairInterval returns the time between one sender's messages to a congested receiver.
-func ComputeFairInterval(senderCount int) time.Duration {
-	return time.Duration(senderCount) * time.Second / sharedRate
+func (c *BatchConfig) ComputeFairInterval(senderCount int) time.Duration {
+	return time.Duration(senderCount) * time.Second / time.Duration(c.SharedRate)
 }
 
 // AddJitter returns a random duration within a quarter of duration.
@@ -44,9 +28,11 @@ func AddJitter(duration time.Duration) time.Duration { return duration*3/4 + ran
 // Finish reports that a batch was answered or has failed, and returns whether the receiver is congested.
 type Finish func(wasRefused bool) (isCongested bool)
 
-// Queue sends a lone item at once, and paces its batches while one is in flight or the receiver is
+// BatchQueue sends a lone item at once, and paces its batches while one is in flight or the receiver is
 // congested. Its callers bound the number of items that they have outstanding.
-type Queue[T any] struct {
+type BatchQueue[T any] struct {
+	config       *BatchConfig
+	pacedBatches prometheus.Counter
 	send         func(items []T, finish Finish)
 	countSenders func() int
 	depth        time.Duration
@@ -64,15 +50,18 @@ type Queue[T any] struct {
 	timerIsSet    bool
 }
 
-// NewQueue returns a queue that passes batches to send, which owns items, does not block, and
+// NewBatchQueue returns a queue that passes batches to send, which owns items, does not block, and
 // calls finish once when the batch is answered or has failed. countSenders returns the number of
 // processes that have such a queue to the same receiver.
-func NewQueue[T any](depth int, send func(items []T, finish Finish), countSenders func() int) *Queue[T] {
-	return &Queue[T]{send: send, countSenders: countSenders, depth: time.Duration(depth)}
+func NewBatchQueue[T any](policy *Policy, depth int, send func(items []T, finish Finish), countSenders func() int) *BatchQueue[T] {
+	return &BatchQueue[T]{
+		config: &policy.IndexBatches, send: send, countSenders: countSenders, depth: time.Duration(depth),
+		pacedBatches: policy.decisions.WithLabelValues(policy.IndexRange.Name, "pace"),
+	}
 }
 
 // Add queues item, which has byteCount bytes. It may call send before it returns.
-func (q *Queue[T]) Add(item T, byteCount int) {
+func (q *BatchQueue[T]) Add(item T, byteCount int) {
 	q.mutex.Lock()
 	q.pending = append(q.pending, item)
 	q.pendingBytes += byteCount
@@ -88,14 +77,14 @@ func (q *Queue[T]) Add(item T, byteCount int) {
 	}
 }
 
-func (q *Queue[T]) computeInterval() time.Duration {
-	return min(q.latency/q.depth, maxInterval)
+func (q *BatchQueue[T]) computeInterval() time.Duration {
+	return min(q.latency/q.depth, q.config.MaxInterval)
 }
 
 // scheduleAndUnlock sends the pending items now or sets the timer. If the window is full, it leaves
 // them to the next answer.
-func (q *Queue[T]) scheduleAndUnlock(minDelay time.Duration) {
-	if len(q.pending) == 0 || q.inFlightCount >= max(minWindow, sharedWindow/max(1, q.countSenders())) {
+func (q *BatchQueue[T]) scheduleAndUnlock(minDelay time.Duration) {
+	if len(q.pending) == 0 || q.inFlightCount >= max(minWindow, q.config.SharedWindow/max(1, q.countSenders())) {
 		q.mutex.Unlock()
 		return
 	}
@@ -120,7 +109,7 @@ func (q *Queue[T]) scheduleAndUnlock(minDelay time.Duration) {
 	})
 }
 
-func (q *Queue[T]) sendAndUnlock() {
+func (q *BatchQueue[T]) sendAndUnlock() {
 	if q.timerIsSet {
 		q.timer.Stop()
 		q.timerIsSet = false
@@ -141,20 +130,22 @@ func (q *Queue[T]) sendAndUnlock() {
 // finishBatch paces the queue only if a batch that was sent after a bad answer has a bad answer too.
 // After a stall of the receiver it has not, and meanwhile the window bounds the backlog.
 // See journal/index-congestion.md.
-func (q *Queue[T]) finishBatch(sendTime time.Time, wasRefused bool) (isCongested bool) {
+func (q *BatchQueue[T]) finishBatch(sendTime time.Time, wasRefused bool) (isCongested bool) {
 	latency := time.Since(sendTime)
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
-	q.latency += (min(latency, 2*q.depth*maxInterval) - q.latency) / 4
-	switch fairInterval := ComputeFairInterval(q.countSenders()); {
-	case latency <= slowLatency && !wasRefused:
+	q.latency += (min(latency, 2*q.depth*q.config.MaxInterval) - q.latency) / 4
+	switch fairInterval := q.config.ComputeFairInterval(q.countSenders()); {
+	case latency <= q.config.SlowLatency && !wasRefused:
 		q.penalty, q.warningTime = q.penalty/4, time.Time{}
 	case q.warningTime.IsZero():
 		q.warningTime = time.Now()
 	case sendTime.Before(q.warningTime):
-	case latency > slowLatency:
-		q.penalty, isCongested = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval)), true
+	case latency > q.config.SlowLatency:
+		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval))
+		isCongested = true
+		q.pacedBatches.Inc()
 	default:
 		// A prompt refusal concerns one range, and the store's other ranges share this queue.
 		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval/8), fairInterval))

@@ -1,0 +1,43 @@
+package flow
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const cpuSamplesPerInterval = 5
+
+// CPULimiter is the Limiter of the process's processors. A request costs 1, and the queue delay is the
+// time that a runnable goroutine waits. Requests trigger its measurement, so an idle process has no timer.
+type CPULimiter struct {
+	limiter        *Limiter
+	startTime      time.Time
+	nextSampleTime atomic.Int64 // In nanoseconds from startTime.
+}
+
+// NewCPULimiter returns the CPULimiter of a gateway.
+func (p *Policy) NewCPULimiter() *CPULimiter {
+	return &CPULimiter{limiter: p.NewLimiter(p.CPU), startTime: time.Now()}
+}
+
+// StartRequest returns a Refusal, or nil if the caller may serve a request and then call FinishRequest.
+func (c *CPULimiter) StartRequest(now time.Time, client Client) error {
+	elapsed := now.Sub(c.startTime)
+	if int64(elapsed) >= c.nextSampleTime.Load() {
+		// A race only adds a sample.
+		c.nextSampleTime.Store(int64(elapsed + c.limiter.config.Interval/cpuSamplesPerInterval))
+		go c.sampleDelay(time.Now())
+	}
+	return c.limiter.Admit(now, client, 1)
+}
+
+// FinishRequest ends an admitted request.
+func (c *CPULimiter) FinishRequest() { c.limiter.RecordCompletion(1) }
+
+func (c *CPULimiter) sampleDelay(startTime time.Time) {
+	// A new goroutine runs next. One that yields waits in the global run queue, as those woken by sockets do.
+	runtime.Gosched()
+	now := time.Now()
+	c.limiter.RecordDelay(now, now.Sub(startTime))
+}

@@ -1,0 +1,192 @@
+package flow
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// minRateFactor keeps a resource busy while it drains a long queue, whose delay is known only late.
+const minRateFactor = 0.5
+
+// maxTransferCost is about what one transfer has in flight. The rest follows only as that completes.
+const maxTransferCost = 8 << 20
+
+// ComputeTransferCost returns the cost of admitting a transfer of size bytes, or of -1 for an unknown size.
+func ComputeTransferCost(size int64) int {
+	if size < 0 {
+		return maxTransferCost
+	}
+	return int(min(size, maxTransferCost))
+}
+
+// Limiter is the admission control of one resource. It is safe for concurrent use.
+//
+// Its owner reports the cost of completed work, in bytes or requests, and the time that work spent in
+// queues. The Limiter admits everything until that delay has exceeded the target for a period without
+// decreasing. It then admits the rate
+//
+//	throughput * (1 + (TargetDelay - delay) / DrainTime)
+//
+// which keeps the queue at its target, and the resource busy. The overload ends when nothing has been
+// refused for two rate windows.
+//
+// It limits a rate and not the requests in progress, because a request is admitted before its body is
+// read: a slow client would occupy a share of the resource long before it used any.
+type Limiter struct {
+	config   AdmissionConfig
+	resource Resource
+
+	overloads, refusals, expirations prometheus.Counter
+	queueDelays                      prometheus.Observer
+
+	mutex sync.Mutex
+	// The current interval.
+	intervalStart time.Time
+	completedCost float64
+	delaySum      time.Duration
+	delayCount    int
+	// Exponentially decaying sums over the past intervals. Their ratio is the throughput.
+	pastCost, pastSeconds float64
+
+	period         time.Duration
+	highDelayStart time.Time     // Since when the delay exceeds the target; zero if it does not.
+	firstHighDelay time.Duration // The delay at highDelayStart.
+	lastQueueTime  time.Time     // When the delay last exceeded half of the target.
+	overloadEnd    time.Time     // Each refusal postpones it.
+	bucket         fairBucket
+}
+
+// NewLimiter returns the Limiter of a resource that is not overloaded.
+func (p *Policy) NewLimiter(resource Resource) *Limiter {
+	return &Limiter{
+		config:      p.Admission,
+		resource:    resource,
+		period:      p.Admission.Period,
+		bucket:      fairBucket{burst: p.Admission.Interval, clientBurst: p.Admission.RateWindow},
+		overloads:   p.decisions.WithLabelValues(resource.Name, "overload"),
+		refusals:    p.decisions.WithLabelValues(resource.Name, "refuse"),
+		expirations: p.decisions.WithLabelValues(resource.Name, "expire"),
+		queueDelays: p.queueDelays.WithLabelValues(resource.Name),
+	}
+}
+
+// Admit returns the resource's Refusal if client may not start work of that cost.
+func (l *Limiter) Admit(now time.Time, client Client, cost int) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bucket.markActive(now, client)
+	if !now.Before(l.overloadEnd) || l.bucket.take(now, client, float64(cost)) {
+		return nil
+	}
+	l.extendOverloadLocked(now)
+	l.refusals.Inc()
+	return l.resource.Refusal
+}
+
+// CheckWait returns the resource's Refusal if admitted work that has waited for delay, and has had
+// no effect, must fail. That removes the backlog which was admitted before the overload was known.
+func (l *Limiter) CheckWait(now time.Time, delay time.Duration) error {
+	if delay <= l.resource.TargetDelay+l.config.MaxExcessDelay || !l.IsOverloaded(now) {
+		return nil
+	}
+	l.expirations.Inc()
+	return l.resource.Refusal
+}
+
+// IsOverloaded reports whether Admit limits the rate.
+func (l *Limiter) IsOverloaded(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now.Before(l.overloadEnd)
+}
+
+// Throughput returns the recently completed cost per second.
+func (l *Limiter) Throughput() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.pastCost / max(l.pastSeconds, l.config.Interval.Seconds())
+}
+
+// SetPeriod replaces AdmissionConfig.Period.
+func (l *Limiter) SetPeriod(period time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.period = period
+}
+
+// RecordCompletion adds completed work to the throughput.
+func (l *Limiter) RecordCompletion(cost int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.completedCost += float64(cost)
+}
+
+// RecordDelay reports the queue delay of work that has just completed.
+func (l *Limiter) RecordDelay(now time.Time, delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.intervalStart.IsZero() {
+		l.intervalStart = now
+	}
+	l.delaySum += delay
+	l.delayCount++
+	if now.Sub(l.intervalStart) < l.config.Interval {
+		return
+	}
+	meanDelay := l.closeIntervalLocked(now)
+	l.updateRateLocked(now, meanDelay)
+	if l.detectOverloadLocked(now, meanDelay) && !now.Before(l.overloadEnd) {
+		l.overloads.Inc()
+		l.bucket.reset(now)
+		l.extendOverloadLocked(now)
+	}
+}
+
+func (l *Limiter) extendOverloadLocked(now time.Time) {
+	l.overloadEnd = now.Add(2 * l.config.RateWindow)
+}
+
+func (l *Limiter) closeIntervalLocked(now time.Time) (meanDelay time.Duration) {
+	elapsed := now.Sub(l.intervalStart)
+	if elapsed > l.config.RateWindow {
+		// A stall or an idle time says little about the capacity.
+		elapsed = l.config.RateWindow
+	}
+	decay := math.Exp(-elapsed.Seconds() / l.config.RateWindow.Seconds())
+	l.pastCost = l.pastCost*decay + l.completedCost
+	l.pastSeconds = l.pastSeconds*decay + elapsed.Seconds()
+	meanDelay = l.delaySum / time.Duration(l.delayCount)
+	l.queueDelays.Observe(meanDelay.Seconds())
+
+	l.intervalStart = now
+	l.completedCost = 0
+	l.delaySum = 0
+	l.delayCount = 0
+	return meanDelay
+}
+
+// detectOverloadLocked is the definition of overload.
+func (l *Limiter) detectOverloadLocked(now time.Time, delay time.Duration) bool {
+	switch {
+	case delay <= l.resource.TargetDelay:
+		l.highDelayStart = time.Time{}
+		return false
+	case l.highDelayStart.IsZero(), delay < l.firstHighDelay*9/10:
+		l.highDelayStart = now
+		l.firstHighDelay = delay
+	}
+	return now.Sub(l.highDelayStart) >= l.period
+}
+
+func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {
+	if delay > l.resource.TargetDelay/2 {
+		l.lastQueueTime = now
+	}
+	factor := max(1+(l.resource.TargetDelay-delay).Seconds()/l.resource.DrainTime.Seconds(), minRateFactor)
+	// A queue that stays short for more than a window shows that the capacity has grown.
+	factor *= max(1, now.Sub(l.lastQueueTime).Seconds()/l.config.RateWindow.Seconds())
+	l.bucket.rate = max(factor*l.pastCost/l.pastSeconds, l.resource.MinRate)
+}

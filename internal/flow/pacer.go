@@ -1,0 +1,59 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Pacer spreads the units of bulk stripes over time while small records are being written. A large
+// object would otherwise enter the network and the drives as one burst, and delay every request behind it.
+// Its rate exceeds the average, so it does not limit a steady load. It is not safe for concurrent use.
+type Pacer struct {
+	config       PacingConfig
+	pacedStripes prometheus.Counter
+
+	averageRate     float64 // Payload bytes per second of both streams, at rateTime.
+	rateTime        time.Time
+	smallStripeTime time.Time
+	idleTime        time.Time // When the last unit of the last bulk stripe is due.
+}
+
+// NewPacer returns the Pacer of one writer.
+func (p *Policy) NewPacer() *Pacer {
+	return &Pacer{config: p.Pacing, pacedStripes: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace")}
+}
+
+// ComputeDelay returns how long the next bulk stripe must wait.
+func (p *Pacer) ComputeDelay(now time.Time) time.Duration { return p.idleTime.Sub(now) }
+
+// RecordSmallStripe starts or prolongs pacing.
+func (p *Pacer) RecordSmallStripe(now time.Time, payloadBytes int) {
+	p.smallStripeTime = now
+	p.addBytes(now, payloadBytes)
+}
+
+// ScheduleBulkStripe returns the time over which to send a stripe whose first record was appended at
+// appendTime. queuedBytes remain behind it.
+func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
+	averageRate := p.addBytes(now, payloadBytes)
+	remainingTime := p.config.MaxDelay - now.Sub(appendTime)
+	if now.Sub(p.smallStripeTime) >= p.config.Period || remainingTime <= 0 {
+		return 0
+	}
+	drainRate := float64(payloadBytes+queuedBytes) / remainingTime.Seconds()
+	rate := max(p.config.RateFactor*averageRate, p.config.MinBytesPerSecond, drainRate)
+	sendDuration := time.Duration(float64(payloadBytes) / rate * float64(time.Second))
+	p.idleTime = now.Add(sendDuration)
+	p.pacedStripes.Inc()
+	return sendDuration
+}
+
+// addBytes adds to the average rate, and returns the mean of its values before and after that.
+func (p *Pacer) addBytes(now time.Time, payloadBytes int) float64 {
+	previousRate := p.averageRate * math.Exp(-float64(now.Sub(p.rateTime))/float64(p.config.RateWindow))
+	p.averageRate = previousRate + float64(payloadBytes)/p.config.RateWindow.Seconds()
+	p.rateTime = now
+	return (previousRate + p.averageRate) / 2
+}

@@ -1,0 +1,48 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+const stripeBytes = 4 << 20
+
+func TestBulkStripesAreNotPacedWithoutRecentSmallStripes(t *testing.T) {
+	pacer := newTestPolicy().NewPacer()
+	now := time.Now()
+	for range 2 {
+		if duration := pacer.ScheduleBulkStripe(now, stripeBytes, 0, now); duration != 0 {
+			t.Fatalf("send duration is %v, expected 0", duration)
+		}
+		pacer.RecordSmallStripe(now, 100)
+		now = now.Add(pacer.config.Period)
+	}
+}
+
+func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
+	const targetRate, timeLimit = 1e9, 6 * time.Second
+	pacer := newTestPolicy().NewPacer()
+	start := time.Now()
+	for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now)) {
+		if now.Sub(start) > timeLimit {
+			t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
+		}
+		pacer.RecordSmallStripe(now, 100)
+		pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)
+	}
+}
+
+func TestPacingDelaysABurstOfAnySizeByAtMostMaxDelay(t *testing.T) {
+	for _, stripeCount := range []int{1, 10, 1000} {
+		pacer := newTestPolicy().NewPacer()
+		start := time.Now()
+		now := start
+		for queuedCount := stripeCount - 1; queuedCount >= 0; queuedCount-- {
+			pacer.RecordSmallStripe(now, 100)
+			now = now.Add(pacer.ScheduleBulkStripe(now, stripeBytes, queuedCount*stripeBytes, start))
+		}
+		if elapsed := now.Sub(start); elapsed == 0 || elapsed > pacer.config.MaxDelay {
+			t.Errorf("%d stripes took %v, expected a positive time of at most %v", stripeCount, elapsed, pacer.config.MaxDelay)
+		}
+	}
+}

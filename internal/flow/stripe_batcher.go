@@ -1,0 +1,126 @@
+package flow
+
+import "time"
+
+// baseLatencyDrift is the number of stripes over which the base latency follows a lasting increase.
+const baseLatencyDrift = 1024
+
+// StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
+//
+// Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval that
+// grows with congestion. A stripe closes earlier once it holds enough of the uploads that are likely to
+// exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
+// await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
+// full or one of its uploads has no more to add.
+type StripeBatcher struct {
+	config StripeConfig
+	isBulk bool
+	width  int // Of the last stripe's group.
+
+	inFlightBytes int
+	closeTime     time.Time // Of the last stripe.
+	// From closing a stripe to its acknowledgment.
+	baseLatency, averageLatency time.Duration
+}
+
+// StripeQueue describes the records that wait for a stripe and do not fill it.
+type StripeQueue struct {
+	RecordCount      int
+	OldestAppendTime time.Time
+	// IsAwaited is set if one of their uploads has no more to add.
+	IsAwaited bool
+}
+
+// NewStripeBatcher returns the batcher of a small or a bulk stream.
+func (p *Policy) NewStripeBatcher(isBulk bool) *StripeBatcher {
+	return &StripeBatcher{config: p.Stripes, isBulk: isBulk}
+}
+
+// InFlightBytes returns the payload of the unfinished stripes.
+func (b *StripeBatcher) InFlightBytes() int { return b.inFlightBytes }
+
+// BaseLatency returns the latency of a stripe on idle drives.
+func (b *StripeBatcher) BaseLatency() time.Duration { return b.baseLatency }
+
+// ComputeWindow returns the InFlightBytes from which no stripe closes. The window of an overload moves the
+// queue from the links and drives, where reads would wait in it, to the gateway.
+func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64) int {
+	windowBytes := b.config.SmallWindowBytes
+	if b.isBulk {
+		windowBytes = b.config.BulkWindowBytes
+	}
+	if !isOverloaded {
+		return windowBytes
+	}
+	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), b.config.MinWindowBytes), windowBytes)
+}
+
+// ComputeDelay returns how much longer the queued records wait for others.
+func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploadCount int) time.Duration {
+	config := &b.config
+	switch {
+	case b.isBulk && (queue.IsAwaited || peakUploadCount < config.MinBulkSharingUploads):
+		return 0
+	case b.isBulk:
+		return queue.OldestAppendTime.Add(config.MaxBulkDelay).Sub(now)
+	case queue.RecordCount*(b.width+config.ReferenceWidth) >= peakUploadCount*b.width:
+		return 0
+	}
+	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
+	return b.closeTime.Add(min(baseInterval+b.averageLatency-b.baseLatency, config.MaxInterval)).Sub(now)
+}
+
+// RecordClose accounts for a new stripe on a group of width slots.
+func (b *StripeBatcher) RecordClose(now time.Time, width, payloadBytes int) {
+	b.width = width
+	b.inFlightBytes += payloadBytes
+	b.closeTime = now
+}
+
+// RecordFinish accounts for a stripe that was acknowledged or aborted.
+func (b *StripeBatcher) RecordFinish(payloadBytes int) { b.inFlightBytes -= payloadBytes }
+
+// RecordLatency reports the time from closing a stripe to its acknowledgment.
+func (b *StripeBatcher) RecordLatency(latency time.Duration) {
+	b.averageLatency = UpdateAverage(b.averageLatency, latency)
+	if b.baseLatency == 0 || latency < b.baseLatency {
+		b.baseLatency = latency
+	} else {
+		b.baseLatency += (latency - b.baseLatency) / baseLatencyDrift
+	}
+}
+
+// UploadCounter follows the number of uploads between their first record and their release. It is not
+// safe for concurrent use.
+type UploadCounter struct {
+	period      time.Duration
+	uploadCount int
+	// The highest counts in the current and in the previous period.
+	currentPeak, previousPeak int
+	periodStart               time.Time
+}
+
+// NewUploadCounter returns a counter without uploads.
+func (p *Policy) NewUploadCounter() *UploadCounter {
+	return &UploadCounter{period: p.Stripes.ConcurrencyPeriod}
+}
+
+// Add counts an upload.
+func (c *UploadCounter) Add(now time.Time) {
+	if elapsed := now.Sub(c.periodStart); elapsed >= c.period {
+		c.previousPeak = c.currentPeak
+		c.currentPeak = 0
+		c.periodStart = now
+		if elapsed >= 2*c.period {
+			c.previousPeak = 0
+		}
+	}
+	c.uploadCount++
+	c.currentPeak = max(c.currentPeak, c.uploadCount)
+}
+
+// Remove ends an upload.
+func (c *UploadCounter) Remove() { c.uploadCount-- }
+
+// Peak returns the highest recent count.
+func (c *UploadCounter) Peak() int { return max(c.currentPeak, c.previousPeak) }

@@ -1,0 +1,106 @@
+package index
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// limiterIdleTimeout is how long the limiter of a range outlives its last mutation.
+const limiterIdleTimeout = time.Minute
+
+// rangeVersion identifies a range between two splits, each of which changes its load.
+type rangeVersion struct{ rangeID, generation uint64 }
+
+// rangeLimiter is the admission control of one range that has delayed a mutation.
+type rangeLimiter struct {
+	*flow.Limiter
+	hasHotKey   atomic.Bool
+	lastUseTime atomic.Int64 // In Unix seconds.
+}
+
+// AdmitWrite returns a flow.Refusal if the range of key cannot take another mutation. A caller asks
+// before it writes the data that the mutation will refer to.
+func (c *Client) AdmitWrite(key Key) error {
+	encoded := key.encode()
+	limiter := c.findLimiter(c.findRangeVersion(encoded))
+	if limiter == nil {
+		return nil
+	}
+	// The range is shared equally between keys if one of them is hot, and otherwise between top-level prefixes.
+	if length := bytes.IndexByte(indexkey.Name(encoded), '/'); !limiter.hasHotKey.Load() {
+		encoded = encoded[:indexkey.BucketIDSize+max(length, 0)]
+	}
+	return limiter.Admit(time.Now(), flow.HashClient(encoded), 1)
+}
+
+func (c *Client) findRangeVersion(key []byte) rangeVersion {
+	route := c.routes.find(key)
+	return rangeVersion{route.GetRangeId(), route.GetGeneration()}
+}
+
+// findLimiter returns nil for a range that has delayed no mutation.
+func (c *Client) findLimiter(version rangeVersion) *rangeLimiter {
+	value, _ := c.limiters.Load(version)
+	limiter, _ := value.(*rangeLimiter)
+	return limiter
+}
+
+func (c *Client) addLimiter(version rangeVersion, now time.Time) *rangeLimiter {
+	c.limiters.Range(func(other, limiter any) bool {
+		if now.Sub(time.Unix(limiter.(*rangeLimiter).lastUseTime.Load(), 0)) > limiterIdleTimeout {
+			c.limiters.Delete(other)
+		}
+		return true
+	})
+	limiter, _ := c.limiters.LoadOrStore(version, &rangeLimiter{Limiter: c.config.Flow.NewLimiter(c.config.Flow.IndexRange)})
+	return limiter.(*rangeLimiter)
+}
+
+// recordQueueDelay reports a mutation that has its result to the limiter of its range. Attempts at stores
+// that did not lead the range are no queue delay, so a failover is no overload.
+func (c *Client) recordQueueDelay(op *operation, loads []*indexpb.RangeLoad, now time.Time) {
+	policy := c.config.Flow
+	version := c.findRangeVersion(op.key)
+	var load *indexpb.RangeLoad
+	for _, candidate := range loads {
+		if candidate.RangeId == version.rangeID {
+			load = candidate
+		}
+	}
+	delay := max(0, now.Sub(op.dispatchTime)-policy.IndexBatches.SlowLatency)
+	if !op.firstRefusalTime.IsZero() {
+		delay = now.Sub(op.firstRefusalTime)
+	}
+	delay += time.Duration(load.GetLimitDelayUs()) * time.Microsecond
+
+	limiter := c.findLimiter(version)
+	if limiter == nil {
+		if delay <= policy.IndexRange.TargetDelay {
+			return
+		}
+		limiter = c.addLimiter(version, now)
+	}
+	period := policy.Admission.Period
+	if load.GetKeyPattern() == indexpb.RangeLoad_DIVISIBLE {
+		period = policy.Admission.SplitPeriod
+	}
+	limiter.lastUseTime.Store(now.Unix())
+	limiter.hasHotKey.Store(load.GetKeyPattern() == indexpb.RangeLoad_SINGLE_KEY)
+	limiter.SetPeriod(period)
+	limiter.RecordCompletion(1)
+	limiter.RecordDelay(now, delay)
+}
+
+// recordRefusal notes that the range refused an attempt of op, and reports whether op must fail.
+func (c *Client) recordRefusal(op *operation, now time.Time) (isExpired bool) {
+	if op.firstRefusalTime.IsZero() {
+		op.firstRefusalTime = now
+	}
+	limiter := c.findLimiter(c.findRangeVersion(op.key))
+	return limiter != nil && !op.mutation.Ambiguous && limiter.CheckWait(now, now.Sub(op.firstRefusalTime)) != nil
+}
