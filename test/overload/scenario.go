@@ -1,0 +1,188 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/workload"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/test/harness"
+)
+
+const (
+	memoryLimitBytes    = 1 << 30
+	linkBytesPerSecond  = 60e6
+	driveBytesPerSecond = 10e6
+
+	peakDuration    = 10 * time.Second
+	peakConcurrency = 128
+
+	minGoodputShare = 0.9
+	minReadShare    = 0.99
+	maxLatency      = 5 * time.Second
+)
+
+type scenario struct {
+	options
+	*harness.Cluster
+	load bench.Config
+}
+
+func (s *scenario) run(ctx context.Context) error {
+	if err := s.prepareLoad(ctx); err != nil {
+		return err
+	}
+	if s.peakRate == 0 {
+		peak, err := s.runStep(ctx, bench.Step{Concurrency: peakConcurrency, Duration: peakDuration})
+		if err != nil {
+			return err
+		}
+		// The first seconds fill the queues.
+		s.peakRate, _ = s.measureGoodput(peak, 2, int(peakDuration.Seconds())-2)
+	}
+	measured, err := s.runStep(ctx, bench.Step{Rate: s.loadFactor * s.peakRate, Duration: s.duration})
+	if err != nil {
+		return err
+	}
+	if s.printTimeline {
+		measured.WriteTimeline(os.Stdout)
+	}
+	harness.LogLatencies("after the onset", measured, min(5*time.Second, s.duration/2), s.duration)
+	return errors.Join(s.logDecisions(ctx), s.checkConditions(measured))
+}
+
+// prepareLoad limits the resource and every node's memory, and sets s.load.
+func (s *scenario) prepareLoad(ctx context.Context) error {
+	description := s.Describe()
+	specification, err := workload.LookupPreset("main")
+	if err != nil {
+		return err
+	}
+	gatewayCount := 1
+	switch s.resource {
+	case "cpu":
+		err = runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", s.processor, description.Nodes[len(description.Nodes)-1].PID)
+	case "drives":
+		gatewayCount = 3
+		err = s.limitDrives(ctx)
+	case "reads":
+		gatewayCount = 3
+		specification.Mix = workload.Mix{history.Get: 1}
+		specification.UniformReads = true
+		specification.PreloadCount = 4000
+		err = s.limitDrives(ctx)
+	case "range":
+		gatewayCount = len(description.Endpoints)
+		specification.KeyShape = "increasing"
+		specification.Sizes = workload.NewFixedSize(1 << 10)
+	}
+	for _, pid := range description.PIDs {
+		// A process that maps more writable memory than this exits.
+		err = errors.Join(err, runCommand("prlimit", "--pid", pid, fmt.Sprint("--data=", memoryLimitBytes)))
+	}
+	s.load = bench.Config{
+		Target: bench.Target{
+			Endpoints: description.Endpoints[len(description.Endpoints)-gatewayCount:], PIDs: description.PIDs,
+			Region: description.Region, Bucket: description.Bucket, AccessKey: description.AccessKey, SecretKey: description.SecretKey,
+		},
+		Workload: specification, ClientCount: 1, MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: 2 * maxLatency, PartSize: 8 << 20, PartConcurrency: 10,
+	}
+	return err
+}
+
+func runCommand(name string, arguments ...any) error {
+	command := exec.Command(name)
+	for _, argument := range arguments {
+		command.Args = append(command.Args, fmt.Sprint(argument))
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, output)
+	}
+	return nil
+}
+
+func (s *scenario) limitDrives(ctx context.Context) error {
+	for _, member := range s.Describe().Nodes[:fullNodeCount] {
+		faults := node.Faults{Drives: map[string]node.DriveFault{}}
+		for _, directory := range member.Drives {
+			faults.Drives[directory] = node.DriveFault{BytesPerSecond: driveBytesPerSecond}
+		}
+		if err := s.SetFaults(ctx, member.Name, faults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runStep runs one step, prints its summary and checks its history.
+func (s *scenario) runStep(ctx context.Context, step bench.Step) (*result.Result, error) {
+	var recorded bytes.Buffer
+	s.load.Steps = []bench.Step{step}
+	s.load.History = &recorded
+	measured, err := bench.Run(ctx, s.load)
+	if err != nil {
+		return nil, err
+	}
+	measured.Summarize().WriteText(os.Stdout)
+	histories, err := history.Read(&recorded)
+	if err != nil {
+		return nil, err
+	}
+	return measured, history.Check(history.Options{RefusalsHaveNoEffect: true}, histories...).Err()
+}
+
+// measureGoodput returns the rates of the successful PUTs or, in a load without PUTs, GETs.
+func (s *scenario) measureGoodput(measured *result.Result, firstSecond, secondCount int) (perSecond, bytesPerSecond float64) {
+	classes := []result.Class{result.SmallPut, result.LargePut}
+	if s.resource == "reads" {
+		classes = []result.Class{result.SmallGet, result.LargeGet}
+	}
+	for _, class := range classes {
+		counters := measured.SumSeconds(firstSecond, secondCount).Classes[class]
+		perSecond += float64(counters.Outcomes[history.OK]) / float64(secondCount)
+		bytesPerSecond += float64(counters.ByteCount) / float64(secondCount)
+	}
+	return perSecond, bytesPerSecond
+}
+
+func (s *scenario) logDecisions(ctx context.Context) error {
+	totals, err := harness.SumMetrics(ctx, s.Describe().Nodes)
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		family, _, _ := strings.Cut(name, "{")
+		if totals[name] > 0 && slices.Contains([]string{"tristore_flow_decisions_total", "tristore_s3_refusals_total", "tristore_index_splits_total"}, family) {
+			log.Print(name, " ", totals[name])
+		}
+	}
+	return err
+}
+
+func (s *scenario) checkConditions(measured *result.Result) (err error) {
+	require := func(condition bool, format string, arguments ...any) {
+		if !condition {
+			err = errors.Join(err, fmt.Errorf(format, arguments...))
+		}
+	}
+	goodput, bytesPerSecond := s.measureGoodput(measured, 0, int(s.duration.Seconds()))
+	log.Printf("goodput is %.0f/s (%.1f MB/s), %.0f%% of the peak of %.0f/s", goodput, bytesPerSecond/1e6, 100*goodput/s.peakRate, s.peakRate)
+	require(goodput >= minGoodputShare*min(s.loadFactor, 1)*s.peakRate, "goodput is below %.0f%% of the peak", 100*minGoodputShare)
+	for _, class := range measured.Summarize().Steps[0].Classes {
+		require(class.ErrorCount == 0, "%s: %d errors other than SlowDown", class.Class, class.ErrorCount)
+		require(class.MaximumMilliseconds <= float64(maxLatency.Milliseconds()), "%s: latency of %.0f ms, expected at most %v", class.Class, class.MaximumMilliseconds, maxLatency)
+		if class.Class == result.SmallGet.String() && s.resource != "reads" {
+			require(float64(class.SuccessCount) >= minReadShare*float64(class.OfferedCount), "%d of %d GETs succeeded", class.SuccessCount, class.OfferedCount)
+		}
+	}
+	return err
+}
