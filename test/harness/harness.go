@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -85,7 +86,10 @@ func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*
 		return err
 	}
 	logger := slog.New(slog.DiscardHandler)
-	c.Control, err = control.NewClient(control.ClientConfig{Node: &clusterpb.Node{Id: pki.AdminNodeID, Name: pki.AdminName}, Seeds: c.Config.BuildMapNodes(), Logger: logger})
+	c.Control, err = control.NewClient(control.ClientConfig{
+		Node: &clusterpb.Node{Id: pki.AdminNodeID, Name: pki.AdminName}, Seeds: c.Config.BuildMapNodes(), Logger: logger,
+		Identity: identity.NewResolver(identity.Config{NodeID: pki.AdminNodeID}),
+	})
 	if err != nil {
 		return err
 	}
