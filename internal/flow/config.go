@@ -56,9 +56,9 @@ type StripeConfig struct {
 	MaxBulkDelay          time.Duration
 	// The windows bound the payload of a stream's unacknowledged stripes.
 	SmallWindowBytes, BulkWindowBytes int
-	// In an overload, a window is the throughput of OverloadWindow, and at least MinWindowBytes.
-	OverloadWindow time.Duration
-	MinWindowBytes int
+	// In an overload, a window is the throughput of OverloadWindow, and at least 1/MaxWindowDivisor of its size.
+	OverloadWindow   time.Duration
+	MaxWindowDivisor int
 }
 
 // PacingConfig has the parameters of a Pacer (journal/bulk-pacing.md).
@@ -69,8 +69,10 @@ type PacingConfig struct {
 	MinBytesPerSecond float64
 	// Period is how long bulk stripes are paced after a small stripe.
 	Period time.Duration
-	// MaxDelay bounds the time by which pacing delays a record.
-	MaxDelay time.Duration
+	// MaxDelay bounds the time by which pacing delays a record, and MaxQueuedBytes the memory of such
+	// records. A node scales the latter to its memory limit.
+	MaxDelay       time.Duration
+	MaxQueuedBytes int
 }
 
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
@@ -115,9 +117,9 @@ func DefaultConfig() Config {
 		Stripes: StripeConfig{
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
-			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 2 << 20,
+			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MaxWindowDivisor: 8,
 		},
-		Pacing: PacingConfig{RateFactor: 1.5, RateWindow: 500 * ms, MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 750 * ms},
+		Pacing: PacingConfig{RateFactor: 1.5, RateWindow: 500 * ms, MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 750 * ms, MaxQueuedBytes: 32 << 20},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,
 			ReadsPerWastedHedge: 50, MaxWastedHedges: 16, MaxSiteLatency: 150 * ms, OutlierFactor: 8, MaxOutlierDelay: 3000 * ms,

@@ -6,9 +6,15 @@ import (
 	"time"
 )
 
-const cpuSamplesPerInterval = 5
+const (
+	cpuSamplesPerInterval = 5
+	// bytesPerCPUCost of a request body take about as much processor time as a request without a body.
+	bytesPerCPUCost = 64 << 10
+)
 
-// CPULimiter is the Limiter of the process's processors. A request costs 1, and the queue delay is the
+func computeCPUCost(bodySize int64) int { return 1 + ComputeTransferCost(bodySize)/bytesPerCPUCost }
+
+// CPULimiter is the Limiter of the process's processors. The queue delay is the
 // time that a runnable goroutine waits. Requests trigger its measurement, so an idle process has no timer.
 type CPULimiter struct {
 	limiter        *Limiter
@@ -22,18 +28,20 @@ func (p *Policy) NewCPULimiter() *CPULimiter {
 }
 
 // StartRequest returns a Refusal, or nil if the caller may serve a request and then call FinishRequest.
-func (c *CPULimiter) StartRequest(now time.Time, client Client) error {
+func (c *CPULimiter) StartRequest(now time.Time, client Client, bodySize int64) error {
 	elapsed := now.Sub(c.startTime)
 	if int64(elapsed) >= c.nextSampleTime.Load() {
 		// A race only adds a sample.
 		c.nextSampleTime.Store(int64(elapsed + c.limiter.config.Interval/cpuSamplesPerInterval))
 		go c.sampleDelay(time.Now())
 	}
-	return c.limiter.Admit(now, client, 1)
+	return c.limiter.Admit(now, client, computeCPUCost(bodySize))
 }
 
 // FinishRequest ends an admitted request.
-func (c *CPULimiter) FinishRequest() { c.limiter.RecordCompletion(1) }
+func (c *CPULimiter) FinishRequest(bodySize int64) {
+	c.limiter.RecordCompletion(computeCPUCost(bodySize))
+}
 
 func (c *CPULimiter) sampleDelay(startTime time.Time) {
 	// A new goroutine runs next. One that yields waits in the global run queue, as those woken by sockets do.

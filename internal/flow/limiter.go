@@ -51,12 +51,13 @@ type Limiter struct {
 	// Exponentially decaying sums over the past intervals. Their ratio is the throughput.
 	pastCost, pastSeconds float64
 
-	period         time.Duration
-	highDelayStart time.Time     // Since when the delay exceeds the target; zero if it does not.
-	firstHighDelay time.Duration // The delay at highDelayStart.
-	lastQueueTime  time.Time     // When the delay last exceeded half of the target.
-	overloadEnd    time.Time     // Each refusal postpones it.
-	bucket         fairBucket
+	period          time.Duration
+	highDelayStart  time.Time     // Since when the delay exceeds the target; zero if it does not.
+	firstHighDelay  time.Duration // The delay at highDelayStart.
+	lastQueueTime   time.Time     // When the delay last exceeded half of the target.
+	overloadEnd     time.Time     // Each refusal postpones it.
+	lastRefusalTime time.Time
+	bucket          fairBucket
 }
 
 // NewLimiter returns the Limiter of a resource that is not overloaded.
@@ -82,6 +83,7 @@ func (l *Limiter) Admit(now time.Time, client Client, cost int) error {
 		return nil
 	}
 	l.extendOverloadLocked(now)
+	l.lastRefusalTime = now
 	l.refusals.Inc()
 	return l.resource.Refusal
 }
@@ -89,7 +91,10 @@ func (l *Limiter) Admit(now time.Time, client Client, cost int) error {
 // CheckWait returns the resource's Refusal if admitted work that has waited for delay, and has had
 // no effect, must fail. That removes the backlog which was admitted before the overload was known.
 func (l *Limiter) CheckWait(now time.Time, delay time.Duration) error {
-	if delay <= l.resource.TargetDelay+l.config.MaxExcessDelay || !l.IsOverloaded(now) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// Admitted work never fails while new work is still admitted.
+	if delay <= l.resource.TargetDelay+l.config.MaxExcessDelay || now.Sub(l.lastRefusalTime) > l.config.RateWindow {
 		return nil
 	}
 	l.expirations.Inc()

@@ -25,8 +25,13 @@ func (p *Policy) NewPacer() *Pacer {
 	return &Pacer{config: p.Pacing, pacedStripes: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace")}
 }
 
-// ComputeDelay returns how long the next bulk stripe must wait.
-func (p *Pacer) ComputeDelay(now time.Time) time.Duration { return p.idleTime.Sub(now) }
+// ComputeDelay returns how long the next bulk stripe must wait while queuedBytes are queued.
+func (p *Pacer) ComputeDelay(now time.Time, queuedBytes int) time.Duration {
+	if queuedBytes >= p.config.MaxQueuedBytes {
+		return 0
+	}
+	return p.idleTime.Sub(now)
+}
 
 // RecordSmallStripe starts or prolongs pacing.
 func (p *Pacer) RecordSmallStripe(now time.Time, payloadBytes int) {
@@ -39,7 +44,7 @@ func (p *Pacer) RecordSmallStripe(now time.Time, payloadBytes int) {
 func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
 	averageRate := p.addBytes(now, payloadBytes)
 	remainingTime := p.config.MaxDelay - now.Sub(appendTime)
-	if now.Sub(p.smallStripeTime) >= p.config.Period || remainingTime <= 0 {
+	if now.Sub(p.smallStripeTime) >= p.config.Period || remainingTime <= 0 || payloadBytes+queuedBytes >= p.config.MaxQueuedBytes {
 		return 0
 	}
 	drainRate := float64(payloadBytes+queuedBytes) / remainingTime.Seconds()

@@ -23,7 +23,7 @@ func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
 	const targetRate, timeLimit = 1e9, 6 * time.Second
 	pacer := newTestPolicy().NewPacer()
 	start := time.Now()
-	for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now)) {
+	for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now, stripeBytes)) {
 		if now.Sub(start) > timeLimit {
 			t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
 		}

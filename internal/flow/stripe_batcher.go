@@ -52,7 +52,7 @@ func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64)
 	if !isOverloaded {
 		return windowBytes
 	}
-	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), b.config.MinWindowBytes), windowBytes)
+	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), windowBytes/b.config.MaxWindowDivisor), windowBytes)
 }
 
 // ComputeDelay returns how much longer the queued records wait for others.

@@ -63,16 +63,16 @@ func (c *Client) addLimiter(version rangeVersion, now time.Time) *rangeLimiter {
 
 // recordQueueDelay reports a mutation that has its result to the limiter of its range. Attempts at stores
 // that did not lead the range are no queue delay, so a failover is no overload.
-func (c *Client) recordQueueDelay(op *operation, loads []*indexpb.RangeLoad, now time.Time) {
+func (c *Client) recordQueueDelay(op *operation, response *indexpb.Response, now time.Time) {
 	policy := c.config.Flow
 	version := c.findRangeVersion(op.key)
 	var load *indexpb.RangeLoad
-	for _, candidate := range loads {
+	for _, candidate := range response.Loads {
 		if candidate.RangeId == version.rangeID {
 			load = candidate
 		}
 	}
-	delay := max(0, now.Sub(op.dispatchTime)-policy.IndexBatches.SlowLatency)
+	delay := max(0, time.Duration(response.CommitLatencyUs)*time.Microsecond-policy.IndexBatches.SlowLatency)
 	if !op.firstRefusalTime.IsZero() {
 		delay = now.Sub(op.firstRefusalTime)
 	}

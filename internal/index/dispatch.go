@@ -67,7 +67,6 @@ func (c *Client) sendToLeader(op *operation) bool {
 	if nodeID == 0 || (!c.config.Transport.IsReachable(nodeID) && c.chooseRelay(nodeID, op.key) == 0) {
 		return false
 	}
-	op.dispatchTime = time.Now()
 	if class := op.classify(); class == classUnbatched {
 		c.sendBatch(nodeID, []*operation{op}, func(bool) bool { return false })
 	} else {
@@ -173,7 +172,7 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		case result.Status == indexpb.Status_OVERLOADED:
 			isExpired = c.recordRefusal(op, now)
 		default:
-			c.recordQueueDelay(op, response.Loads, now)
+			c.recordQueueDelay(op, response, now)
 		}
 		if !op.endAttempt(result, isExpired) {
 			continue

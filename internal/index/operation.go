@@ -23,7 +23,6 @@ type operation struct {
 	backoffCount     int
 	timeoutCount     int
 	routeUpdateCount uint64    // Of the route cache, when the destination was chosen.
-	dispatchTime     time.Time // When the destination was chosen.
 	firstRefusalTime time.Time // Of the first OVERLOADED result of a mutation.
 	needsAllCells    bool      // The stores of the cached route do not know the key.
 

@@ -40,6 +40,7 @@ const (
 	objectBufferDivisor = 4
 	recordCacheDivisor  = 16
 	blockCacheDivisor   = 8
+	pacedQueueDivisor   = 32 // It is part of the object buffers.
 	memTableDivisor     = 32
 	maxMemTableBytes    = 256 << 20
 )
@@ -152,7 +153,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	dependencies := n.buildExtentDependencies("client")
-	dependencies.Flow = flow.NewPolicy(flow.DefaultConfig(), n.registry)
+	dependencies.Flow = n.newFlowPolicy()
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
@@ -172,6 +173,12 @@ func (n *Node) startGateway() error {
 	n.serve(listener, n.s3Server.Serve)
 	n.addCloser(func() { _ = n.s3Server.Close() }) // fails only for a listener that is already closed
 	return nil
+}
+
+func (n *Node) newFlowPolicy() *flow.Policy {
+	flowConfig := flow.DefaultConfig()
+	flowConfig.Pacing.MaxQueuedBytes = int(n.divideMemory(pacedQueueDivisor))
+	return flow.NewPolicy(flowConfig, n.registry)
 }
 
 // buildExtentDependencies labels the metrics with origin, because a node has two readers and writers.

@@ -15,5 +15,5 @@ func (r *request) admitToCPU() error {
 	if isReadMethod(r.http.Method) {
 		client = client.Next()
 	}
-	return r.cpu.StartRequest(r.startTime, client)
+	return r.cpu.StartRequest(r.startTime, client, r.http.ContentLength)
 }

@@ -100,7 +100,7 @@ func (r *request) execute() error {
 	if err := r.admitToCPU(); err != nil {
 		return err
 	}
-	defer r.cpu.FinishRequest()
+	defer r.cpu.FinishRequest(r.http.ContentLength)
 	err := r.operation.handle(r)
 	if !errors.Is(err, object.ErrNoSuchBucket) || r.status != 0 {
 		return err

@@ -26,8 +26,7 @@ const (
 	linkBytesPerSecond  = 60e6
 	driveBytesPerSecond = 10e6
 
-	peakDuration    = 10 * time.Second
-	peakConcurrency = 128
+	peakDuration = 10 * time.Second
 
 	minGoodputShare = 0.9
 	minReadShare    = 0.99
@@ -38,6 +37,8 @@ type scenario struct {
 	options
 	*harness.Cluster
 	load bench.Config
+	// peakConcurrency saturates the resource without overloading it.
+	peakConcurrency int
 }
 
 func (s *scenario) run(ctx context.Context) error {
@@ -45,7 +46,7 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	if s.peakRate == 0 {
-		peak, err := s.runStep(ctx, bench.Step{Concurrency: peakConcurrency, Duration: peakDuration})
+		peak, err := s.runStep(ctx, bench.Step{Concurrency: s.peakConcurrency, Duration: peakDuration})
 		if err != nil {
 			return err
 		}
@@ -71,8 +72,12 @@ func (s *scenario) prepareLoad(ctx context.Context) error {
 		return err
 	}
 	gatewayCount := 1
+	s.peakConcurrency = 128
 	switch s.resource {
+	case "link":
+		s.peakConcurrency = 96
 	case "cpu":
+		s.peakConcurrency = 320
 		err = runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", s.processor, description.Nodes[len(description.Nodes)-1].PID)
 	case "drives":
 		gatewayCount = 3
@@ -89,8 +94,7 @@ func (s *scenario) prepareLoad(ctx context.Context) error {
 		specification.Sizes = workload.NewFixedSize(1 << 10)
 	}
 	for _, pid := range description.PIDs {
-		// A process that maps more writable memory than this exits.
-		err = errors.Join(err, runCommand("prlimit", "--pid", pid, fmt.Sprint("--data=", memoryLimitBytes)))
+		err = errors.Join(err, limitMemory(pid))
 	}
 	s.load = bench.Config{
 		Target: bench.Target{
@@ -100,6 +104,20 @@ func (s *scenario) prepareLoad(ctx context.Context) error {
 		Workload: specification, ClientCount: 1, MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: 2 * maxLatency, PartSize: 8 << 20, PartConcurrency: 10,
 	}
 	return err
+}
+
+// limitMemory makes a process exit if its resident memory now, plus all writable memory that it maps
+// later, exceeds memoryLimitBytes. Unlike a cgroup, that needs no privileges.
+func limitMemory(pid int) error {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	if err != nil {
+		return err
+	}
+	var residentPages, dataPages, unused int
+	if _, err := fmt.Sscan(string(text), &unused, &residentPages, &unused, &unused, &unused, &dataPages); err != nil {
+		return fmt.Errorf("parse the memory usage of process %d: %w", pid, err)
+	}
+	return runCommand("prlimit", "--pid", pid, fmt.Sprint("--data=", (dataPages-residentPages)*os.Getpagesize()+memoryLimitBytes))
 }
 
 func runCommand(name string, arguments ...any) error {

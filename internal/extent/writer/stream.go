@@ -80,7 +80,7 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
 	}
 	if s.isBulk {
-		delay = max(delay, s.writer.pacer.ComputeDelay(now))
+		delay = max(delay, s.writer.pacer.ComputeDelay(now, s.queuedBytes))
 	}
 	return delay
 }

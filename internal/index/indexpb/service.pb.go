@@ -1326,12 +1326,13 @@ func (x *KeyReferences) GetPartsOmitted() bool {
 // Response has one result per mutation or read, and the store's routes for WRONG_OWNER results
 // and for the ranges in which a scan continues.
 type Response struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	Loads         []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"` // Of the ranges that were offered mutations, unless they have only defaults.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Results         []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
+	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, without the client's link.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1383,6 +1384,13 @@ func (x *Response) GetLoads() []*RangeLoad {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *Response) GetCommitLatencyUs() uint32 {
+	if x != nil {
+		return x.CommitLatencyUs
+	}
+	return 0
 }
 
 // RangeLoad is advice for the admission control of gateways. A client may ignore it.
@@ -2089,11 +2097,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
-	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"\x9c\x01\n" +
+	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"\xc8\x01\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
-	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\"\xcf\x01\n" +
+	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\x12*\n" +
+	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\"\xcf\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
 	"\x0elimit_delay_us\x18\x02 \x01(\rR\flimitDelayUs\x12E\n" +

@@ -419,6 +419,7 @@ func (m *Response) CloneVT() *Response {
 		return (*Response)(nil)
 	}
 	r := new(Response)
+	r.CommitLatencyUs = m.CommitLatencyUs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1276,6 +1277,9 @@ func (this *Response) EqualVT(that *Response) bool {
 				return false
 			}
 		}
+	}
+	if this.CommitLatencyUs != that.CommitLatencyUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2584,6 +2588,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitLatencyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitLatencyUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Loads) > 0 {
 		for iNdEx := len(m.Loads) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Loads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3587,6 +3598,9 @@ func (m *Response) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitLatencyUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitLatencyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6324,6 +6338,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitLatencyUs", wireType)
+			}
+			m.CommitLatencyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitLatencyUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

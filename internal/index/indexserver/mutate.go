@@ -3,6 +3,7 @@ package indexserver
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -40,6 +41,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 	if slices.ContainsFunc(request.Mutations, func(mutation *indexpb.Mutation) bool { return !mutation.Retry }) {
 		s.countRequest(ctx, shares)
 	}
+	startTime := time.Now()
 	done, pendingCount := make(chan commandOutcome, len(shares)), 0
 	for _, share := range shares {
 		if s.propose(request, share, response, done) {
@@ -59,6 +61,7 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 			return nil, ctx.Err()
 		}
 	}
+	response.CommitLatencyUs = uint32(time.Since(startTime).Microseconds())
 	s.config.FaultHook.Reach(PointCommitBeforeReply)
 	addRoutes(s, request.Mutations, response)
 	if len(request.Mutations) == 1 {
