@@ -29,7 +29,7 @@ var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
 //
 //   - Rolled back: it lacks a witnessed counter. It is moved aside if its groups can elect leaders
 //     without it. Otherwise it stays, unproved, so that no set of restored copies can empty a group.
-//   - Proved: enough witnesses agree; see hasWitnessMajority. A peer that the store had recorded as
+//   - Proved: enough witnesses agree; see isProvedByVoters. A peer that the store had recorded as
 //     absent is no witness, because it would agree with any copy that was taken during its absence.
 //   - Unproved: neither. Elections then assume that the store has forgotten entries.
 //
@@ -183,35 +183,52 @@ func (h *Host) evaluateEvidence() {
 			failStoreOnError(e.pendingFailure)
 		}
 	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
-		e.isProved.Store(slices.ContainsFunc(h.directory.ordered, (*replica).hasWitnessMajority))
+		e.isProved.Store(slices.ContainsFunc(h.directory.ordered, (*replica).isProvedByVoters))
 	}
 }
 
-// hasWitnessMajority reports whether the voters of r prove the store. The counter covers all groups, so
-// the voters of any one suffice. Those that agree, with the store itself, must be a majority of the
-// voters that were not recorded as absent, and must include one in another site: stores that were
-// restored together agree with each other.
-func (r *replica) hasWitnessMajority() bool {
-	e := &r.host.evidence
+// isProvedByVoters reports whether the voters of r prove the store. The counter covers all groups, so
+// the voters of any one suffice. Only those that were not recorded as absent count, the store included.
+//
+// Stores that were restored together agree with each other, so one that agrees must be independent of
+// this store: in another site, or continuous, which means that it has run since this store was current.
+// In addition, one of these must hold:
+//
+//   - A majority agrees.
+//   - A majority of a quorum agrees, and one of them is continuous.
+//   - All agree, except those whose nodes now have other stores. A wrong proof then takes the loss or the
+//     rollback of a whole quorum, which is more than a site and a drive.
+func (r *replica) isProvedByVoters() bool {
+	h := r.host
 	ownSite := r.descriptor.FindReplica(r.id).GetSite()
-	var voterCount, presentCount, agreeingCount int
-	hasRemoteWitness := false
+	var voterCount, presentCount, agreeingCount, replacedCount int
+	var hasRemoteWitness, hasContinuousWitness bool
 	for _, member := range r.descriptor.Replicas {
 		if !election.IsIncomingVoter(member) {
 			continue
 		}
 		voterCount++
-		if slices.Contains(e.state.AbsentNodeIds, member.NodeId) {
+		if slices.Contains(h.evidence.state.AbsentNodeIds, member.NodeId) {
 			continue
 		}
 		presentCount++
-		if member.ReplicaId == r.id || e.comparisons[member.StoreId] == counterAgrees {
+		switch liveStoreID := h.findLiveStoreID(member.NodeId); {
+		case member.ReplicaId == r.id:
+			agreeingCount++
+		case h.evidence.comparisons[member.StoreId] == counterAgrees:
 			agreeingCount++
 			hasRemoteWitness = hasRemoteWitness || member.Site != ownSite
+			hasContinuousWitness = hasContinuousWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isContinuousWitness)
+		case liveStoreID != 0 && liveStoreID != member.StoreId:
+			replacedCount++
 		}
 	}
-	presentCount = max(presentCount, voterCount/2+1)
-	return agreeingCount == voterCount || (hasRemoteWitness && agreeingCount > presentCount/2)
+	quorumSize := voterCount/2 + 1
+	presentCount = max(presentCount, quorumSize)
+	hasEnoughWitnesses := agreeingCount > presentCount/2 ||
+		(hasContinuousWitness && agreeingCount > quorumSize/2) ||
+		agreeingCount+replacedCount == presentCount
+	return agreeingCount == voterCount || (hasEnoughWitnesses && (hasRemoteWitness || hasContinuousWitness))
 }
 
 // isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are

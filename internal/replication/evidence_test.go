@@ -221,13 +221,9 @@ func TestPowerLossesDuringRecoveryNeedNoAttestation(t *testing.T) {
 func TestReturnedAndNewVotersBecomeWitnesses(t *testing.T) {
 	for name, change := range map[string]func(*testCluster){
 		"returned": func(*testCluster) {},
-		"emptied": func(c *testCluster) {
-			for _, nodeID := range listSiteNodes(2) {
-				c.ReplaceDisk(nodeID, vfs.NewCrashableMem())
-			}
-		},
-		"swapped": func(c *testCluster) { c.setDesiredVoters(1, 2, 4, 5, 7, 8, 12, 15, 18) },
-		"moved":   func(c *testCluster) { c.setDesiredVoters(c.ListNodeIDs()[9:]...) },
+		"emptied":  func(c *testCluster) { c.emptyDisks(listSiteNodes(2)...) },
+		"swapped":  func(c *testCluster) { c.setDesiredVoters(1, 2, 4, 5, 7, 8, 12, 15, 18) },
+		"moved":    func(c *testCluster) { c.setDesiredVoters(c.ListNodeIDs()[9:]...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
@@ -270,5 +266,68 @@ func TestWitnessedCountersAreSyncedWithLog(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err := c.Host(1).AttestStore()
 		requireErrorIs(t, err, replication.ErrRolledBack)
+	})
+}
+
+func (c *testCluster) emptyDisks(nodeIDs ...uint32) {
+	for _, nodeID := range nodeIDs {
+		c.ReplaceDisk(nodeID, vfs.NewCrashableMem())
+	}
+}
+
+// Site 2 was absent and site 0 is gone, so the only witnesses of the restarted voters are in their own site.
+func TestContinuousWitnessProvesStoresOfItsSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(listSiteNodes(2)...)
+		time.Sleep(evidenceDelay)
+		c.put("key", "committed")
+		c.Crash(listSiteNodes(0)...)
+		c.Crash(2, 5)
+		c.Start(2, 5)
+		c.Start(listSiteNodes(2)...)
+		c.requireValue("key", "committed")
+	})
+}
+
+// The last quorum consists of site 0, which loses its disks, and of voters of both other sites.
+func TestSurvivingWitnessesInTwoSitesProveEachOther(t *testing.T) {
+	for name, absent := range map[string][]uint32{"three of six": {6, 8, 9}, "two of five": {5, 6, 8, 9}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				time.Sleep(evidenceDelay)
+				c.Crash(absent...)
+				time.Sleep(evidenceDelay)
+				c.put("key", "committed")
+				c.Crash(c.ListNodeIDs()...)
+				c.emptyDisks(listSiteNodes(0)...)
+				c.Start(c.ListNodeIDs()...)
+				c.requireValue("key", "committed")
+				c.requireConvergence(rootGroupID)
+			})
+		})
+	}
+}
+
+// Site 2 was absent and site 1 has lost its disks, so nothing shows whether site 0 was restored.
+func TestSiteWithoutIndependentWitnessWaitsForAttestation(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(listSiteNodes(2)...)
+		time.Sleep(evidenceDelay)
+		c.put("key", "committed")
+		c.Crash(c.ListNodeIDs()...)
+		c.emptyDisks(listSiteNodes(1)...)
+		c.Start(c.ListNodeIDs()...)
+		for _, nodeID := range listSiteNodes(0) { // Its peers have followed only an unproved run.
+			c.requireNoLeader()
+			c.Crash(nodeID)
+			c.Start(nodeID)
+		}
+		c.requireNoLeader()
+		for _, nodeID := range listSiteNodes(0) {
+			requireEqual(t, "the store is proved", c.Host(nodeID).IsStoreProved(), false)
+			_, err := c.Host(nodeID).AttestStore()
+			requireNoError(t, err)
+		}
+		c.requireValue("key", "committed")
 	})
 }

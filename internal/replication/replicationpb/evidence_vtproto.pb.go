@@ -75,6 +75,7 @@ func (m *Evidence) CloneVT() *Evidence {
 	r.ReleasesCounter = m.ReleasesCounter
 	r.HasServedAfterRollback = m.HasServedAfterRollback
 	r.IsCurrent = m.IsCurrent
+	r.IsContinuousWitness = m.IsContinuousWitness
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +171,9 @@ func (this *Evidence) EqualVT(that *Evidence) bool {
 		return false
 	}
 	if this.IsCurrent != that.IsCurrent {
+		return false
+	}
+	if this.IsContinuousWitness != that.IsContinuousWitness {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -340,6 +344,16 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsContinuousWitness {
+		i--
+		if m.IsContinuousWitness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsCurrent {
 		i--
 		if m.IsCurrent {
@@ -471,6 +485,9 @@ func (m *Evidence) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsCurrent {
+		n += 2
+	}
+	if m.IsContinuousWitness {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -942,6 +959,26 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuousWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContinuousWitness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
