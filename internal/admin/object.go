@@ -87,7 +87,7 @@ func (s *Service) describeExtent(ctx context.Context, locators []*clusterpb.Loca
 	m := s.Control.Map()
 	group := m.Groups[cluster.ExtentGroupID(extentID)]
 	layout := health.NewGroupLayout(m, group)
-	missing := erasure.SlotSet(row.MissingSlots)
+	missing := row.MissingSlots()
 	described := adminapi.ObjectExtent{
 		ID: adminapi.FormatID(extentID), Group: group.Id, State: strings.ToLower(row.State.String()), Code: geometry.String(),
 		RecordCount: len(locators), Margin: layout.ComputeExtentMargin(geometry, missing),
@@ -131,7 +131,7 @@ func (s *Service) verifyShards(ctx context.Context, locators []*clusterpb.Locato
 		}
 		problems = append(problems, fmt.Sprintf("%s:%s is %s", shard.Node, shard.Path, shard.State))
 		if shard.State != shardOffline {
-			s.Control.ReportDamage(locators[0].ExtentId, uint64(erasure.SlotSetOf(shard.Slot)))
+			s.Control.ReportDamage(locators[0].ExtentId, erasure.SlotSetOf(shard.Slot))
 		}
 	}
 	m := s.Control.Map()

@@ -119,7 +119,7 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	var query cluster.ExtentQuery
 	for group, class := range current.IterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		if stored != 0 && (class.Unrecoverable || geometry.Margin(stored&current.FindOnlineSlots(group)) < 0) {
+		if !stored.IsEmpty() && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)
 		}
 	}
@@ -131,8 +131,8 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 		case row.State == clusterpb.Extent_OPEN:
 			damaged[row.Id] = false
 		case row.State == clusterpb.Extent_QUARANTINED || row.BlockCount == 0:
-		case row.Unrecoverable || geometry.Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0:
-			damaged[row.Id] = geometry.Margin(online|health.NewGroupLayout(current.Map, group).FormerOnline) < 0
+		case row.Unrecoverable || geometry.Margin(online.Subtract(row.MissingSlots())) < 0:
+			damaged[row.Id] = geometry.Margin(online.Union(health.NewGroupLayout(current.Map, group).FormerOnline)) < 0
 		}
 		return nil
 	})

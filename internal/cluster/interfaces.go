@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Errors of the control tables. Any other error leaves the outcome of a change unknown.
@@ -45,7 +46,7 @@ type Seal struct {
 	ExtentID     uint64
 	Geometry     uint32
 	BlockCount   uint32
-	MissingSlots uint64
+	MissingSlots erasure.SlotSet
 }
 
 // ExtentFilter selects extent rows.
@@ -104,7 +105,7 @@ type ExtentTable interface {
 	// DeleteExtent removes a quarantined row. An absent row is not an error.
 	DeleteExtent(ctx context.Context, extentID uint64) error
 	// ReportDamage queues repair of those slots. It does not block, and a report may be lost.
-	ReportDamage(extentID uint64, slots uint64)
+	ReportDamage(extentID uint64, slots erasure.SlotSet)
 	// ReportGarbage adds to Extent.GarbageBytes. It does not block, and a report may be lost.
 	ReportGarbage(released []*clusterpb.ExtentBytes)
 }

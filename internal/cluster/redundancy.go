@@ -48,7 +48,7 @@ func IsSealedData(class *clusterpb.ExtentClass) bool {
 // ComputeClassMargin returns how many more shards the extents of class can lose when only the
 // available slots are readable. The class must satisfy IsSealedData.
 func ComputeClassMargin(class *clusterpb.ExtentClass, available erasure.SlotSet) int {
-	return erasure.Geometry(class.Geometry).Margin(available &^ erasure.SlotSet(class.MissingSlots))
+	return erasure.Geometry(class.Geometry).Margin(available.Subtract(class.MissingSlots()))
 }
 
 // ComputeGroupMargin returns the lowest margin of the group's recoverable sealed extents and of a
@@ -77,7 +77,7 @@ func CountMissingBlocks(summary *clusterpb.GroupSummary) uint64 {
 	var blockCount uint64
 	for _, class := range summary.GetClasses() {
 		if IsSealedData(class) {
-			blockCount += class.BlockCount * uint64(erasure.SlotSet(class.MissingSlots).Count())
+			blockCount += class.BlockCount * uint64(class.MissingSlots().Count())
 		}
 	}
 	return blockCount
@@ -91,9 +91,9 @@ func DescribeStoredSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) (
 	if IsSealedData(class) {
 		geometry = erasure.Geometry(class.Geometry)
 	} else if class.State != clusterpb.Extent_OPEN {
-		return geometry, 0
+		return geometry, erasure.SlotSet{}
 	}
-	return geometry, geometry.Slots() &^ erasure.SlotSet(class.MissingSlots)
+	return geometry, geometry.Slots().Subtract(class.MissingSlots())
 }
 
 // NeedsReencoding reports whether only a rewrite of its records gives a sealed extent's objects the

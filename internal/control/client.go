@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
@@ -89,7 +90,7 @@ type Client struct {
 	hintAddresses  map[uint32]string
 	heartbeatError error
 	garbageBytes   map[uint64]uint64
-	damagedSlots   map[uint64]uint64
+	damagedSlots   map[uint64]erasure.SlotSet
 }
 
 var (
@@ -117,7 +118,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		hintAddresses:  map[uint32]string{},
 		heartbeatError: errNoHeartbeat,
 		garbageBytes:   map[uint64]uint64{},
-		damagedSlots:   map[uint64]uint64{},
+		damagedSlots:   map[uint64]erasure.SlotSet{},
 	}
 	for _, seed := range config.Seeds {
 		client.seeds[seed.Id] = seed

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -15,11 +16,11 @@ const (
 )
 
 // ReportDamage implements cluster.ExtentTable.
-func (c *Client) ReportDamage(extentID uint64, slots uint64) {
+func (c *Client) ReportDamage(extentID uint64, slots erasure.SlotSet) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, found := c.damagedSlots[extentID]; found || len(c.damagedSlots) < maxPendingHints {
-		c.damagedSlots[extentID] |= slots
+		c.damagedSlots[extentID] = c.damagedSlots[extentID].Union(slots)
 	}
 }
 
@@ -57,7 +58,9 @@ func (c *Client) takeHints() *controlpb.Hints {
 		hints.Garbage = append(hints.Garbage, &clusterpb.ExtentBytes{ExtentId: extentID, Bytes: byteCount})
 	}
 	for extentID, slots := range c.damagedSlots {
-		hints.Damage = append(hints.Damage, &controlpb.Damage{ExtentId: extentID, Slots: slots})
+		damage := &controlpb.Damage{ExtentId: extentID}
+		damage.SetSlots(slots)
+		hints.Damage = append(hints.Damage, damage)
 	}
 	clear(c.garbageBytes)
 	clear(c.damagedSlots)

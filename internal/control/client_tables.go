@@ -45,9 +45,9 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 
 // SealExtent implements cluster.ExtentTable.
 func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
-	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: &clusterpb.Extent{
-		Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount, MissingSlots: seal.MissingSlots,
-	}}})
+	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount}
+	row.SetMissingSlots(seal.MissingSlots)
+	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: row}})
 }
 
 // UpdateExtent implements cluster.ExtentTable.

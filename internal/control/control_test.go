@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -130,7 +131,7 @@ func TestFailedDriveIsReplacedOnlyAfterAFence(t *testing.T) {
 		for _, row := range c.listExtents(observer, cluster.AllExtents) {
 			group := observer.Map().Groups[cluster.ExtentGroupID(row.Id)]
 			expected := cluster.SelectSlots(before.Groups[group.Id], func(driveID uint64) bool { return driveID == failedID })
-			if row.MissingSlots != uint64(expected) || expected != 0 && c.fencedGenerations[group.Id] != group.Generation {
+			if row.MissingSlots() != expected || !expected.IsEmpty() && c.fencedGenerations[group.Id] != group.Generation {
 				t.Errorf("extent %v of group %v: expected missing slots %v; fenced at %d", row, group, expected, c.fencedGenerations[group.Id])
 			}
 		}
@@ -234,7 +235,7 @@ func TestStateSurvivesPowerLossOfAllNodes(t *testing.T) {
 	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
 		c.sealInEveryGroup(c.nodes[12])
 		rows := c.listExtents(c.nodes[12], cluster.AllExtents)
-		c.nodes[12].ReportDamage(rows[0].Id, 1<<3)
+		c.nodes[12].ReportDamage(rows[0].Id, erasure.SlotSetOf(3))
 		c.waitUntil("the damage report", func() bool { return len(c.listExtents(c.nodes[12], cluster.DegradedExtents)) == 1 })
 		before, nodeIDs := c.nodes[12].Map(), c.listNodes(nil)
 		for _, node := range c.nodes {

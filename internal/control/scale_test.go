@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 var scaleNodesPerSite = flag.Int("nodes-per-site", 20, "size of the cluster in TestOutageDuringRebuildAtScale; 334 is 1,002 nodes and 9,018 drives")
@@ -218,7 +219,7 @@ func TestOnlyMaintainersWithRepairWorkAreToldToPoll(t *testing.T) {
 		waitForPollers()
 
 		degraded := c.listExtents(observer, cluster.AllExtents)[0]
-		observer.ReportDamage(degraded.Id, 1)
+		observer.ReportDamage(degraded.Id, erasure.SlotSetOf(0))
 		waitForPollers(findMaintainer(degraded))
 	})
 }

@@ -41,7 +41,8 @@ func TestSelfTest(t *testing.T) {
 func TestParityEqualsLibraryVandermondeCode(t *testing.T) {
 	for width := 3; width <= MaxWidth; width += 3 {
 		shards := encodeShards(t, DefaultGeometry(width), makeRandomShards(width, 32<<10+13))
-		reference, err := reedsolomon.New(width/2, width-width/2)
+		dataShards := DefaultGeometry(width).DataShards()
+		reference, err := reedsolomon.New(dataShards, width-dataShards)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -68,7 +69,7 @@ func TestAnySourcesReconstructEverySlotAndReplicatedColumns(t *testing.T) {
 				for slot := range sources.All() {
 					actual[slot] = expected[slot]
 				}
-				if err := geometry.Reconstruct(actual, sources, geometry.Slots()&^sources); err != nil {
+				if err := geometry.Reconstruct(actual, sources, geometry.Slots().Subtract(sources)); err != nil {
 					t.Fatal(err)
 				}
 				for slot := range geometry.Slots().All() {

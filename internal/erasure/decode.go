@@ -20,7 +20,7 @@ const decodeChunkBytes = 16 << 10
 // lengths and cover the same columns, which may be any byte range of a unit. Nothing is verified: check
 // the checksums of the sources before and of the result after.
 func (g Geometry) Reconstruct(shards [][]byte, available, targets SlotSet) error {
-	sources := (available & g.Slots() &^ targets).Lowest(g.DataShards())
+	sources := available.Intersect(g.Slots()).Subtract(targets).Lowest(g.DataShards())
 	for target := range targets.All() {
 		if err := g.ComputePartialSum(shards[target], target, shards, sources, sources); err != nil {
 			return err
@@ -31,9 +31,9 @@ func (g Geometry) Reconstruct(shards [][]byte, available, targets SlotSet) error
 
 // IsCodeWord reports whether the shards in the available slots agree with each other. Up to k always do.
 func (g Geometry) IsCodeWord(shards [][]byte, available SlotSet) bool {
-	sources := (available & g.Slots()).Lowest(g.DataShards())
+	sources := available.Intersect(g.Slots()).Lowest(g.DataShards())
 	var expected []byte
-	for slot := range (available & g.Slots() &^ sources).All() {
+	for slot := range available.Intersect(g.Slots()).Subtract(sources).All() {
 		expected = slices.Grow(expected[:0], len(shards[slot]))[:len(shards[slot])]
 		if g.ComputePartialSum(expected, slot, shards, sources, sources) != nil || !bytes.Equal(expected, shards[slot]) {
 			return false
@@ -49,7 +49,7 @@ func (g Geometry) ComputePartialSum(sum []byte, target int, shards [][]byte, sou
 	if sources.Count() < g.DataShards() {
 		return fmt.Errorf("%w: geometry %v has only slots %v", ErrTooFewShards, g, sources)
 	}
-	if sources.Count() > g.DataShards() || sources&^g.Slots() != 0 || subset&^sources != 0 ||
+	if sources.Count() > g.DataShards() || !sources.Subtract(g.Slots()).IsEmpty() || !subset.Subtract(sources).IsEmpty() ||
 		target < 0 || !g.Slots().Contains(target) || sources.Contains(target) {
 		return fmt.Errorf("geometry %v cannot decode slot %d from subset %v of sources %v", g, target, subset, sources)
 	}

@@ -10,8 +10,11 @@
 package erasure
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // ErrInvalidGeometry reports a malformed geometry, or one that cannot satisfy the durability rule.
@@ -32,9 +35,17 @@ func NewGeometry(dataShards, width int) (Geometry, error) {
 	return geometry, geometry.Validate()
 }
 
-// DefaultGeometry returns the three-site geometry of a group of width slots: half of them hold data.
-// The result is valid if width is a positive multiple of SiteCount, at most MaxWidth.
-func DefaultGeometry(width int) Geometry { return Geometry(width/2 | width<<8) }
+// DefaultGeometry returns the three-site geometry of a group of width slots: half of them hold data,
+// and more in one of WideWidths. The result is valid if width is a positive multiple of SiteCount, at most MaxWidth.
+func DefaultGeometry(width int) Geometry {
+	return Geometry(cmp.Or(wideDataShards[width], width/2) | width<<8)
+}
+
+// wideDataShards holds k by width, for the groups of repacked extents.
+var wideDataShards = map[int]int{63: 34, 96: 54, 144: 84}
+
+// WideWidths returns the widths whose DefaultGeometry stores less than two bytes per byte, in ascending order.
+func WideWidths() []int { return slices.Sorted(maps.Keys(wideDataShards)) }
 
 // TwoSiteGeometry returns the geometry for writes to a group of width slots while excludedSite is
 // unreachable: k is 9 for width 36, 6 for width 24 and 2 for width 12, which leaves room to skip
@@ -100,7 +111,7 @@ func (g Geometry) Slots() SlotSet {
 func (g Geometry) DataSlots() SlotSet { return g.Slots().Lowest(g.DataShards()) }
 
 // ParitySlots returns the slots that hold parity shards.
-func (g Geometry) ParitySlots() SlotSet { return g.Slots() &^ g.DataSlots() }
+func (g Geometry) ParitySlots() SlotSet { return g.Slots().Subtract(g.DataSlots()) }
 
 // DataSlot returns the slot of the data shard with the given index, which is in 0..k-1.
 func (g Geometry) DataSlot(index int) int {

@@ -34,7 +34,7 @@ func TestDefaultGeometries(t *testing.T) {
 }
 
 func TestInvalidGeometriesAreRejected(t *testing.T) {
-	for _, shape := range [][2]int{{6, 9}, {8, 12}, {0, 12}, {2, 10}, {30, 66}, {262, 12}} {
+	for _, shape := range [][2]int{{6, 9}, {8, 12}, {0, 12}, {2, 10}, {70, 147}, {262, 12}} {
 		if _, err := NewGeometry(shape[0], shape[1]); !errors.Is(err, ErrInvalidGeometry) {
 			t.Errorf("NewGeometry(%d, %d): error %v, expected ErrInvalidGeometry", shape[0], shape[1], err)
 		}
@@ -46,12 +46,13 @@ func TestInvalidGeometriesAreRejected(t *testing.T) {
 
 func TestDurableMeansSurvivingAnySitePlusAnyDrive(t *testing.T) {
 	for _, geometry := range GroupGeometries(12) {
-		for synced := range AllSlots(12) + 1 {
+		for mask := range uint64(1 << 12) {
+			synced := DecodeSlotSet(mask, nil)
 			survives := true
 			for site := range SiteCount {
 				for lostSlot := range 12 {
 					survivorCount := 0
-					for slot := range (synced & geometry.Slots()).All() {
+					for slot := range synced.Intersect(geometry.Slots()).All() {
 						if slot%3 != site && slot != lostSlot {
 							survivorCount++
 						}

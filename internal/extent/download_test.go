@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -56,7 +57,7 @@ func TestDownloadRecoversWrongBytesAfterItsFirstWrite(t *testing.T) {
 		record := f.writeSealedRecords(900_000)[0]
 		f.forgeBlock(record.Locator.ExtentId, 4, 3, 500)
 		f.requireDownloadable(f.startReader(readerConfig{}), reader.CacheNever, record)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(4))
 	})
 }
 
@@ -85,7 +86,7 @@ func TestFailedWriteEndsTheDownloadWithoutRecovery(t *testing.T) {
 		input.CloseWithError(writeErr)
 		_, err = download.Send(t.Context(), output)
 		extenttest.RequireError(t, err, writeErr)
-		extenttest.RequireEqual(t, "slots read after the write error", findReadSlots(counts), 0)
+		extenttest.RequireEqual(t, "slots read after the write error", findReadSlots(counts), erasure.SlotSet{})
 	})
 }
 
@@ -111,7 +112,7 @@ func TestFullCacheAdmitsOnlyRepeatedReads(t *testing.T) {
 		isCached := func(record storedRecord) bool {
 			findReadSlots(counts)
 			f.requireDownloadable(recordReader, reader.CacheNever, record)
-			return findReadSlots(counts) == 0
+			return findReadSlots(counts).IsEmpty()
 		}
 		f.requireDownloadable(recordReader, reader.CacheIfRepeated, records[0], records[1])
 		f.requireDownloadable(recordReader, reader.CacheNever, records[2], records[2])

@@ -78,7 +78,7 @@ func TestSlotsReplacedJustBeforeRecoverySealLeaveNoLostStripe(t *testing.T) {
 		twoSites, _ := erasure.TwoSiteGeometry(12, 0)
 		holders := erasure.SlotSetOf(5, 10, 11)
 		extentID, unitBlocks := f.abandonExtent(twoSites, holders)
-		for slot := range (twoSites.Slots() &^ holders).All() {
+		for slot := range twoSites.Slots().Subtract(holders).All() {
 			f.Nodes[slot].Throttled.SetFull(true)
 		}
 		dependencies := f.dependencies
@@ -118,7 +118,7 @@ func TestRecoverySealWaitsForFormerDrivesThatHoldTheOnlyHeaders(t *testing.T) {
 func TestRecoverySealOfUnwrittenExtentEndsWhenFormerDrivesAnswer(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12))
-		f.replaceLiveDrives(erasure.AllSlots(12).InSite(2) | erasure.SlotSetOf(7, 10))
+		f.replaceLiveDrives(erasure.AllSlots(12).InSite(2).Union(erasure.SlotSetOf(7, 10)))
 		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "block count", row.BlockCount, 0)

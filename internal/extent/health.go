@@ -118,7 +118,7 @@ func (h *DriveHealth) AssessSlots(clusterMap *cluster.Map, driveIDs []uint64, sl
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	stallTimeout := minStallTimeout + stallLatencyFactor*h.averageLatency
-	for slot := range (slots &^ unavailable).All() {
+	for slot := range slots.Subtract(unavailable).All() {
 		activity := h.drives[driveIDs[slot]]
 		if activity == nil {
 			continue

@@ -82,13 +82,13 @@ func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
 		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
 		rebuilding, group := erasure.SlotSetOf(0, 1, 4, 5), f.Source.Map().Groups[1].CloneVT()
-		group.RebuildingSlots = uint64(rebuilding)
+		group.SetRebuildingSlots(rebuilding)
 		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
 		counts := f.countDriveReads()
 		for range 10 {
 			f.requireReadable(reader, record)
 		}
-		extenttest.RequireEqual(t, "rebuilding slots that were read", findReadSlots(counts)&rebuilding, 0)
+		extenttest.RequireEqual(t, "rebuilding slots that were read", findReadSlots(counts).Intersect(rebuilding), erasure.SlotSet{})
 		for _, slot := range []int{2, 3, 6, 7, 8} {
 			f.Nodes[slot].Stop()
 		}
@@ -121,7 +121,7 @@ func TestCorruptBlockIsDecodedAndReported(t *testing.T) {
 		record := f.writeSealedRecords(300_000)[0]
 		f.flipBit(record.Locator.ExtentId, 2, 1)
 		f.requireReadable(f.startReader(readerConfig{}), record)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<2)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(2))
 	})
 }
 
@@ -131,7 +131,7 @@ func TestMissingShardFileIsDecodedAndReported(t *testing.T) {
 		extenttest.RequireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 4)))
 		f.requireReadable(f.startReader(readerConfig{}), record)
 		time.Sleep(absenceConfirmationDelay + time.Second)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<4)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(4))
 	})
 }
 
@@ -143,7 +143,7 @@ func TestStragglerIsNotReportedAsDamage(t *testing.T) {
 		f.requireReadable(reader, record)
 		f.Network.Heal()
 		time.Sleep(2 * absenceConfirmationDelay)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSet{})
 	})
 }
 
@@ -155,7 +155,7 @@ func TestWrongBytesUnderValidTrailersAreDecodedAndReported(t *testing.T) {
 		f.forgeBlock(record.Locator.ExtentId, 6, 3, 500)
 		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
-		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(f.getRow(record.Locator.ExtentId).MissingSlots), erasure.SlotSetOf(0, 1, 6))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(0, 1, 6))
 		entries, err := f.scanExtent(reader, record.Locator.ExtentId)
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
@@ -328,9 +328,9 @@ func TestCacheKeepsRecentRecordsWithinItsCapacity(t *testing.T) {
 		f.requireReadable(reader, records[0], records[1], records[0], records[2])
 		counts := f.countDriveReads()
 		f.requireReadable(reader, records[0], records[2])
-		extenttest.RequireEqual(t, "slots read for cached records", findReadSlots(counts), 0)
+		extenttest.RequireEqual(t, "slots read for cached records", findReadSlots(counts), erasure.SlotSet{})
 		f.requireReadable(reader, records[1])
-		extenttest.RequireEqual(t, "the evicted record is read again", findReadSlots(counts) != 0, true)
+		extenttest.RequireEqual(t, "the evicted record is read again", !findReadSlots(counts).IsEmpty(), true)
 		extenttest.RequireEqual(t, "held bytes survive eviction", bytes.Equal(held.Bytes, records[1].data), true)
 	})
 }
@@ -405,6 +405,6 @@ func TestMisdirectedBlockIsNotReturned(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireNoError(t, file.WriteAt([][]byte{block}, 2*drive.BlockSize))
 		f.requireReadable(f.startReader(readerConfig{}), record)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 1<<3)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(3))
 	})
 }

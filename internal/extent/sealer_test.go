@@ -54,22 +54,22 @@ func TestRecoverySealDecisions(t *testing.T) {
 		expectedStripes    int
 		expectedMissingSet erasure.SlotSet
 	}{
-		"no stripe":                             {threeSites, nil, 0, 0, 0, 0},
-		"no stripe, one site down":              {threeSites, nil, all.InSite(1), 0, 0, 0},
-		"complete stripes":                      {threeSites, []erasure.SlotSet{all, all}, 0, 0, 2, 0},
-		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, 0, 0, 2, all &^ erasure.AllSlots(6)},
-		"undecodable tail is dropped":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, 0, 1, 0},
-		"stripe after a dropped one":            {threeSites, []erasure.SlotSet{all, set(1), all}, 0, 0, 1, 0},
-		"gaps in different slots":               {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, 0, 0, 3, set(0, 1)},
-		"site and drive down":                   {threeSites, []erasure.SlotSet{all.Without(2), all}, all.InSite(0).With(1), 0, 2, all.InSite(0) | set(1, 2)},
-		"tail that may be on dark site":         {threeSites, []erasure.SlotSet{all, set(0, 3, 6, 1, 2, 4)}, all.InSite(0), 0, undecided, 0},
-		"too few slots to fence":                {threeSites, []erasure.SlotSet{all}, all.InSite(0) | set(1, 4), 0, undecided, 0},
-		"replaced slots do not block":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, 0, set(10, 11), 1, set(10, 11)},
-		"lost stripe keeps its successors":      {threeSites, []erasure.SlotSet{all.Without(0), all}, 0, all &^ erasure.AllSlots(6), 2, all&^erasure.AllSlots(6) | set(0)},
-		"no stripe, half of the slots replaced": {threeSites, nil, 0, all.InSite(2) | set(7, 10), 0, all.InSite(2) | set(7, 10)},
-		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), 0, 2, twoSites.Slots() &^ set(1, 2)},
-		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), 0, 1, all.InSite(1) | set(2, 5)},
-		"two sites, header only on dark site":   {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, 0},
+		"no stripe":                             {threeSites, nil, erasure.SlotSet{}, erasure.SlotSet{}, 0, erasure.SlotSet{}},
+		"no stripe, one site down":              {threeSites, nil, all.InSite(1), erasure.SlotSet{}, 0, erasure.SlotSet{}},
+		"complete stripes":                      {threeSites, []erasure.SlotSet{all, all}, erasure.SlotSet{}, erasure.SlotSet{}, 2, erasure.SlotSet{}},
+		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, erasure.SlotSet{}, erasure.SlotSet{}, 2, all.Subtract(erasure.AllSlots(6))},
+		"undecodable tail is dropped":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
+		"stripe after a dropped one":            {threeSites, []erasure.SlotSet{all, set(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
+		"gaps in different slots":               {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 3, set(0, 1)},
+		"site and drive down":                   {threeSites, []erasure.SlotSet{all.Without(2), all}, all.InSite(0).With(1), erasure.SlotSet{}, 2, all.InSite(0).Union(set(1, 2))},
+		"tail that may be on dark site":         {threeSites, []erasure.SlotSet{all, set(0, 3, 6, 1, 2, 4)}, all.InSite(0), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
+		"too few slots to fence":                {threeSites, []erasure.SlotSet{all}, all.InSite(0).Union(set(1, 4)), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
+		"replaced slots do not block":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, set(10, 11), 1, set(10, 11)},
+		"lost stripe keeps its successors":      {threeSites, []erasure.SlotSet{all.Without(0), all}, erasure.SlotSet{}, all.Subtract(erasure.AllSlots(6)), 2, all.Subtract(erasure.AllSlots(6)).Union(set(0))},
+		"no stripe, half of the slots replaced": {threeSites, nil, erasure.SlotSet{}, all.InSite(2).Union(set(7, 10)), 0, all.InSite(2).Union(set(7, 10))},
+		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), erasure.SlotSet{}, 2, twoSites.Slots().Subtract(set(1, 2))},
+		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), erasure.SlotSet{}, 1, all.InSite(1).Union(set(2, 5))},
+		"two sites, header only on dark site":   {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, erasure.SlotSet{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
@@ -88,7 +88,7 @@ func TestRecoverySealDecisions(t *testing.T) {
 				}
 				extenttest.RequireNoError(t, err)
 				extenttest.RequireEqual(t, "block count", row.BlockCount, uint32(test.expectedStripes)*unitBlocks)
-				extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), test.expectedMissingSet)
+				extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), test.expectedMissingSet)
 				if test.expectedStripes > 0 {
 					extenttest.RequireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
 				}
@@ -107,7 +107,7 @@ func TestRecoverySealKeepsStripeWithRotInMostUnits(t *testing.T) {
 		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "block count", row.BlockCount, 2*unitBlocks)
-		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), erasure.AllSlots(9))
+		extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), erasure.AllSlots(9))
 	})
 }
 
@@ -121,7 +121,7 @@ func TestRecoverySealKeepsStripesAfterLostHeader(t *testing.T) {
 		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "block count", row.BlockCount, 3*unitBlocks)
-		extenttest.RequireEqual(t, "missing slots", erasure.SlotSet(row.MissingSlots), all)
+		extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), all)
 	})
 }
 
@@ -283,8 +283,8 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		}
 		acknowledgedCount++
 		row := f.getRow(record.Locator.ExtentId)
-		complete := getGeometry(record).Slots() &^ erasure.SlotSet(row.MissingSlots)
-		extenttest.RequireEqual(t, "complete slots that lack the stripe", complete&^f.findValidSlots(f.Client, record.Locator), 0)
+		complete := getGeometry(record).Slots().Subtract(row.MissingSlots())
+		extenttest.RequireEqual(t, "complete slots that lack the stripe", complete.Subtract(f.findValidSlots(f.Client, record.Locator)), erasure.SlotSet{})
 		if !scanned[row.Id] {
 			extentEntries, err := f.scanExtent(reader, row.Id)
 			extenttest.RequireNoError(t, err)

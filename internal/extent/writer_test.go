@@ -33,7 +33,7 @@ func TestRecordsOfEverySizeRoundTripAtEveryWidth(t *testing.T) {
 				f.requireReadable(f.startReader(readerConfig{}), records...)
 				for _, row := range f.listRows() {
 					extenttest.RequireEqual(t, "state after Close", row.State, clusterpb.Extent_SEALED)
-					extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 0)
+					extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), erasure.SlotSet{})
 				}
 			})
 		})
@@ -141,8 +141,8 @@ func TestAcknowledgmentRespectsDurabilityRuleAndSkipLimit(t *testing.T) {
 		{24, []int{0, 3, 1}, true}, {24, []int{0, 3, 1, 4}, false},
 	} {
 		geometry := erasure.DefaultGeometry(test.width)
-		if actual := extent.CanAcknowledge(geometry, geometry.Slots()&^erasure.SlotSetOf(test.skipped...)); actual != test.expected {
-			t.Errorf("geometry %v without slots %v: canAcknowledge is %t, expected %t", geometry, test.skipped, actual, test.expected)
+		if actual := geometry.CanAcknowledge(geometry.Slots().Subtract(erasure.SlotSetOf(test.skipped...))); actual != test.expected {
+			t.Errorf("geometry %v without slots %v: CanAcknowledge is %t, expected %t", geometry, test.skipped, actual, test.expected)
 		}
 	}
 }
@@ -178,7 +178,7 @@ func TestStragglerFinishesInBackground(t *testing.T) {
 		f.setLatency(map[uint32]time.Duration{5: 400 * time.Millisecond})
 		record := f.writeRecordWithin(writer, 100_000, oneRoundTrip)
 		extenttest.RequireNoError(t, writer.Close(t.Context()))
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots, 0)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSet{})
 		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, record.Locator), erasure.AllSlots(12))
 	})
 }
@@ -198,7 +198,7 @@ func TestStragglerMemoryIsBounded(t *testing.T) {
 			}
 		}
 		extenttest.RequireNoError(t, writer.Close(t.Context()))
-		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<4)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(4))
 	})
 }
 
@@ -216,7 +216,7 @@ func TestTransientSkipIsSealedWithinSeconds(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		row := f.getRow(record.Locator.ExtentId)
 		extenttest.RequireEqual(t, "state", row.State, clusterpb.Extent_SEALED)
-		extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 1<<7)
+		extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), erasure.SlotSetOf(7))
 		later := f.writeRecords(writer, 1000)[0]
 		time.Sleep(time.Second)
 		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, later.Locator), erasure.AllSlots(12))
@@ -319,7 +319,7 @@ func TestSiteOutageUsesTwoSitesWithoutControlAndEndsWithIt(t *testing.T) {
 				extenttest.RequireEqual(t, "geometry after the outage", getGeometry(f.writeRecordWithin(writer, 1000, oneRoundTrip)), erasure.DefaultGeometry(width))
 				row := f.getRow(record.Locator.ExtentId)
 				extenttest.RequireEqual(t, "sealed geometry", erasure.Geometry(row.Geometry), expected)
-				extenttest.RequireEqual(t, "missing slots", row.MissingSlots, 0)
+				extenttest.RequireEqual(t, "missing slots", row.MissingSlots(), erasure.SlotSet{})
 
 				f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[2].ID)...)
 				f.requireReadable(f.startReader(readerConfig{}), record)
@@ -463,7 +463,7 @@ func TestWriterMovesToNewGenerationAfterSlotChange(t *testing.T) {
 		second := f.writeRecordWithin(writer, 1000, time.Second)
 		extenttest.RequireEqual(t, "generation", f.getRow(second.Locator.ExtentId).GroupGeneration, 2)
 		time.Sleep(3 * time.Second)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots, 1<<3)
+		extenttest.RequireEqual(t, "missing slots", f.getRow(first.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(3))
 		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, second.Locator), erasure.AllSlots(12))
 	})
 }
@@ -519,7 +519,7 @@ func TestPrepareCommitEvaluatesDurabilityAgainstCurrentMap(t *testing.T) {
 		extenttest.RequireError(t, err, extent.ErrUnavailable)
 
 		repaired := f.getRow(record.Locator.ExtentId)
-		repaired.MissingSlots = 0
+		repaired.SetMissingSlots(erasure.SlotSet{})
 		_, err = f.table.UpdateExtent(t.Context(), repaired)
 		extenttest.RequireNoError(t, err)
 		_, err = upload.PrepareCommit(t.Context())

@@ -46,7 +46,7 @@ func (h *Hedger) StartRead(slots erasure.SlotSet, blockCount uint32, isBackgroun
 // estimateLatency returns the highest average latency of the sites of slots.
 func (h *Hedger) estimateLatency(slots erasure.SlotSet) (latency time.Duration) {
 	for site := range erasure.SiteCount {
-		if slots.InSite(site) != 0 {
+		if !slots.InSite(site).IsEmpty() {
 			latency = max(latency, time.Duration(h.siteLatencies[site].Load()))
 		}
 	}

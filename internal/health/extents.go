@@ -65,7 +65,7 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 			if !cluster.IsSealedData(class) {
 				continue
 			}
-			margin := layout.ComputeExtentMargin(erasure.Geometry(class.Geometry), erasure.SlotSet(class.MissingSlots))
+			margin := layout.ComputeExtentMargin(erasure.Geometry(class.Geometry), class.MissingSlots())
 			bar := histogram[margin]
 			histogram[margin] = adminapi.MarginCount{Margin: margin, ExtentCount: bar.ExtentCount + class.ExtentCount, DataBytes: bar.DataBytes + countDataBytes(class)}
 			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite {
@@ -117,7 +117,7 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 			if !cluster.IsSealedData(class) {
 				continue
 			}
-			if lost := erasure.Geometry(class.Geometry).Slots() & (^usable | erasure.SlotSet(class.MissingSlots)); lost != 0 {
+			if lost := erasure.Geometry(class.Geometry).Slots().Subtract(usable.Subtract(class.MissingSlots())); !lost.IsEmpty() {
 				progress.BacklogBytes += countSlotBytes(class) * uint64(lost.Count())
 				progress.BacklogExtents += class.ExtentCount
 			}
@@ -139,7 +139,7 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 		if group.Move != nil {
 			leaving = leaving.With(int(group.Move.Slot))
 		}
-		if leaving != 0 {
+		if !leaving.IsEmpty() {
 			progress.GroupCount++
 		}
 		for _, class := range s.summaries[group.Id].GetClasses() {

@@ -179,7 +179,7 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		hasUnrecoverable := false
 		for _, class := range s.summaries[groupID].GetClasses() {
 			if cluster.IsSealedData(class) {
-				missing |= erasure.SlotSet(class.MissingSlots)
+				missing = missing.Union(class.MissingSlots())
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable
 			}
 		}
@@ -187,6 +187,6 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		findings.addIf(margin == 0, marginExhausted, "group %d", groupID)
 		findings.addIf(hasUnrecoverable, dataUnrecoverable, "group %d", groupID)
 		findings.addIf(cluster.SelectSlots(group, s.IsDriveUsable).Count() < len(group.DriveIds), slotsUnassigned, "group %d", groupID)
-		findings.addIf(missing&repairable != 0, repairPending, "group %d", groupID)
+		findings.addIf(!missing.Intersect(repairable).IsEmpty(), repairPending, "group %d", groupID)
 	}
 }

@@ -121,8 +121,8 @@ func (m *model) replaceLastSlots() {
 	for slot := uint32(9); slot < 12; slot++ {
 		m.group.FormerDrives = append(m.group.FormerDrives, &clusterpb.FormerDrive{Slot: slot, DriveId: m.group.DriveIds[slot]})
 		m.group.DriveIds[slot] += 3
-		m.group.RebuildingSlots |= 1 << slot
-		m.class.MissingSlots |= 1 << slot
+		m.group.SetRebuildingSlots(m.group.RebuildingSlots().With(int(slot)))
+		m.class.SetMissingSlots(m.class.MissingSlots().With(int(slot)))
 	}
 }
 

@@ -129,7 +129,7 @@ func isLiveGateway(node *clusterpb.Node) bool {
 func (s *Snapshot) findProvedSlots(group *clusterpb.Group) erasure.SlotSet {
 	slots := cluster.SelectSlots(group, s.isDriveProved)
 	if group.ModifiedVersion > s.Status.MapVersion {
-		slots &^= erasure.SlotSet(group.RebuildingSlots)
+		slots = slots.Subtract(group.RebuildingSlots())
 	}
 	return slots
 }
@@ -149,8 +149,8 @@ func (s *Snapshot) mayDriveReturn(driveID uint64) bool {
 // findPossibleSlots returns the slots in which a drive that satisfies isSelected may hold shards of class.
 func findPossibleSlots(group *clusterpb.Group, class *clusterpb.ExtentClass, isSelected func(driveID uint64) bool) erasure.SlotSet {
 	geometry, stored := cluster.DescribeStoredSlots(group, class)
-	missing := geometry.Slots() & erasure.SlotSet(class.MissingSlots)
-	return stored&cluster.SelectSlots(group, isSelected) | missing&selectFormerSlots(group, isSelected)
+	missing := geometry.Slots().Intersect(class.MissingSlots())
+	return stored.Intersect(cluster.SelectSlots(group, isSelected)).Union(missing.Intersect(selectFormerSlots(group, isSelected)))
 }
 
 // isBeyondRecovery reports whether the sealed extents of class stay unreadable even if every drive
@@ -219,9 +219,9 @@ func (s *Snapshot) countGroupsLosingData(targets Targets) int {
 	groupCount := 0
 	for _, group := range s.Groups {
 		layout := NewGroupLayout(s.Map, group)
-		remaining := s.findProvedSlots(group) &^ cluster.SelectSlots(group, isTarget)
+		remaining := s.findProvedSlots(group).Subtract(cluster.SelectSlots(group, isTarget))
 		if slices.ContainsFunc(s.summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return findPossibleSlots(group, class, isTarget) != 0 && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining) < 0
+			return !findPossibleSlots(group, class, isTarget).IsEmpty() && !s.isBeyondRecovery(group, class) && layout.computeProvedMargin(class, remaining) < 0
 		}) {
 			groupCount++
 		}

@@ -37,7 +37,7 @@ func TestCheckStop(t *testing.T) {
 		{"a shared device", func(m *model) { m.shareDevice(1, 4, 7) }, site, "margin of 0"},
 		{"slots that were replaced after the summary", func(m *model) {
 			m.replaceLastSlots()
-			m.class.MissingSlots = 0
+			m.class.SetMissingSlots(erasure.SlotSet{})
 			m.group.ModifiedVersion = m.Status.MapVersion + 1
 		}, site, "margin of 0"},
 	})
@@ -73,15 +73,17 @@ func TestDataLossRisks(t *testing.T) {
 func TestWorstStripeMarginMatchesExhaustiveSearch(t *testing.T) {
 	for _, geometry := range erasure.GroupGeometries(12) {
 		var durableStripes []erasure.SlotSet
-		for synced := range erasure.AllSlots(12) + 1 {
+		for mask := range uint64(1 << 12) {
+			synced := erasure.DecodeSlotSet(mask, nil)
 			if geometry.IsDurable(synced) {
 				durableStripes = append(durableStripes, synced)
 			}
 		}
-		for available := range erasure.AllSlots(12) + 1 {
+		for mask := range uint64(1 << 12) {
+			available := erasure.DecodeSlotSet(mask, nil)
 			expected := erasure.MaxWidth
 			for _, synced := range durableStripes {
-				expected = min(expected, geometry.Margin(synced&available))
+				expected = min(expected, geometry.Margin(synced.Intersect(available)))
 			}
 			if actual := computeWorstStripeMargin(geometry, available); actual != expected {
 				t.Fatalf("geometry %v with slots %v: the margin is %d, expected %d", geometry, available, actual, expected)

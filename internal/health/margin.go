@@ -37,7 +37,7 @@ func NewGroupLayout(m *cluster.Map, group *clusterpb.Group) GroupLayout {
 	slotsByDevice := map[device]erasure.SlotSet{}
 	for slot, driveID := range group.DriveIds {
 		if drive := m.Drives[driveID]; drive.GetDeviceId() != 0 {
-			slotsByDevice[findDevice(m, drive)] |= erasure.SlotSetOf(slot)
+			slotsByDevice[findDevice(m, drive)] = slotsByDevice[findDevice(m, drive)].With(slot)
 		}
 	}
 	for _, slots := range slotsByDevice {
@@ -62,7 +62,7 @@ func selectFormerSlots(group *clusterpb.Group, isSelected func(driveID uint64) b
 // ComputeMargin returns how many more devices can fail, in the worst order, before a stripe with
 // shards in the available slots is unreadable. It is negative if the stripe is unreadable already.
 func (l GroupLayout) ComputeMargin(geometry erasure.Geometry, available erasure.SlotSet) int {
-	return l.countToleratedFailures(geometry.Margin(available), available&geometry.Slots())
+	return l.countToleratedFailures(geometry.Margin(available), available.Intersect(geometry.Slots()))
 }
 
 // countToleratedFailures converts a margin in shards to one in devices.
@@ -72,7 +72,7 @@ func (l GroupLayout) countToleratedFailures(shardMargin int, available erasure.S
 	}
 	var shardCounts []int
 	for _, slots := range l.sharedDevices {
-		if shardCount := (slots & available).Count(); shardCount > 1 {
+		if shardCount := slots.Intersect(available).Count(); shardCount > 1 {
 			shardCounts = append(shardCounts, shardCount)
 		}
 	}
@@ -91,8 +91,8 @@ func (l GroupLayout) countToleratedFailures(shardMargin int, available erasure.S
 // ComputeExtentMargin is ComputeMargin for the online drives of an extent that lacks the missing slots.
 // Former drives are not known to hold a shard, so they raise a margin to zero at most.
 func (l GroupLayout) ComputeExtentMargin(geometry erasure.Geometry, missing erasure.SlotSet) int {
-	current := l.Online &^ missing
-	return max(l.ComputeMargin(geometry, current), min(geometry.Margin(current|l.FormerOnline&missing), 0))
+	current := l.Online.Subtract(missing)
+	return max(l.ComputeMargin(geometry, current), min(geometry.Margin(current.Union(l.FormerOnline.Intersect(missing))), 0))
 }
 
 // computeGroupMargin returns the lowest margin of the group's recoverable extents and of a new stripe.
@@ -101,7 +101,7 @@ func (l GroupLayout) computeGroupMargin(summary *clusterpb.GroupSummary) int {
 	defaultGeometry := erasure.DefaultGeometry(l.width)
 	margin := max(l.ComputeMargin(defaultGeometry, l.Online), 0) // only a stored extent can be unreadable
 	for _, class := range summary.GetClasses() {
-		missing := erasure.SlotSet(class.MissingSlots)
+		missing := class.MissingSlots()
 		if cluster.IsSealedData(class) && !class.Unrecoverable {
 			margin = min(margin, l.ComputeExtentMargin(erasure.Geometry(class.Geometry), missing))
 		} else if class.State == clusterpb.Extent_OPEN {
@@ -121,14 +121,14 @@ func (l GroupLayout) withoutSite(site int) GroupLayout {
 // slots. Former drives do not count. Control knows neither the geometry of an open extent nor the slots
 // that its writer skipped, so the worst stripe that the durability rule admits stands for it.
 func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available erasure.SlotSet) int {
-	available &^= erasure.SlotSet(class.MissingSlots)
+	available = available.Subtract(class.MissingSlots())
 	if cluster.IsSealedData(class) {
 		return l.ComputeMargin(erasure.Geometry(class.Geometry), available)
 	}
 	margin := erasure.MaxWidth
 	if class.State == clusterpb.Extent_OPEN {
 		for _, geometry := range erasure.GroupGeometries(l.width) {
-			margin = min(margin, l.countToleratedFailures(computeWorstStripeMargin(geometry, available), available&geometry.Slots()))
+			margin = min(margin, l.countToleratedFailures(computeWorstStripeMargin(geometry, available), available.Intersect(geometry.Slots())))
 		}
 	}
 	return margin
@@ -141,12 +141,12 @@ func computeWorstStripeMargin(geometry erasure.Geometry, available erasure.SlotS
 	var search func(site int, synced erasure.SlotSet) int
 	search = func(site int, synced erasure.SlotSet) int {
 		if site == cluster.SiteCount {
-			return geometry.Margin(synced & available)
+			return geometry.Margin(synced.Intersect(available))
 		}
 		margin := erasure.MaxWidth
-		skippable := (synced & available).InSite(site)
+		skippable := synced.Intersect(available).InSite(site)
 		for skippedCount := range skippable.Count() + 1 {
-			remaining := synced &^ skippable.Lowest(skippedCount)
+			remaining := synced.Subtract(skippable.Lowest(skippedCount))
 			if !geometry.IsDurable(remaining) {
 				break
 			}

@@ -49,13 +49,13 @@ func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) er
 	}
 	var lastErr error
 	gracePeriod := time.After(fenceGracePeriod)
-	for answerCount := 0; awaited != 0 || !erasure.IsGroupFenced(width, fenced); {
+	for answerCount := 0; !awaited.IsEmpty() || !erasure.IsGroupFenced(width, fenced); {
 		if answerCount == width {
 			return fmt.Errorf("fence group %d at generation %d: slots %v of %d are too few: %w", group.Id, group.Generation, fenced, width, lastErr)
 		}
 		select {
 		case <-gracePeriod:
-			awaited = 0
+			awaited = erasure.SlotSet{}
 		case answer := <-results:
 			answerCount++
 			if awaited = awaited.Without(answer.slot); answer.err == nil {

@@ -189,9 +189,9 @@ func (f *fixture) requireRestored(stored *storedExtent, stillMissing erasure.Slo
 	slots := erasure.Geometry(stored.Geometry).Slots()
 	f.waitUntil("the extent is restored", func() bool {
 		row := f.getRow(stored)
-		return row.State == clusterpb.Extent_SEALED && erasure.SlotSet(row.MissingSlots)&slots == stillMissing
+		return row.State == clusterpb.Extent_SEALED && row.MissingSlots().Intersect(slots) == stillMissing
 	})
-	for slot := range (slots &^ stillMissing).All() {
+	for slot := range slots.Subtract(stillMissing).All() {
 		if !bytes.Equal(f.readShard(f.FindNode(stored.Id, slot), stored, slot), stored.shards[slot]) {
 			f.Fatalf("slot %d differs from what the writer wrote", slot)
 		}

@@ -28,7 +28,7 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 		return nil, rpc.Payload{}, err
 	}
 	defer s.partialSumLimit.release()
-	subset := erasure.SlotSet(request.SubsetSlots)
+	subset := request.SubsetSlots()
 	failed, shards := subset, make([][]byte, t.geometry.Width())
 	for slot, blocks := range t.readSources(ctx, subset, request.FirstBlock, request.BlockCount) {
 		if blocks != nil {
@@ -36,11 +36,13 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 			failed, shards[slot] = failed.Without(slot), blocks.Bytes
 		}
 	}
-	if failed != 0 {
-		return &repairpb.PartialSumResponse{FailedSlots: uint64(failed)}, rpc.Payload{}, nil
+	if !failed.IsEmpty() {
+		response := &repairpb.PartialSumResponse{}
+		response.SetFailedSlots(failed)
+		return response, rpc.Payload{}, nil
 	}
 	sum := buffer.Get(int(request.BlockCount) * drive.BlockSize)
-	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, shards, erasure.SlotSet(request.SourceSlots), subset)
+	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, shards, request.SourceSlots(), subset)
 	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
 }
 
@@ -68,25 +70,25 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 // and replaces the sources that fail.
 func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
 	for ctx.Err() == nil {
-		candidates := r.findReachableSlots().Without(r.slot) &^ r.failedSources
+		candidates := r.findReachableSlots().Without(r.slot).Subtract(r.failedSources)
 		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources} {
-			if r.geometry.Margin(candidates&^avoided) >= 0 {
-				candidates &^= avoided
+			if r.geometry.Margin(candidates.Subtract(avoided)) >= 0 {
+				candidates = candidates.Subtract(avoided)
 			}
 		}
 		if r.geometry.Margin(candidates) < 0 {
 			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
 		}
 		// Keeping the sources keeps their reads sequential.
-		if r.sources == 0 || r.sources&^candidates != 0 {
+		if r.sources.IsEmpty() || !r.sources.Subtract(candidates).IsEmpty() {
 			r.sources = selectSources(r.geometry, r.slot, candidates)
 		}
 		failed := r.addPartialSums(ctx, firstBlock, blocks)
-		if failed == 0 {
+		if failed.IsEmpty() {
 			drive.WriteTrailers(blocks, r.ExtentId, r.slot, firstBlock)
 			return make(drive.BlockStates, len(blocks)/drive.BlockSize), nil
 		}
-		r.failedSources |= failed
+		r.failedSources = r.failedSources.Union(failed)
 	}
 	return nil, ctx.Err()
 }
@@ -99,7 +101,7 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 	var requests sync.WaitGroup
 	for site := range erasure.SiteCount {
 		subset := r.sources.InSite(site)
-		if subset == 0 {
+		if subset.IsEmpty() {
 			continue
 		}
 		// This node combines its own site. Elsewhere the node of a source does, which saves one transfer.
@@ -110,19 +112,20 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 			nodeID, failedWithNode = r.destination.NodeID, subset
 		}
 		requests.Go(func() {
-			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, nodeID, rpc.LaneRepair, &repairpb.PartialSumRequest{
-				Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(len(blocks) / drive.BlockSize), SourceSlots: uint64(r.sources), SubsetSlots: uint64(subset),
-			}, rpc.Payload{})
+			request := &repairpb.PartialSumRequest{Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(len(blocks) / drive.BlockSize)}
+			request.SetSourceSlots(r.sources)
+			request.SetSubsetSlots(subset)
+			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, nodeID, rpc.LaneRepair, request, rpc.Payload{})
 			defer sum.Release()
 			r.countInterSiteBytes(erasure.SlotSetOf(combinerSlot), len(sum.Bytes))
 			mutex.Lock()
 			defer mutex.Unlock()
-			switch failedSources := erasure.SlotSet(response.GetFailedSlots()) & subset; {
-			case failedSources != 0:
-				failed |= failedSources
+			switch failedSources := response.FailedSlots().Intersect(subset); {
+			case !failedSources.IsEmpty():
+				failed = failed.Union(failedSources)
 			case err != nil || len(sum.Bytes) != len(blocks):
 				// If the site is dark, trying its other nodes would cost one connection timeout each.
-				failed, r.suspectedSources = failed|failedWithNode, r.suspectedSources|r.online.InSite(site)
+				failed, r.suspectedSources = failed.Union(failedWithNode), r.suspectedSources.Union(r.online.InSite(site))
 			default:
 				subtle.XORBytes(blocks, blocks, sum.Bytes)
 			}

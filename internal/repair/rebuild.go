@@ -49,7 +49,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 		return &repairpb.RebuildResponse{NextBlock: request.FirstBlock}, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
-	r := &rebuild{target: t, blockCount: request.BlockCount, missing: erasure.SlotSet(request.MissingSlots), destination: drive.Shard{
+	r := &rebuild{target: t, blockCount: request.BlockCount, missing: request.MissingSlots(), destination: drive.Shard{
 		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
 	}}
 	if err := s.drives.FenceGroup(ctx, r.destination.Address, cluster.ExtentGroupID(t.ExtentId), request.GroupGeneration); err != nil {
@@ -129,7 +129,7 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 	}
 	// The sources that failed may be good for the next unit, and the buffered sums may be wrong.
 	r.decoded.discard()
-	r.sources, r.missing, r.failedSources = 0, r.missing|r.failedSources, 0
+	r.sources, r.missing, r.failedSources = erasure.SlotSet{}, r.missing.Union(r.failedSources), erasure.SlotSet{}
 	row := &clusterpb.Extent{Id: r.ExtentId, Geometry: r.Geometry, BlockCount: r.blockCount}
 	unit, nextPosition, err := r.service.config.Reader.RecoverUnit(ctx, r.class, row, r.slot, position)
 	if nextPosition <= position || ctx.Err() != nil {

@@ -23,7 +23,7 @@ func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
 			runWithCluster(t, width, 1, func(f *fixture) {
 				stored := f.writeExtent(1, true, 1_100_000, 3_000_000, 4_000_000, 2_000_000, 2_500_000)
 				f.replaceSlots(1, 0, width-1)
-				f.requireRestored(stored, 0)
+				f.requireRestored(stored, erasure.SlotSet{})
 				written, interSite := f.sumBytes()
 				if expected := 2 * len(stored.shards[0]); written != expected || interSite > expected*3/2 || width > 6 && interSite != expected {
 					f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, expected)
@@ -47,7 +47,7 @@ func TestEndOfTimeSliceCostsNoFurtherRead(t *testing.T) {
 			})
 		}
 		f.replaceSlots(1, 0)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		// Each window repeats less than a unit of the previous one.
 		windowCount := stored.BlockCount/(windowBlocks-stored.stripes[0].UnitBlockCount) + 1
 		if limit := 6 * int64(windowCount); readCount.Load() > limit {
@@ -75,7 +75,7 @@ func TestRebuildSurvivesSiteCutOffBeforeControlNotices(t *testing.T) {
 		resume := f.pauseAt(PointAfterWrite)
 		f.Network.Isolate(3, 6, 9, 12, 5)
 		resume()
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -83,7 +83,7 @@ func TestLostSiteIsRebuiltWithinInterSiteBudget(t *testing.T) {
 	runWithCluster(t, 36, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 300_000)
 		f.replaceSlots(1, slices.Collect(erasure.AllSlots(36).InSite(2).All())...)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		if written, interSite := f.sumBytes(); interSite > written*3/2 {
 			f.Errorf("%d bytes between sites for %d written, expected at most 1.5 times", interSite, written)
 		}
@@ -95,7 +95,7 @@ func TestTwoSiteExtentIsRebuilt(t *testing.T) {
 		f.cutOffSite(1)
 		stored := f.writeExtent(1, true, 1_100_000, 3_000_000)
 		f.replaceSlots(1, 0, 5)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -104,9 +104,9 @@ func TestBackfillWritesOnlyDamagedUnitsWithinSeconds(t *testing.T) {
 		stored := f.writeExtent(1, true, 2_000_000, 1_100_000, 2_000_000, 1_200_000, 2_000_000)
 		f.corruptBlock(stored, 4, stored.stripes[1].StripeBlock+1)
 		f.falsifyBlock(stored, 4, stored.stripes[3].StripeBlock)
-		f.table.ReportDamage(stored.Id, 1<<4)
+		f.table.ReportDamage(stored.Id, erasure.SlotSetOf(4))
 		start := time.Now()
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		expected := int(stored.stripes[1].UnitBlockCount+stored.stripes[3].UnitBlockCount) * drive.BlockSize
 		if written, interSite := f.sumBytes(); written != expected || interSite != expected || time.Since(start) > 3*time.Second {
 			f.Errorf("%d bytes written and %d between sites in %v, expected %d within 3s", written, interSite, time.Since(start), expected)
@@ -128,7 +128,7 @@ func TestRebuildResumesAfterPowerLossOfDestination(t *testing.T) {
 		f.Network.Heal()
 		destination.Start(crashed)
 		f.startRepair(destination)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		if written, _ := f.sumBytes(); written != len(stored.shards[0])*2/3 {
 			f.Errorf("%d bytes were written after the restart, expected two thirds of %d", written, len(stored.shards[0]))
 		}
@@ -142,7 +142,7 @@ func TestWrongSourceWithValidTrailersIsNotPropagated(t *testing.T) {
 		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2)
 		f.falsifyBlock(stored, 6, stored.stripes[1].StripeBlock+1)
 		f.replaceSlots(1, 0)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -153,7 +153,7 @@ func TestDamageInEverySlotAtDifferentBlocksIsRepaired(t *testing.T) {
 			f.corruptBlock(stored, slot, uint32(slot))
 		}
 		f.replaceSlots(1, 7)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -166,11 +166,11 @@ func TestUnrepairableStripeDoesNotBlockOtherStripesOrExtents(t *testing.T) {
 					f.corruptBlock(damaged, slot, damaged.stripes[1].StripeBlock)
 				}
 				f.replaceSlots(1, 11)
-				f.requireRestored(intact, 0)
+				f.requireRestored(intact, erasure.SlotSet{})
 				f.waitUntil("the extent is marked unrecoverable", func() bool { return f.getRow(damaged).Unrecoverable })
 				expected := bytes.Clone(damaged.shards[11])
 				clear(expected[damaged.stripes[1].StripeBlock*drive.BlockSize : damaged.stripes[2].StripeBlock*drive.BlockSize])
-				if !bytes.Equal(f.readShard(f.FindNode(damaged.Id, 11), damaged, 11), expected) || f.getRow(damaged).MissingSlots>>11 != 1 {
+				if !bytes.Equal(f.readShard(f.FindNode(damaged.Id, 11), damaged, 11), expected) || !f.getRow(damaged).MissingSlots().Contains(11) {
 					f.Errorf("row %v: expected slot 11 to stay missing and to hold exactly the other stripes", f.getRow(damaged))
 				}
 			})
@@ -186,10 +186,10 @@ func TestLowestMarginIsRepairedFirst(t *testing.T) {
 		}
 		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = 16 << 10 })
 		weakest := extents[len(extents)-1]
-		f.table.ReportDamage(weakest.Id, 1<<11)
+		f.table.ReportDamage(weakest.Id, erasure.SlotSetOf(11))
 		f.replaceSlots(1, 0)
-		f.waitUntil("the weakest extent gains a shard", func() bool { return erasure.SlotSet(f.getRow(weakest).MissingSlots).Count() < 2 })
-		if waiting := slices.DeleteFunc(extents, func(other *storedExtent) bool { return f.getRow(other).MissingSlots == 0 }); len(waiting) < 15 {
+		f.waitUntil("the weakest extent gains a shard", func() bool { return f.getRow(weakest).MissingSlots().Count() < 2 })
+		if waiting := slices.DeleteFunc(extents, func(other *storedExtent) bool { return f.getRow(other).MissingSlots().IsEmpty() }); len(waiting) < 15 {
 			f.Errorf("%d extents were still degraded when the weakest was repaired, expected at least 15", len(waiting))
 		}
 	})
@@ -212,7 +212,7 @@ func TestRunningRebuildGainsPriorityWhenSiteGoesDark(t *testing.T) {
 			}
 			return f.services[destination.ID].handleRebuild(ctx, request)
 		})
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		if written, _ := f.sumBytes(); drive.Class(latestClass.Load()) != drive.ClassRepairCritical || written != len(stored.shards[0]) {
 			f.Errorf("continued in class %v and wrote %d bytes, expected critical repair and %d", drive.Class(latestClass.Load()), written, len(stored.shards[0]))
 		}
@@ -226,7 +226,7 @@ func TestRebuildOntoReplacedDriveIsNotRecorded(t *testing.T) {
 		resume := f.pauseAt(PointBeforeRecord)
 		f.replaceSlots(1, 0)
 		resume()
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -235,7 +235,7 @@ func TestExtentOfDeadWriterIsSealedAndBackfilled(t *testing.T) {
 		stored := f.writeExtent(1, false, 100_000, 100_000)
 		f.requireNoError(f.Client.Trim(f.Context(), drive.LocateShard(f.Source.Map(), stored.Id, 2), stored.stripes[1].StripeBlock))
 		f.table.MarkWriterDead(1)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		if actual := f.getRow(stored).BlockCount; actual != stored.BlockCount {
 			f.Errorf("sealed at %d blocks, expected %d", actual, stored.BlockCount)
 		}
@@ -264,7 +264,7 @@ func TestMoveCopiesWithinSiteAndThenDeletesOldFile(t *testing.T) {
 			group.DriveIds[3], group.Move = destination.Address().DriveID, nil
 		})
 		f.waitUntil("the old file is deleted", func() bool { return f.readShard(old, stored, 3) == nil })
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -279,7 +279,7 @@ func TestReplacedDriveKeepsItsFileUntilSlotIsRebuilt(t *testing.T) {
 			f.Fatal("the only copy of the shard was deleted")
 		}
 		f.FindNode(stored.Id, 0).Throttled.SetFull(false)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		f.waitUntil("the old file is deleted", func() bool { return f.readShard(old, stored, 0) == nil })
 	})
 }
@@ -291,10 +291,10 @@ func TestPausedSweepCannotDeleteFileOfDriveThatRejoined(t *testing.T) {
 		f.replaceSlots(1, 0)
 		resume := f.pauseAt(PointBeforeStaleDelete)
 		f.table.ReplaceSlot(1, 0, old.Address().DriveID)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		resume()
 		time.Sleep(time.Second)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -318,7 +318,7 @@ func TestShardsOfFormerDrivesAreRestoredWhenTooFewOthersRemain(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 3_000_000, 3_000_000, 3_000_000)
 		f.replaceSlots(1, 0, 1, 2, 3, 4, 5, 6)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
 
@@ -334,6 +334,6 @@ func TestShardOfFormerDriveIsRestoredWhileItsSlotMovesBackThere(t *testing.T) {
 			group.Generation++
 			group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 0, DestinationDriveId: former.Address().DriveID}
 		})
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }

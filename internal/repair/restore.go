@@ -18,7 +18,7 @@ func needsFormerDrives(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
 		return row.State == clusterpb.Extent_OPEN
 	}
 	online := clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
-	return row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online&^erasure.SlotSet(row.MissingSlots)) < 0
+	return row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online.Subtract(row.MissingSlots())) < 0
 }
 
 // restoreShard copies the valid blocks of a former drive's file that the slot's current drive

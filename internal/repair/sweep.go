@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -106,7 +105,7 @@ func selectStaleFiles(files []drive.ShardFile, group *clusterpb.Group, driveID u
 func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
 	now := s.config.Clock.Now()
 	clusterMap := s.config.Source.Map()
-	isDue := s.sweepCount%sweepsPerRecheck == 0 || clusterMap.Groups[groupID].RebuildingSlots != 0
+	isDue := s.sweepCount%sweepsPerRecheck == 0 || !clusterMap.Groups[groupID].RebuildingSlots().IsEmpty()
 	var extentIDs []uint64
 	for _, file := range files {
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
@@ -131,7 +130,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 		row := state.Extents[file.ExtentID]
 		blockCount := min(file.BlockCount, cmp.Or(row.GetBlockCount(), file.BlockCount))
 		switch {
-		case erasure.SlotSet(row.GetMissingSlots()).Contains(file.Slot):
+		case row.MissingSlots().Contains(file.Slot):
 			delete(s.quarantine, shard)
 			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); needsFormerDrives(clusterMap, row) && clusterMap.IsDriveOnline(current.DriveID) {
 				firstErr = cmp.Or(firstErr, s.restoreShard(ctx, drive.ClassRepairCritical, shard, current, blockCount))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 func TestStaleFileIsQuarantinedAndFillsGapsOfTheCurrentDrive(t *testing.T) {
@@ -15,7 +16,7 @@ func TestStaleFileIsQuarantinedAndFillsGapsOfTheCurrentDrive(t *testing.T) {
 		stored := f.writeExtent(1, true, 100_000)
 		old := f.FindNode(stored.Id, 0)
 		f.replaceSlots(1, 0)
-		f.requireRestored(stored, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
 		f.corruptBlock(stored, 0, 0)
 		time.Sleep(quarantinePeriod - sweepInterval)
 		if f.readShard(old, stored, 0) == nil {

@@ -49,12 +49,12 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	defer cancel()
 	buffers := make([]*buffer.Buffer, t.geometry.Width())
 	var readers sync.WaitGroup
-	for slot := range (slots & t.online).All() {
+	for slot := range slots.Intersect(t.online).All() {
 		readers.Go(func() {
 			var err error
 			buffers[slot], err = t.service.drives.Read(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
 			if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
-				t.service.config.Table.ReportDamage(t.ExtentId, uint64(erasure.SlotSetOf(slot)))
+				t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
 			}
 		})
 	}

@@ -43,8 +43,8 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 		return nil
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
-	missing := erasure.SlotSet(row.MissingSlots) & geometry.Slots()
-	slots := slices.Collect((missing & t.online).All())
+	missing := row.MissingSlots().Intersect(geometry.Slots())
+	slots := slices.Collect(missing.Intersect(t.online).All())
 	stepCount := len(slots)
 	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
@@ -66,7 +66,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 
 // computeUrgency returns the priority and the class of a rebuild.
 func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
-	geometry, available := erasure.Geometry(row.Geometry), online&^erasure.SlotSet(row.MissingSlots)
+	geometry, available := erasure.Geometry(row.Geometry), online.Subtract(row.MissingSlots())
 	switch margin := int32(geometry.Margin(available)); {
 	case int(margin) <= max(geometry.DataShards()/6, 1):
 		return margin, drive.ClassRepairCritical
@@ -91,10 +91,12 @@ func (t *task) buildRequest(clusterMap *cluster.Map, firstBlock uint32) *repairp
 		address := drive.LocateDrive(clusterMap, t.group.DriveIds[slot])
 		target.DriveIds[slot], target.NodeIds[slot] = address.DriveID, address.NodeID
 	}
-	return &repairpb.RebuildRequest{
+	request := &repairpb.RebuildRequest{
 		Target: target, DestinationDriveId: t.destination.DriveID, GroupGeneration: t.group.Generation,
-		FirstBlock: firstBlock, BlockCount: t.row.BlockCount, MissingSlots: t.row.MissingSlots,
+		FirstBlock: firstBlock, BlockCount: t.row.BlockCount,
 	}
+	request.SetMissingSlots(t.row.MissingSlots())
+	return request
 }
 
 // rebuildShard calls the destination once per time slice, and returns the total of the responses.
@@ -154,8 +156,8 @@ func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) 
 		row.CopiedMoveId = group.Move.Id
 		return true
 	case !t.isCopy && group.DriveIds[t.slot] == t.destination.DriveID:
-		row.MissingSlots &^= 1 << t.slot
-		row.Unrecoverable = row.Unrecoverable && row.MissingSlots != 0
+		row.SetMissingSlots(row.MissingSlots().Without(t.slot))
+		row.Unrecoverable = row.Unrecoverable && !row.MissingSlots().IsEmpty()
 		return true
 	default:
 		return false

@@ -67,10 +67,10 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 // may have returned with an old or a damaged filesystem.
 func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
 	previous := i.online
-	if i.online = clusterMap.FindOnlineSlots(clusterMap.Groups[groupID]); i.online&^previous == 0 {
+	if i.online = clusterMap.FindOnlineSlots(clusterMap.Groups[groupID]); i.online.Subtract(previous).IsEmpty() {
 		return false
 	}
-	i.dueTime, i.returned = time.Time{}, i.returned|i.online&^previous
+	i.dueTime, i.returned = time.Time{}, i.returned.Union(i.online.Subtract(previous))
 	return true
 }
 
@@ -189,19 +189,19 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		}
 	}
 	var result verification
-	if untrimmed != 0 {
+	if !untrimmed.IsEmpty() {
 		result = s.verifySlots(ctx, row, untrimmed)
 	}
-	if damaged |= result.damaged; damaged|untrimmed == 0 {
+	if damaged = damaged.Union(result.damaged); damaged.Union(untrimmed).IsEmpty() {
 		return nil
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if damaged != 0 {
+	if !damaged.IsEmpty() {
 		// After any change of the row, such as its deletion, the next inventory looks again.
 		marked := row.CloneVT()
-		marked.MissingSlots |= uint64(damaged)
+		marked.SetMissingSlots(marked.MissingSlots().Union(damaged))
 		if _, err := s.config.Table.UpdateExtent(ctx, marked); errors.Is(err, cluster.ErrRevisionMismatch) {
 			return nil
 		} else if err != nil {
@@ -209,7 +209,7 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		}
 		s.logDamage(row, damaged)
 	}
-	for slot := range (untrimmed &^ (result.damaged | result.unanswered)).All() {
+	for slot := range untrimmed.Subtract(result.damaged.Union(result.unanswered)).All() {
 		if err := s.config.Drives.Trim(ctx, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount); err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func (f *fixture) locateShard(slot int) drive.Shard {
 func (f *fixture) requireState(isScrubbed bool, missingSlots ...int) {
 	f.t.Helper()
 	row := f.getRow()
-	if actual, expected := erasure.SlotSet(row.MissingSlots), erasure.SlotSetOf(missingSlots...); actual != expected || (row.ScrubbedMs != 0) != isScrubbed {
+	if actual, expected := row.MissingSlots(), erasure.SlotSetOf(missingSlots...); actual != expected || (row.ScrubbedMs != 0) != isScrubbed {
 		f.t.Fatalf("missing slots are %v and scrubbed_ms is %d, expected %v and scrubbed %t", actual, row.ScrubbedMs, expected, isScrubbed)
 	}
 }

@@ -31,7 +31,7 @@ type verification struct {
 
 // findCompleteSlots returns the slots that a sealed extent's row does not already leave to repair.
 func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
-	return erasure.Geometry(row.Geometry).Slots() &^ erasure.SlotSet(row.MissingSlots)
+	return erasure.Geometry(row.Geometry).Slots().Subtract(row.MissingSlots())
 }
 
 func (s *Scrubber) runVerifications(ctx context.Context) {
@@ -78,26 +78,26 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	slots, online := findCompleteSlots(row), clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
 	verifiedMs, requestedMs := max(row.SealedMs, row.ScrubbedMs), clusterMap.Header.ScrubRequestedMs
 	isOverdue := s.config.Now().UnixMilli()-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs
-	if slots&^online != 0 && !isOverdue {
+	if !slots.Subtract(online).IsEmpty() && !isOverdue {
 		return nil
 	}
-	result := s.verifySlots(ctx, row, slots&online)
+	result := s.verifySlots(ctx, row, slots.Intersect(online))
 	var inspection reader.Inspection
 	var inspectionErr error
 	if result.hasMismatch {
 		inspection, inspectionErr = s.inspectExtent(ctx, row)
-		result.damaged |= inspection.DamagedSlots & slots
+		result.damaged = result.damaged.Union(inspection.DamagedSlots.Intersect(slots))
 	}
-	isFinished := inspectionErr == nil && (result.unanswered == 0 || isOverdue && result.unanswered != slots&online)
+	isFinished := inspectionErr == nil && (result.unanswered.IsEmpty() || isOverdue && result.unanswered != slots.Intersect(online))
 	hasWrongParity := inspection.InconsistentStripeCount > 0
-	if !isFinished && result.damaged == 0 && !hasWrongParity {
+	if !isFinished && result.damaged.IsEmpty() && !hasWrongParity {
 		return inspectionErr
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
-		modified.MissingSlots |= uint64(result.damaged)
+		modified.SetMissingSlots(modified.MissingSlots().Union(result.damaged))
 		// Repair can only reproduce what the writer wrote, so the collector moves the records.
 		modified.HasWrongParity = modified.HasWrongParity || hasWrongParity
 		if isFinished {
@@ -108,7 +108,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 	if err != nil {
 		return fmt.Errorf("record the verification of extent %#x: %w", row.Id, err)
 	}
-	if stored.State == clusterpb.Extent_SEALED && result.damaged != 0 {
+	if stored.State == clusterpb.Extent_SEALED && !result.damaged.IsEmpty() {
 		s.logDamage(row, result.damaged)
 	}
 	if isFinished {
@@ -122,7 +122,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots erasure.SlotSet) (result verification) {
 	clusterMap, geometry := s.config.Source.Map(), erasure.Geometry(row.Geometry)
 	states, folds, failures := make([]drive.BlockStates, geometry.Width()), make([][]byte, geometry.Width()), make([]error, geometry.Width())
-	for start := uint32(0); start < row.BlockCount && slots != 0; start += windowBlocks {
+	for start := uint32(0); start < row.BlockCount && !slots.IsEmpty(); start += windowBlocks {
 		blockCount := min(windowBlocks, row.BlockCount-start)
 		windowContext, cancel := context.WithTimeout(ctx, windowTimeout)
 		var calls sync.WaitGroup
@@ -140,7 +140,7 @@ func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots
 				result.damaged = result.damaged.With(slot) // Repair verifies the rest of its file.
 			}
 		}
-		slots &^= result.unanswered | result.damaged
+		slots = slots.Subtract(result.unanswered.Union(result.damaged))
 		result.hasMismatch = result.hasMismatch || !geometry.IsCodeWord(folds, slots)
 		s.metrics.verifiedBytes.Add(float64(slots.Count() * int(blockCount) * drive.BlockSize))
 	}

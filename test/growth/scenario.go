@@ -133,7 +133,7 @@ func (s *scenario) followMoves(ctx context.Context) (time.Duration, error) {
 	defer cancel()
 	isComplete := map[uint64]bool{}
 	err := cluster.VisitExtents(ctx, s.Control, cluster.ExtentQuery{GroupIDs: s.Control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
-		isComplete[row.Id] = row.State == clusterpb.Extent_SEALED && row.MissingSlots == 0
+		isComplete[row.Id] = row.State == clusterpb.Extent_SEALED && row.MissingSlots().IsEmpty()
 		return nil
 	})
 	startTime, moveTime := time.Now(), time.Now()
@@ -145,7 +145,7 @@ func (s *scenario) followMoves(ctx context.Context) (time.Duration, error) {
 		}
 		err = cluster.VisitExtents(ctx, s.Control, cluster.ExtentQuery{GroupIDs: m.ListGroupIDs(), Filter: cluster.DegradedExtents}, func(row *clusterpb.Extent) error {
 			if isComplete[row.Id] {
-				return fmt.Errorf("extent %x was complete, and now lacks slots %b", row.Id, row.MissingSlots)
+				return fmt.Errorf("extent %x was complete, and now lacks slots %v", row.Id, row.MissingSlots())
 			}
 			return nil
 		})

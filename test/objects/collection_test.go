@@ -264,7 +264,7 @@ func TestUnrecoverableExtentsShareOneScanOfTheIndex(t *testing.T) {
 		f.setCollectionInterval(time.Hour)
 		for _, locator := range damaged {
 			f.corruptStripe(locator)
-			f.Node(0).Control.ReportDamage(locator.ExtentId, 1)
+			f.Node(0).Control.ReportDamage(locator.ExtentId, erasure.SlotSetOf(0))
 		}
 		waitForRows := func(isExpected func(*clusterpb.Extent) bool) {
 			for _, locator := range damaged {
@@ -310,7 +310,7 @@ func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T
 		}
 		f.corruptStripe(damaged)
 		time.Sleep(15 * time.Second)
-		f.Node(0).Control.ReportDamage(damaged.ExtentId, 1)
+		f.Node(0).Control.ReportDamage(damaged.ExtentId, erasure.SlotSetOf(0))
 		f.WaitUntil(func() error {
 			if f.getFirstLocator("kept").ExtentId == damaged.ExtentId {
 				return errors.New("the readable record is still in the damaged extent")

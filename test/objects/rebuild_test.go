@@ -38,7 +38,7 @@ func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 					replaced = replaced.With(slot)
 				}
 			}
-			if err != nil || replaced.Count() != len(emptied) || row.MissingSlots != 0 {
+			if err != nil || replaced.Count() != len(emptied) || !row.MissingSlots().IsEmpty() {
 				return errors.Join(fmt.Errorf("slots %v are replaced, and the row is %v", replaced, row), err)
 			}
 			return nil

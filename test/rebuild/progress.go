@@ -40,7 +40,7 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			p.hasData[summary.GroupId] = true
 		}
 		for _, class := range summary.Classes {
-			if class.State == clusterpb.Extent_OPEN && deleted|erasure.SlotSet(class.MissingSlots) != 0 {
+			if class.State == clusterpb.Extent_OPEN && !deleted.Union(class.MissingSlots()).IsEmpty() {
 				p.fencedExtentCount += class.ExtentCount
 			}
 			if !cluster.IsSealedData(class) {
@@ -48,11 +48,11 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			}
 			geometry := erasure.Geometry(class.Geometry)
 			live := geometry.Slots().OutsideSite(stoppedSite)
-			available := live &^ deleted &^ erasure.SlotSet(class.MissingSlots)
+			available := live.Subtract(deleted).Subtract(class.MissingSlots())
 			p.extentCount += class.ExtentCount
 			p.storedBytes += class.BlockCount * uint64(geometry.Slots().Count()) * drive.BlockSize
 			if geometry.Margin(available) >= 0 {
-				p.pendingBytes += class.BlockCount * uint64((live &^ available).Count()) * drive.BlockSize
+				p.pendingBytes += class.BlockCount * uint64(live.Subtract(available).Count()) * drive.BlockSize
 			}
 			if _, isTwoSite := geometry.ExcludedSite(); !isTwoSite {
 				p.marginCounts[geometry.Margin(available)] += class.ExtentCount

@@ -167,7 +167,7 @@ func (s *simulation) checkDataRedundancy() error {
 			return fmt.Errorf("extent %x has shard files and is still open: %v", row.Id, row)
 		}
 		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
-			if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite || row.MissingSlots != 0 || row.Unrecoverable {
+			if _, isTwoSite := erasure.Geometry(row.Geometry).ExcludedSite(); isTwoSite || !row.MissingSlots().IsEmpty() || row.Unrecoverable {
 				return fmt.Errorf("extent %x is degraded: %v", row.Id, row)
 			}
 			rows = append(rows, row)

@@ -1405,8 +1405,9 @@ type Group struct {
 	Move *SlotMove `protobuf:"bytes,6,opt,name=move,proto3" json:"move,omitempty"`
 	// The bytes that the group should hold, relative to the others. Zero stands for 100.
 	SizePercent uint32 `protobuf:"varint,7,opt,name=size_percent,json=sizePercent,proto3" json:"size_percent,omitempty"`
-	// Bit i: slot i was replaced and is still being rebuilt. Readers prefer the other slots.
-	RebuildingSlots uint64 `protobuf:"varint,8,opt,name=rebuilding_slots,json=rebuildingSlots,proto3" json:"rebuilding_slots,omitempty"`
+	// An erasure.SlotSet: the slots that were replaced and are still being rebuilt. Readers prefer the others.
+	RebuildingSlotsLow  uint64   `protobuf:"varint,8,opt,name=rebuilding_slots_low,json=rebuildingSlotsLow,proto3" json:"rebuilding_slots_low,omitempty"`
+	RebuildingSlotsHigh []uint64 `protobuf:"fixed64,10,rep,packed,name=rebuilding_slots_high,json=rebuildingSlotsHigh,proto3" json:"rebuilding_slots_high,omitempty"`
 	// The replaced drives of the slots that some extent still lacks.
 	FormerDrives  []*FormerDrive `protobuf:"bytes,9,rep,name=former_drives,json=formerDrives,proto3" json:"former_drives,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1492,11 +1493,18 @@ func (x *Group) GetSizePercent() uint32 {
 	return 0
 }
 
-func (x *Group) GetRebuildingSlots() uint64 {
+func (x *Group) GetRebuildingSlotsLow() uint64 {
 	if x != nil {
-		return x.RebuildingSlots
+		return x.RebuildingSlotsLow
 	}
 	return 0
+}
+
+func (x *Group) GetRebuildingSlotsHigh() []uint64 {
+	if x != nil {
+		return x.RebuildingSlotsHigh
+	}
+	return nil
 }
 
 func (x *Group) GetFormerDrives() []*FormerDrive {
@@ -1962,27 +1970,28 @@ func (x *Scope) GetPut() bool {
 
 // Extent is a row of the extent table. Its state only advances, except that a quarantine can be undone.
 type Extent struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Revision        uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // Incremented by every change of the row.
-	State           Extent_State           `protobuf:"varint,3,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
-	Epoch           uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	GroupGeneration uint64                 `protobuf:"varint,5,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"` // At allocation.
-	WriterId        uint64                 `protobuf:"fixed64,6,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	Geometry        uint32                 `protobuf:"varint,7,opt,name=geometry,proto3" json:"geometry,omitempty"`                              // A packed erasure.Geometry, set by the seal; zero if block_count is zero.
-	BlockCount      uint32                 `protobuf:"varint,8,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`        // Length of each shard file, set once by the seal.
-	MissingSlots    uint64                 `protobuf:"varint,9,opt,name=missing_slots,json=missingSlots,proto3" json:"missing_slots,omitempty"`  // Bit i: slot i may lack blocks and needs repair.
-	RecordBytes     uint64                 `protobuf:"varint,10,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // Object bytes in the extent, measured by the collector.
-	GarbageBytes    uint64                 `protobuf:"varint,11,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // Measured by the collector, plus hints received since.
-	SealedMs        int64                  `protobuf:"varint,12,opt,name=sealed_ms,json=sealedMs,proto3" json:"sealed_ms,omitempty"`
-	ScrubbedMs      int64                  `protobuf:"varint,13,opt,name=scrubbed_ms,json=scrubbedMs,proto3" json:"scrubbed_ms,omitempty"`
-	JudgedMs        int64                  `protobuf:"varint,14,opt,name=judged_ms,json=judgedMs,proto3" json:"judged_ms,omitempty"` // When the collector last compared the extent with the index.
-	QuarantinedMs   int64                  `protobuf:"varint,15,opt,name=quarantined_ms,json=quarantinedMs,proto3" json:"quarantined_ms,omitempty"`
-	Unrecoverable   bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                           // Repair found a stripe that it cannot decode.
-	CopiedMoveId    uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
-	HasWrongParity  bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Revision         uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // Incremented by every change of the row.
+	State            Extent_State           `protobuf:"varint,3,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	GroupGeneration  uint64                 `protobuf:"varint,5,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"` // At allocation.
+	WriterId         uint64                 `protobuf:"fixed64,6,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	Geometry         uint32                 `protobuf:"varint,7,opt,name=geometry,proto3" json:"geometry,omitempty"`                                        // A packed erasure.Geometry, set by the seal; zero if block_count is zero.
+	BlockCount       uint32                 `protobuf:"varint,8,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`                  // Length of each shard file, set once by the seal.
+	MissingSlotsLow  uint64                 `protobuf:"varint,9,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"` // An erasure.SlotSet: the slots that may lack blocks and need repair.
+	MissingSlotsHigh []uint64               `protobuf:"fixed64,19,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
+	RecordBytes      uint64                 `protobuf:"varint,10,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // Object bytes in the extent, measured by the collector.
+	GarbageBytes     uint64                 `protobuf:"varint,11,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // Measured by the collector, plus hints received since.
+	SealedMs         int64                  `protobuf:"varint,12,opt,name=sealed_ms,json=sealedMs,proto3" json:"sealed_ms,omitempty"`
+	ScrubbedMs       int64                  `protobuf:"varint,13,opt,name=scrubbed_ms,json=scrubbedMs,proto3" json:"scrubbed_ms,omitempty"`
+	JudgedMs         int64                  `protobuf:"varint,14,opt,name=judged_ms,json=judgedMs,proto3" json:"judged_ms,omitempty"` // When the collector last compared the extent with the index.
+	QuarantinedMs    int64                  `protobuf:"varint,15,opt,name=quarantined_ms,json=quarantinedMs,proto3" json:"quarantined_ms,omitempty"`
+	Unrecoverable    bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                           // Repair found a stripe that it cannot decode.
+	CopiedMoveId     uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
+	HasWrongParity   bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -2071,11 +2080,18 @@ func (x *Extent) GetBlockCount() uint32 {
 	return 0
 }
 
-func (x *Extent) GetMissingSlots() uint64 {
+func (x *Extent) GetMissingSlotsLow() uint64 {
 	if x != nil {
-		return x.MissingSlots
+		return x.MissingSlotsLow
 	}
 	return 0
+}
+
+func (x *Extent) GetMissingSlotsHigh() []uint64 {
+	if x != nil {
+		return x.MissingSlotsHigh
+	}
+	return nil
 }
 
 func (x *Extent) GetRecordBytes() uint64 {
@@ -2219,20 +2235,21 @@ func (x *GroupSummary) GetScrubbedBlocks() uint64 {
 	return 0
 }
 
-// ExtentClass holds the totals of the extents that agree in fields 1 to 5.
+// ExtentClass holds the totals of the extents that agree in the fields up to unrecoverable.
 type ExtentClass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
-	Geometry      uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
-	MissingSlots  uint64                 `protobuf:"varint,3,opt,name=missing_slots,json=missingSlots,proto3" json:"missing_slots,omitempty"`
-	CopiedMoveId  uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
-	Unrecoverable bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
-	ExtentCount   uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
-	BlockCount    uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	RecordBytes   uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
-	GarbageBytes  uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	State            Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
+	Geometry         uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
+	MissingSlotsLow  uint64                 `protobuf:"varint,3,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"`
+	MissingSlotsHigh []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
+	CopiedMoveId     uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
+	Unrecoverable    bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	ExtentCount      uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	BlockCount       uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	RecordBytes      uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	GarbageBytes     uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExtentClass) Reset() {
@@ -2279,11 +2296,18 @@ func (x *ExtentClass) GetGeometry() uint32 {
 	return 0
 }
 
-func (x *ExtentClass) GetMissingSlots() uint64 {
+func (x *ExtentClass) GetMissingSlotsLow() uint64 {
 	if x != nil {
-		return x.MissingSlots
+		return x.MissingSlotsLow
 	}
 	return 0
+}
+
+func (x *ExtentClass) GetMissingSlotsHigh() []uint64 {
+	if x != nil {
+		return x.MissingSlotsHigh
+	}
+	return nil
 }
 
 func (x *ExtentClass) GetCopiedMoveId() uint64 {
@@ -2605,7 +2629,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vmount_point\x18\t \x01(\bR\n" +
 	"mountPoint\x12\x1b\n" +
 	"\tdevice_id\x18\n" +
-	" \x01(\x04R\bdeviceId\"\xa4\x03\n" +
+	" \x01(\x04R\bdeviceId\"\xdf\x03\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -2615,8 +2639,10 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x123\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x1d.tristore.cluster.Group.StateR\x05state\x12.\n" +
 	"\x04move\x18\x06 \x01(\v2\x1a.tristore.cluster.SlotMoveR\x04move\x12!\n" +
-	"\fsize_percent\x18\a \x01(\rR\vsizePercent\x12)\n" +
-	"\x10rebuilding_slots\x18\b \x01(\x04R\x0frebuildingSlots\x12B\n" +
+	"\fsize_percent\x18\a \x01(\rR\vsizePercent\x120\n" +
+	"\x14rebuilding_slots_low\x18\b \x01(\x04R\x12rebuildingSlotsLow\x122\n" +
+	"\x15rebuilding_slots_high\x18\n" +
+	" \x03(\x06R\x13rebuildingSlotsHigh\x12B\n" +
 	"\rformer_drives\x18\t \x03(\v2\x1d.tristore.cluster.FormerDriveR\fformerDrives\",\n" +
 	"\x05State\x12\n" +
 	"\n" +
@@ -2664,7 +2690,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\x9a\x05\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xcf\x05\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -2674,8 +2700,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\twriter_id\x18\x06 \x01(\x06R\bwriterId\x12\x1a\n" +
 	"\bgeometry\x18\a \x01(\rR\bgeometry\x12\x1f\n" +
 	"\vblock_count\x18\b \x01(\rR\n" +
-	"blockCount\x12#\n" +
-	"\rmissing_slots\x18\t \x01(\x04R\fmissingSlots\x12!\n" +
+	"blockCount\x12*\n" +
+	"\x11missing_slots_low\x18\t \x01(\x04R\x0fmissingSlotsLow\x12,\n" +
+	"\x12missing_slots_high\x18\x13 \x03(\x06R\x10missingSlotsHigh\x12!\n" +
 	"\frecord_bytes\x18\n" +
 	" \x01(\x04R\vrecordBytes\x12#\n" +
 	"\rgarbage_bytes\x18\v \x01(\x04R\fgarbageBytes\x12\x1b\n" +
@@ -2697,11 +2724,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xdc\x02\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\x91\x03\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
-	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12#\n" +
-	"\rmissing_slots\x18\x03 \x01(\x04R\fmissingSlots\x12$\n" +
+	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
+	"\x11missing_slots_low\x18\x03 \x01(\x04R\x0fmissingSlotsLow\x12,\n" +
+	"\x12missing_slots_high\x18\n" +
+	" \x03(\x06R\x10missingSlotsHigh\x12$\n" +
 	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
 	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +

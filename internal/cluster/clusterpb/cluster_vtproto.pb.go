@@ -352,11 +352,16 @@ func (m *Group) CloneVT() *Group {
 	r.State = m.State
 	r.Move = m.Move.CloneVT()
 	r.SizePercent = m.SizePercent
-	r.RebuildingSlots = m.RebuildingSlots
+	r.RebuildingSlotsLow = m.RebuildingSlotsLow
 	if rhs := m.DriveIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DriveIds = tmpContainer
+	}
+	if rhs := m.RebuildingSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RebuildingSlotsHigh = tmpContainer
 	}
 	if rhs := m.FormerDrives; rhs != nil {
 		tmpContainer := make([]*FormerDrive, len(rhs))
@@ -532,7 +537,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.WriterId = m.WriterId
 	r.Geometry = m.Geometry
 	r.BlockCount = m.BlockCount
-	r.MissingSlots = m.MissingSlots
+	r.MissingSlotsLow = m.MissingSlotsLow
 	r.RecordBytes = m.RecordBytes
 	r.GarbageBytes = m.GarbageBytes
 	r.SealedMs = m.SealedMs
@@ -542,6 +547,11 @@ func (m *Extent) CloneVT() *Extent {
 	r.Unrecoverable = m.Unrecoverable
 	r.CopiedMoveId = m.CopiedMoveId
 	r.HasWrongParity = m.HasWrongParity
+	if rhs := m.MissingSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingSlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -587,13 +597,18 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r := new(ExtentClass)
 	r.State = m.State
 	r.Geometry = m.Geometry
-	r.MissingSlots = m.MissingSlots
+	r.MissingSlotsLow = m.MissingSlotsLow
 	r.CopiedMoveId = m.CopiedMoveId
 	r.Unrecoverable = m.Unrecoverable
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
 	r.RecordBytes = m.RecordBytes
 	r.GarbageBytes = m.GarbageBytes
+	if rhs := m.MissingSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingSlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1254,7 +1269,7 @@ func (this *Group) EqualVT(that *Group) bool {
 	if this.SizePercent != that.SizePercent {
 		return false
 	}
-	if this.RebuildingSlots != that.RebuildingSlots {
+	if this.RebuildingSlotsLow != that.RebuildingSlotsLow {
 		return false
 	}
 	if len(this.FormerDrives) != len(that.FormerDrives) {
@@ -1272,6 +1287,15 @@ func (this *Group) EqualVT(that *Group) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.RebuildingSlotsHigh) != len(that.RebuildingSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.RebuildingSlotsHigh {
+		vy := that.RebuildingSlotsHigh[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1517,7 +1541,7 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.BlockCount != that.BlockCount {
 		return false
 	}
-	if this.MissingSlots != that.MissingSlots {
+	if this.MissingSlotsLow != that.MissingSlotsLow {
 		return false
 	}
 	if this.RecordBytes != that.RecordBytes {
@@ -1546,6 +1570,15 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	}
 	if this.HasWrongParity != that.HasWrongParity {
 		return false
+	}
+	if len(this.MissingSlotsHigh) != len(that.MissingSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.MissingSlotsHigh {
+		vy := that.MissingSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1614,7 +1647,7 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 	if this.Geometry != that.Geometry {
 		return false
 	}
-	if this.MissingSlots != that.MissingSlots {
+	if this.MissingSlotsLow != that.MissingSlotsLow {
 		return false
 	}
 	if this.CopiedMoveId != that.CopiedMoveId {
@@ -1634,6 +1667,15 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 	}
 	if this.GarbageBytes != that.GarbageBytes {
 		return false
+	}
+	if len(this.MissingSlotsHigh) != len(that.MissingSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.MissingSlotsHigh {
+		vy := that.MissingSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2779,6 +2821,15 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RebuildingSlotsHigh) > 0 {
+		for iNdEx := len(m.RebuildingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RebuildingSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RebuildingSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.FormerDrives) > 0 {
 		for iNdEx := len(m.FormerDrives) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FormerDrives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2791,8 +2842,8 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.RebuildingSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildingSlots))
+	if m.RebuildingSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebuildingSlotsLow))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -3283,6 +3334,17 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingSlotsHigh) > 0 {
+		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.HasWrongParity {
 		i--
 		if m.HasWrongParity {
@@ -3344,8 +3406,8 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.MissingSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlotsLow))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -3489,6 +3551,15 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingSlotsHigh) > 0 {
+		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.GarbageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
 		i--
@@ -3524,8 +3595,8 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.MissingSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlotsLow))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -4117,14 +4188,17 @@ func (m *Group) SizeVT() (n int) {
 	if m.SizePercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizePercent))
 	}
-	if m.RebuildingSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebuildingSlots))
+	if m.RebuildingSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebuildingSlotsLow))
 	}
 	if len(m.FormerDrives) > 0 {
 		for _, e := range m.FormerDrives {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RebuildingSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RebuildingSlotsHigh)*8)) + len(m.RebuildingSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4323,8 +4397,8 @@ func (m *Extent) SizeVT() (n int) {
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
-	if m.MissingSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlotsLow))
 	}
 	if m.RecordBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordBytes))
@@ -4352,6 +4426,9 @@ func (m *Extent) SizeVT() (n int) {
 	}
 	if m.HasWrongParity {
 		n += 3
+	}
+	if len(m.MissingSlotsHigh) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4397,8 +4474,8 @@ func (m *ExtentClass) SizeVT() (n int) {
 	if m.Geometry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Geometry))
 	}
-	if m.MissingSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlotsLow))
 	}
 	if m.CopiedMoveId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedMoveId))
@@ -4417,6 +4494,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.GarbageBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
+	if len(m.MissingSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7514,9 +7594,9 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RebuildingSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildingSlotsLow", wireType)
 			}
-			m.RebuildingSlots = 0
+			m.RebuildingSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7526,7 +7606,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RebuildingSlots |= uint64(b&0x7F) << shift
+				m.RebuildingSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7565,6 +7645,58 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RebuildingSlotsHigh = append(m.RebuildingSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RebuildingSlotsHigh) == 0 {
+					m.RebuildingSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RebuildingSlotsHigh = append(m.RebuildingSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildingSlotsHigh", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8789,9 +8921,9 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsLow", wireType)
 			}
-			m.MissingSlots = 0
+			m.MissingSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8801,7 +8933,7 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MissingSlots |= uint64(b&0x7F) << shift
+				m.MissingSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8979,6 +9111,58 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWrongParity = bool(v != 0)
+		case 19:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MissingSlotsHigh) == 0 {
+					m.MissingSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9231,9 +9415,9 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsLow", wireType)
 			}
-			m.MissingSlots = 0
+			m.MissingSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9243,7 +9427,7 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MissingSlots |= uint64(b&0x7F) << shift
+				m.MissingSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9362,6 +9546,58 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 10:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MissingSlotsHigh) == 0 {
+					m.MissingSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -457,7 +457,8 @@ func (x *Hints) GetDamage() []*Damage {
 type Damage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
-	Slots         uint64                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	SlotsLow      uint64                 `protobuf:"varint,2,opt,name=slots_low,json=slotsLow,proto3" json:"slots_low,omitempty"` // An erasure.SlotSet.
+	SlotsHigh     []uint64               `protobuf:"fixed64,3,rep,packed,name=slots_high,json=slotsHigh,proto3" json:"slots_high,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,11 +500,18 @@ func (x *Damage) GetExtentId() uint64 {
 	return 0
 }
 
-func (x *Damage) GetSlots() uint64 {
+func (x *Damage) GetSlotsLow() uint64 {
 	if x != nil {
-		return x.Slots
+		return x.SlotsLow
 	}
 	return 0
+}
+
+func (x *Damage) GetSlotsHigh() []uint64 {
+	if x != nil {
+		return x.SlotsHigh
+	}
+	return nil
 }
 
 // Result is the outcome of a Command. A command that is not OK changed nothing.
@@ -1440,10 +1448,12 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"useReserve\"r\n" +
 	"\x05Hints\x127\n" +
 	"\agarbage\x18\x01 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\agarbage\x120\n" +
-	"\x06damage\x18\x02 \x03(\v2\x18.tristore.control.DamageR\x06damage\";\n" +
+	"\x06damage\x18\x02 \x03(\v2\x18.tristore.control.DamageR\x06damage\"a\n" +
 	"\x06Damage\x12\x1b\n" +
-	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\x04R\x05slots\"\xf1\x02\n" +
+	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1b\n" +
+	"\tslots_low\x18\x02 \x01(\x04R\bslotsLow\x12\x1d\n" +
+	"\n" +
+	"slots_high\x18\x03 \x03(\x06R\tslotsHigh\"\xf1\x02\n" +
 	"\x06Result\x121\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1d.tristore.control.Result.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1f\n" +

@@ -173,7 +173,12 @@ func (m *Damage) CloneVT() *Damage {
 	}
 	r := new(Damage)
 	r.ExtentId = m.ExtentId
-	r.Slots = m.Slots
+	r.SlotsLow = m.SlotsLow
+	if rhs := m.SlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -774,8 +779,17 @@ func (this *Damage) EqualVT(that *Damage) bool {
 	if this.ExtentId != that.ExtentId {
 		return false
 	}
-	if this.Slots != that.Slots {
+	if this.SlotsLow != that.SlotsLow {
 		return false
+	}
+	if len(this.SlotsHigh) != len(that.SlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SlotsHigh {
+		vy := that.SlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1615,8 +1629,17 @@ func (m *Damage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Slots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slots))
+	if len(m.SlotsHigh) > 0 {
+		for iNdEx := len(m.SlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlotsHigh)*8))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.SlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotsLow))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2605,8 +2628,11 @@ func (m *Damage) SizeVT() (n int) {
 	if m.ExtentId != 0 {
 		n += 9
 	}
-	if m.Slots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slots))
+	if m.SlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotsLow))
+	}
+	if len(m.SlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SlotsHigh)*8)) + len(m.SlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3776,9 +3802,9 @@ func (m *Damage) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotsLow", wireType)
 			}
-			m.Slots = 0
+			m.SlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3788,10 +3814,62 @@ func (m *Damage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Slots |= uint64(b&0x7F) << shift
+				m.SlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SlotsHigh = append(m.SlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SlotsHigh) == 0 {
+					m.SlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SlotsHigh = append(m.SlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxSkippedPerSite is the number of drives per site that a write may skip.
-	maxSkippedPerSite = 2
 	// sampleSize is the number of groups compared for one extent.
 	sampleSize = 64
 	// A preferred group is abandoned once it holds this many full extents more than the mean group,
@@ -124,15 +122,7 @@ func hasFullDrive(m *cluster.Map, group *clusterpb.Group) bool {
 // canWriteDurably reports whether group accepts extents and has the online drives for a write in a
 // three-site or a two-site geometry.
 func canWriteDurably(m *cluster.Map, group *clusterpb.Group) bool {
-	online := m.FindOnlineSlots(group)
-	return cluster.AcceptsExtents(group) && slices.ContainsFunc(erasure.GroupGeometries(len(group.DriveIds)), func(geometry erasure.Geometry) bool {
-		for site := range erasure.SiteCount {
-			if (geometry.Slots() &^ online).InSite(site).Count() > maxSkippedPerSite {
-				return false
-			}
-		}
-		return geometry.IsDurable(online)
-	})
+	return cluster.AcceptsExtents(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group))
 }
 
 // ChooseGroups returns one group per requested extent, or none if no group is writable. The groups

@@ -28,7 +28,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	var changed []*clusterpb.Group
 	moveCount := 0
 	for _, group := range o.Map.Groups {
-		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots, group.FormerDrives
+		move, rebuildingSlots, formerDrives := group.Move, group.RebuildingSlots(), group.FormerDrives
 		if move != nil {
 			if moveCount++; !o.canReceiveMove(move.DestinationDriveId) {
 				move = nil
@@ -37,9 +37,11 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		if group.State != clusterpb.Group_FENCING { // A change would conflict with the one that ends the fence.
 			rebuildingSlots, formerDrives = o.findRebuildingSlots(group), o.findNeededFormerDrives(group)
 		}
-		if move != group.Move || rebuildingSlots != group.RebuildingSlots || len(formerDrives) != len(group.FormerDrives) {
+		if move != group.Move || rebuildingSlots != group.RebuildingSlots() || len(formerDrives) != len(group.FormerDrives) {
 			next := group.CloneVT()
-			next.Move, next.RebuildingSlots, next.FormerDrives = move, rebuildingSlots, formerDrives
+			next.Move = move
+			next.FormerDrives = formerDrives
+			next.SetRebuildingSlots(rebuildingSlots)
 			changed = append(changed, next)
 		}
 	}
@@ -100,7 +102,7 @@ func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement
 func (o *Observation) isGroupHealthy(group *clusterpb.Group) bool {
 	return cluster.AcceptsExtents(group) && cluster.SelectSlots(group, o.Map.IsDriveOnline).Count() == len(group.DriveIds) &&
 		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return cluster.IsSealedData(class) && class.MissingSlots != 0
+			return cluster.IsSealedData(class) && !class.MissingSlots().IsEmpty()
 		})
 }
 

@@ -24,7 +24,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 	hasLostSlots := map[uint32]bool{}
 	for _, group := range o.Map.Groups {
 		lostSlots := cluster.SelectSlots(group, func(driveID uint64) bool { return lostDrives[driveID] })
-		if lostSlots == 0 && group.Move == nil && group.State != clusterpb.Group_FENCING || !isSelected(group) {
+		if lostSlots.IsEmpty() && group.Move == nil && group.State != clusterpb.Group_FENCING || !isSelected(group) {
 			continue
 		}
 		online := cluster.SelectSlots(group, o.Map.IsDriveOnline)
@@ -35,7 +35,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 		}
 		if o.canFenceGroup(group, online) {
 			candidates = append(candidates, candidate{group, cluster.ComputeGroupMargin(group, o.Summaries[group.Id], online), lostSlots})
-			if lostSlots != 0 {
+			if !lostSlots.IsEmpty() {
 				hasLostSlots[group.Id] = true
 			}
 		}
@@ -56,7 +56,7 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 			if driveID, err := replaceSlot(group.Id, slot); err == nil {
 				next.FormerDrives = append(next.FormerDrives, &clusterpb.FormerDrive{Slot: uint32(slot), DriveId: group.DriveIds[slot]})
 				next.DriveIds[slot], next.Move = driveID, nil
-				next.RebuildingSlots |= 1 << slot
+				next.SetRebuildingSlots(next.RebuildingSlots().With(slot))
 			}
 		}
 		if next.Move != nil && o.isMoveComplete(group) {
@@ -70,20 +70,20 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 }
 
 // findRebuildingSlots returns those of the group's rebuilding slots that an extent still lacks.
-func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots uint64) {
+func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots erasure.SlotSet) {
 	for _, class := range o.Summaries[group.Id].GetClasses() {
 		if class.State != clusterpb.Extent_QUARANTINED && !class.Unrecoverable {
-			slots |= class.MissingSlots
+			slots = slots.Union(class.MissingSlots())
 		}
 	}
-	return slots & group.RebuildingSlots
+	return slots.Intersect(group.RebuildingSlots())
 }
 
 // findNeededFormerDrives returns those of the group's former drives that may hold a shard that an extent lacks.
 func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterpb.FormerDrive {
 	return slices.DeleteFunc(slices.Clone(group.FormerDrives), func(former *clusterpb.FormerDrive) bool {
 		isLacking := slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return class.State != clusterpb.Extent_QUARANTINED && erasure.SlotSet(class.MissingSlots).Contains(int(former.Slot))
+			return class.State != clusterpb.Extent_QUARANTINED && class.MissingSlots().Contains(int(former.Slot))
 		})
 		return !isLacking || o.Map.Drives[former.DriveId].State == clusterpb.Drive_REMOVED || group.DriveIds[former.Slot] == former.DriveId
 	})
@@ -127,7 +127,7 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 	}
 	return existing.Contains(slot) && slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		return stored.Contains(slot) && geometry.Margin(stored&available) < 0 && geometry.Margin(stored&existing) >= 0
+		return stored.Contains(slot) && geometry.Margin(stored.Intersect(available)) < 0 && geometry.Margin(stored.Intersect(existing)) >= 0
 	})
 }
 

@@ -209,11 +209,11 @@ func TestReplacedSlotIsMarkedUntilItIsRebuilt(t *testing.T) {
 	m.addExtent(1, 1e9)
 	m.failDrives(m.Map.Groups[1].DriveIds[2])
 	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
-	for _, missingSlots := range []uint64{0b101, 0b001} {
-		m.Summaries[1].Classes[0].MissingSlots = missingSlots
+	for _, missingSlots := range []erasure.SlotSet{erasure.SlotSetOf(0, 2), erasure.SlotSetOf(0)} {
+		m.Summaries[1].Classes[0].SetMissingSlots(missingSlots)
 		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
-		if actual, expected := m.Map.Groups[1].RebuildingSlots, missingSlots&0b100; actual != expected {
-			t.Errorf("with missing slots %b, the rebuilding slots are %b, expected %b", missingSlots, actual, expected)
+		if actual, expected := m.Map.Groups[1].RebuildingSlots(), missingSlots.Intersect(erasure.SlotSetOf(2)); actual != expected {
+			t.Errorf("with missing slots %v, the rebuilding slots are %v, expected %v", missingSlots, actual, expected)
 		}
 	}
 }
@@ -226,11 +226,12 @@ func TestFormerDriveIsRecordedWhileAnExtentLacksItsSlot(t *testing.T) {
 	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
 	class := m.Summaries[1].Classes[0]
 	class.Unrecoverable = true
-	for _, class.MissingSlots = range []uint64{0b101, 0b001} {
+	for _, missingSlots := range []erasure.SlotSet{erasure.SlotSetOf(0, 2), erasure.SlotSetOf(0)} {
+		class.SetMissingSlots(missingSlots)
 		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
 		actual := m.Map.Groups[1].FormerDrives
-		if isExpected := class.MissingSlots&0b100 != 0; slices.ContainsFunc(actual, former.EqualVT) != isExpected {
-			t.Errorf("with missing slots %b, the former drives are %v; expected %v among them: %t", class.MissingSlots, actual, former, isExpected)
+		if isExpected := !class.MissingSlots().Intersect(erasure.SlotSetOf(2)).IsEmpty(); slices.ContainsFunc(actual, former.EqualVT) != isExpected {
+			t.Errorf("with missing slots %v, the former drives are %v; expected %v among them: %t", class.MissingSlots(), actual, former, isExpected)
 		}
 	}
 }
@@ -255,7 +256,7 @@ func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
 	group := m.Map.Groups[1]
 	m.addExtent(group.Id, 1e9)
-	m.Summaries[group.Id].Classes[0].MissingSlots = 0b1111_1000_0000
+	m.Summaries[group.Id].Classes[0].SetMissingSlots(erasure.SlotSetOf(7, 8, 9, 10, 11))
 	m.failDrives(group.DriveIds[:2]...)
 	isPlanned := func() bool {
 		return slices.ContainsFunc(m.planSlotChanges(), func(planned *clusterpb.Group) bool { return planned.Id == group.Id })

@@ -55,7 +55,7 @@ func (m *Machine) sealExtent(writer Writer, seal *clusterpb.Extent, nowMs int64)
 	}
 	next := previous.CloneVT()
 	next.State, next.SealedMs = clusterpb.Extent_SEALED, nowMs
-	next.MissingSlots |= seal.MissingSlots
+	next.SetMissingSlots(next.MissingSlots().Union(seal.MissingSlots()))
 	if seal.BlockCount > 0 {
 		geometry := erasure.Geometry(seal.Geometry)
 		width := len(m.workingMap.Groups[cluster.ExtentGroupID(seal.Id)].DriveIds)
@@ -125,7 +125,7 @@ func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
 		}
 	}
 	for _, damage := range hints.Damage {
-		if err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) { row.MissingSlots |= damage.Slots }); err != nil {
+		if err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) { row.SetMissingSlots(row.MissingSlots().Union(damage.Slots())) }); err != nil {
 			return err
 		}
 	}
@@ -147,9 +147,9 @@ func (m *Machine) markReplacedSlots(writer Writer, previousGroup, nextGroup *clu
 	}
 	return scanGroup(writer, nextGroup.Id, 0, func(previous *clusterpb.Extent) error {
 		next := previous.CloneVT()
-		next.MissingSlots |= uint64(replaced)
+		next.SetMissingSlots(next.MissingSlots().Union(replaced))
 		if move != nil && previous.CopiedMoveId == move.Id {
-			next.MissingSlots &^= uint64(moved)
+			next.SetMissingSlots(next.MissingSlots().Subtract(moved))
 		}
 		next.CopiedMoveId = 0
 		return m.storeExtent(writer, previous, next)
@@ -178,9 +178,9 @@ func maskMissingSlots(row *clusterpb.Extent) {
 	switch {
 	case row.State == clusterpb.Extent_OPEN:
 	case row.BlockCount == 0:
-		row.MissingSlots = 0
+		row.SetMissingSlots(erasure.SlotSet{})
 	default:
-		row.MissingSlots &= uint64(erasure.Geometry(row.Geometry).Slots())
+		row.SetMissingSlots(row.MissingSlots().Intersect(erasure.Geometry(row.Geometry).Slots()))
 	}
 }
 

@@ -47,7 +47,7 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 		if row.GarbageBytes > 0 && row.RecordBytes > 0 {
 			addKey(garbageIndex, 100-int64(min(row.GarbageBytes, row.RecordBytes)*100/row.RecordBytes))
 		}
-		if row.MissingSlots != 0 {
+		if !row.MissingSlots().IsEmpty() {
 			addKey(degradedIndex, 0)
 		}
 		if row.BlockCount > 0 {

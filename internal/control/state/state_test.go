@@ -151,7 +151,7 @@ func buildAllocation(writerID uint64, groupIDs ...uint32) *controlpb.Command {
 
 func buildSeal(extentID uint64, geometry erasure.Geometry, blockCount uint32, missingSlots uint64) *controlpb.Command {
 	return &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: &clusterpb.Extent{
-		Id: extentID, Geometry: uint32(geometry), BlockCount: blockCount, MissingSlots: missingSlots,
+		Id: extentID, Geometry: uint32(geometry), BlockCount: blockCount, MissingSlotsLow: missingSlots,
 	}}}
 }
 
@@ -171,7 +171,7 @@ func TestSealIsRecordedOnceAndExtentIsNeverReopened(t *testing.T) {
 	s.expectCode(controlpb.Result_INVALID, buildUpdate(row, func(row *clusterpb.Extent) { row.State = clusterpb.Extent_QUARANTINED }))
 	s.expectCode(controlpb.Result_INVALID, buildSeal(row.Id, erasure.DefaultGeometry(24), 10, 0))
 	s.expectCode(controlpb.Result_OK, buildSeal(row.Id, geometry, 10, 0))
-	if row = s.expectCode(controlpb.Result_OK, buildSeal(row.Id, geometry, 4, 1)).Extents[0]; row.BlockCount != 10 || row.MissingSlots != 0 {
+	if row = s.expectCode(controlpb.Result_OK, buildSeal(row.Id, geometry, 4, 1)).Extents[0]; row.BlockCount != 10 || !row.MissingSlots().IsEmpty() {
 		t.Fatalf("the second seal produced %v", row)
 	}
 	s.expectCode(controlpb.Result_INVALID, buildDeletion(row.Id))
@@ -205,9 +205,9 @@ func TestSlotChangeNeedsAFenceAndInvalidatesEarlierWork(t *testing.T) {
 	s.expectCode(controlpb.Result_OK, s.changeGroup(1, swapFirstSlot))
 
 	// The repair wrote to the old drive, and so did the writer.
-	s.expectCode(controlpb.Result_REVISION_MISMATCH, buildUpdate(repaired, func(row *clusterpb.Extent) { row.MissingSlots = 0 }))
-	if row := s.expectCode(controlpb.Result_OK, buildSeal(rows[1].Id, geometry, 10, 4)).Extents[0]; row.MissingSlots != 5 {
-		t.Errorf("missing slots are %b, expected 101", row.MissingSlots)
+	s.expectCode(controlpb.Result_REVISION_MISMATCH, buildUpdate(repaired, func(row *clusterpb.Extent) { row.SetMissingSlots(erasure.SlotSet{}) }))
+	if row := s.expectCode(controlpb.Result_OK, buildSeal(rows[1].Id, geometry, 10, 4)).Extents[0]; row.MissingSlots() != erasure.SlotSetOf(0, 2) {
+		t.Errorf("missing slots are %v, expected [0 2]", row.MissingSlots())
 	}
 }
 
@@ -337,11 +337,11 @@ func drawCommand(s *testStore, random *rand.Rand) *controlpb.Command {
 	case choice < 15:
 		return &controlpb.Command{Operation: &controlpb.Command_Hints{Hints: &controlpb.Hints{
 			Garbage: []*clusterpb.ExtentBytes{{ExtentId: row.Id, Bytes: random.Uint64N(300)}},
-			Damage:  []*controlpb.Damage{{ExtentId: row.Id, Slots: random.Uint64N(2) << random.IntN(12)}},
+			Damage:  []*controlpb.Damage{{ExtentId: row.Id, SlotsLow: random.Uint64N(2) << random.IntN(12)}},
 		}}}
 	}
 	return buildUpdate(row, []func(*clusterpb.Extent){
-		func(row *clusterpb.Extent) { row.MissingSlots = 0 },
+		func(row *clusterpb.Extent) { row.SetMissingSlots(erasure.SlotSet{}) },
 		func(row *clusterpb.Extent) { row.ScrubbedMs = s.nowMs },
 		func(row *clusterpb.Extent) { row.JudgedMs, row.RecordBytes = s.nowMs, 1000 },
 		func(row *clusterpb.Extent) { row.JudgedMs, row.RecordBytes, row.Unrecoverable = s.nowMs, 500, true },
@@ -358,7 +358,7 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 	case cluster.AbandonedExtents:
 		return row.State == clusterpb.Extent_OPEN && (row.WriterId%2 == 1 || isCollectable || row.GroupGeneration < m.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
-		return isSealed && row.MissingSlots != 0
+		return isSealed && !row.MissingSlots().IsEmpty()
 	case cluster.UnscrubbedExtents:
 		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs
 	}

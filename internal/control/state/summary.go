@@ -23,9 +23,10 @@ func (m *Machine) getMutableSummary(extentID uint64) *clusterpb.GroupSummary {
 func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	summary := m.getMutableSummary(row.Id)
 	class := &clusterpb.ExtentClass{
-		State: row.State, Geometry: row.Geometry, MissingSlots: row.MissingSlots,
+		State: row.State, Geometry: row.Geometry,
 		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable,
 	}
+	class.SetMissingSlots(row.MissingSlots())
 	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
 	if found {
 		class = summary.Classes[index]
@@ -44,7 +45,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 
 func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
-		cmp.Compare(a.MissingSlots, b.MissingSlots), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId))
+		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId))
 	switch {
 	case order != 0 || a.Unrecoverable == b.Unrecoverable:
 		return order
@@ -58,7 +59,7 @@ func compareClasses(a, b *clusterpb.ExtentClass) int {
 // recordProgress counts the background work that an update of a row reports.
 func (m *Machine) recordProgress(previous, next *clusterpb.Extent) {
 	summary, blockCount := m.getMutableSummary(next.Id), uint64(next.BlockCount)
-	summary.RepairedBlocks += blockCount * uint64(erasure.SlotSet(previous.MissingSlots&^next.MissingSlots).Count())
+	summary.RepairedBlocks += blockCount * uint64(previous.MissingSlots().Subtract(next.MissingSlots()).Count())
 	if next.CopiedMoveId != previous.CopiedMoveId {
 		summary.CopiedBlocks += blockCount
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivetest"
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Table implements cluster.ExtentTable over the map of a drivetest.Source.
@@ -60,7 +61,7 @@ func (t *Table) ReplaceSlot(groupID uint32, slot int, driveID uint64) {
 	group.DriveIds[slot] = driveID
 	for _, row := range t.rows {
 		if cluster.ExtentGroupID(row.Id) == groupID {
-			row.MissingSlots |= 1 << slot
+			row.SetMissingSlots(row.MissingSlots().With(slot))
 			row.Revision++
 		}
 	}
@@ -128,7 +129,7 @@ func (t *Table) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.E
 	return t.modifyRow(ctx, seal.ExtentID, func(row *clusterpb.Extent) error {
 		if row.State == clusterpb.Extent_OPEN {
 			row.State, row.Geometry, row.BlockCount, row.SealedMs = clusterpb.Extent_SEALED, seal.Geometry, seal.BlockCount, time.Now().UnixMilli()
-			row.MissingSlots |= seal.MissingSlots
+			row.SetMissingSlots(row.MissingSlots().Union(seal.MissingSlots))
 			row.Revision++
 		}
 		return nil
@@ -177,7 +178,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.AbandonedExtents:
 		return row.State == clusterpb.Extent_OPEN && (t.deadWriters[row.WriterId] || row.GroupGeneration < clusterMap.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
-		return isSealed && row.MissingSlots != 0
+		return isSealed && !row.MissingSlots().IsEmpty()
 	case cluster.CollectableExtents:
 		return isSealed && row.JudgedMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
@@ -218,11 +219,11 @@ func (t *Table) DeleteExtent(ctx context.Context, extentID uint64) error {
 }
 
 // ReportDamage implements cluster.ExtentTable.
-func (t *Table) ReportDamage(extentID uint64, slots uint64) {
+func (t *Table) ReportDamage(extentID uint64, slots erasure.SlotSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if row := t.rows[extentID]; row != nil && slots&^row.MissingSlots != 0 {
-		row.MissingSlots |= slots
+	if row := t.rows[extentID]; row != nil && !slots.Subtract(row.MissingSlots()).IsEmpty() {
+		row.SetMissingSlots(row.MissingSlots().Union(slots))
 		row.Revision++
 	}
 }

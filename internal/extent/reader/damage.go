@@ -27,9 +27,9 @@ type damageReporter struct {
 }
 
 func (d *damageReporter) report(extentID uint64, slots erasure.SlotSet) {
-	if slots != 0 {
+	if !slots.IsEmpty() {
 		d.reader.metrics.damagedShards.Add(float64(slots.Count()))
-		d.reader.config.Table.ReportDamage(extentID, uint64(slots))
+		d.reader.config.Table.ReportDamage(extentID, slots)
 	}
 }
 

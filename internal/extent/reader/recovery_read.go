@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -52,7 +52,7 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 		}
 	}
 	if geometry.Margin(complete) < 0 {
-		contents.addFormerDrives(ctx, r.config.Drives, class, clusterMap, geometry.Slots()&^complete)
+		contents.addFormerDrives(ctx, r.config.Drives, class, clusterMap, geometry.Slots().Subtract(complete))
 	}
 	return contents
 }
@@ -91,16 +91,17 @@ func (c *slotContents) addShard(ctx context.Context, drives *drive.Client, class
 // addFormerDrives adds the blocks that remain on the replaced drives of slots. A block never changes
 // after it was written, so it is correct on any drive.
 func (c *slotContents) addFormerDrives(ctx context.Context, drives *drive.Client, class drive.Class, clusterMap *cluster.Map, slots erasure.SlotSet) {
-	var awaited atomic.Uint64
+	var mutex sync.Mutex
 	extent.RunForSlots(slots, func(slot int) {
 		for _, former := range clusterMap.Groups[cluster.ExtentGroupID(c.extentID)].GetFormerDrives() {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, former.DriveId), ExtentID: c.extentID, Slot: slot}
 			if int(former.Slot) == slot && !c.addShard(ctx, drives, class, shard) && clusterMap.IsDriveUsable(former.DriveId) {
-				awaited.Or(1 << slot)
+				mutex.Lock()
+				c.awaited = c.awaited.With(slot)
+				mutex.Unlock()
 			}
 		}
 	})
-	c.awaited = erasure.SlotSet(awaited.Load())
 }
 
 // FindFormerHolders returns those of the replaced slots whose former drives hold block, or may return with it.
@@ -109,7 +110,7 @@ func FindFormerHolders(ctx context.Context, drives *drive.Client, class drive.Cl
 	contents := newSlotContents(extentID, erasure.DefaultGeometry(width), format.BlockRange{Start: block, End: block + 1})
 	defer contents.release()
 	contents.addFormerDrives(ctx, drives, class, clusterMap, replaced)
-	return contents.findValidSlots(block) | contents.awaited
+	return contents.findValidSlots(block).Union(contents.awaited)
 }
 
 func (c *slotContents) findValidSlots(block uint32) (valid erasure.SlotSet) {
@@ -130,8 +131,8 @@ func (c *slotContents) release() {
 
 // explainShortage returns the error for a block that is valid in too few slots.
 func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, neededCount int) error {
-	cause, unreachable := format.ErrCorrupt, c.unreachable|c.awaited
-	if (valid | unreachable).Count() >= neededCount {
+	cause, unreachable := format.ErrCorrupt, c.unreachable.Union(c.awaited)
+	if valid.Union(unreachable).Count() >= neededCount {
 		cause = extent.ErrUnavailable
 	}
 	return fmt.Errorf("%w: block %d is valid in slots %v, slots %v are unreachable, and %d are needed", cause, block, valid, unreachable, neededCount)
@@ -152,7 +153,7 @@ func (c *slotContents) electHeader(block uint32) (format.UnitHeader, error) {
 		}
 	}
 	if mostVotes == 0 {
-		return elected, c.explainShortage(block, 0, 1)
+		return elected, c.explainShortage(block, erasure.SlotSet{}, 1)
 	}
 	return elected, nil
 }
@@ -222,7 +223,7 @@ func (c *slotContents) decodeSegment(needed format.Segment, classes unitClasses)
 	for block := needed.Blocks.Start; block < needed.Blocks.End; block++ {
 		sources := classes.correct
 		if c.geometry.Margin(sources) < 0 {
-			sources = c.findValidSlots(block) &^ classes.wrong
+			sources = c.findValidSlots(block).Subtract(classes.wrong)
 		}
 		codeWord[needed.Slot] = decoded.Slice(format.BlockRange{Start: block, End: block + 1})
 		if sources.Contains(needed.Slot) {

@@ -47,7 +47,7 @@ func (r *Reader) readStripeFromAllSlots(ctx context.Context, class drive.Class, 
 	geometry := erasure.Geometry(row.Geometry)
 	read := func(blocks format.BlockRange) (*slotContents, error) {
 		contents := r.readAllSlots(ctx, class, row.Id, geometry, blocks)
-		if answered := geometry.Slots() &^ contents.unreachable; geometry.Margin(answered) < 0 {
+		if answered := geometry.Slots().Subtract(contents.unreachable); geometry.Margin(answered) < 0 {
 			contents.release()
 			return nil, fmt.Errorf("%w: only slots %v of extent %#x answered", extent.ErrUnavailable, answered, row.Id)
 		}
@@ -116,7 +116,7 @@ func (r *Reader) InspectExtent(ctx context.Context, row *clusterpb.Extent) (Insp
 // inspectStripe returns ErrCorrupt if the stripe's record directory is lost.
 func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, header format.UnitHeader, contents *slotContents, inspection *Inspection) error {
 	classes := contents.classifyUnits()
-	inspection.DamagedSlots |= classes.wrong | classes.incomplete
+	inspection.DamagedSlots = inspection.DamagedSlots.Union(classes.wrong.Union(classes.incomplete))
 	if !contents.isCodeWord(classes.correct) {
 		inspection.InconsistentStripeCount++
 	} else if header.Geometry.Margin(classes.correct) >= 0 {

@@ -71,7 +71,7 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 		return nil, fmt.Errorf("%w: the group of extent %#x has %d drives in the map, expected %d", extent.ErrUnavailable, extentID, len(driveIDs), geometry.Width())
 	}
 	read := &segmentRead{
-		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs, rebuilding: erasure.SlotSet(group.RebuildingSlots),
+		reader: r, clusterMap: clusterMap, extentID: extentID, geometry: geometry, driveIDs: driveIDs, rebuilding: group.RebuildingSlots(),
 		unresolved: segments, windows: make([]format.BlockWindow, geometry.Width()), fetches: make([]*fetch, 0, len(segments)),
 		responses: responseQueue{ready: make(chan struct{}, 1)},
 	}
@@ -96,7 +96,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	}
 	unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, slots)
 	for _, needed := range s.unresolved {
-		if !(unavailable | s.rebuilding).Contains(needed.Slot) {
+		if !unavailable.Union(s.rebuilding).Contains(needed.Slot) {
 			s.startFetch(needed)
 		}
 	}
@@ -153,7 +153,7 @@ func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
 
 // hedgeSlots stops relying on the outstanding fetches of slots.
 func (s *segmentRead) hedgeSlots(slots erasure.SlotSet) {
-	if slots == 0 {
+	if slots.IsEmpty() {
 		return
 	}
 	s.reader.metrics.hedgedReads.Inc()
@@ -231,12 +231,12 @@ func (s *segmentRead) resolveSegments() error {
 		s.reader.metrics.degradedReads.Inc()
 		return s.decodeSegments(toDecode, sources, succeeded)
 	}
-	if shortage := s.countSpareSources() - s.geometry.Margin(succeeded|timely); shortage > 0 {
-		for _, slot := range s.chooseSources(s.geometry.Slots()&^(succeeded|timely|late|s.failed), shortage) {
+	if shortage := s.countSpareSources() - s.geometry.Margin(succeeded.Union(timely)); shortage > 0 {
+		for _, slot := range s.chooseSources(s.geometry.Slots().Subtract(succeeded.Union(timely).Union(late).Union(s.failed)), shortage) {
 			s.startFetch(format.Segment{Slot: slot, Blocks: columns})
 		}
 	}
-	if s.findOutstandingSlots() == 0 {
+	if s.findOutstandingSlots().IsEmpty() {
 		return fmt.Errorf("%w: blocks %d to %d of extent %#x failed in slots %v: %w", extent.ErrUnavailable, columns.Start, columns.End, s.extentID, s.failed, s.joinErrors())
 	}
 	return nil
@@ -246,9 +246,9 @@ func (s *segmentRead) resolveSegments() error {
 // available ones, rebuilding ones, and the rest. Equals are chosen at random, which spreads the load of an outage.
 func (s *segmentRead) chooseSources(candidates erasure.SlotSet, count int) []int {
 	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, candidates)
-	available, site := candidates&^(unavailable|s.rebuilding), s.reader.config.Site
+	available, site := candidates.Subtract(unavailable.Union(s.rebuilding)), s.reader.config.Site
 	var chosen []int
-	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), candidates & s.rebuilding &^ unavailable, unavailable} {
+	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), candidates.Intersect(s.rebuilding).Subtract(unavailable), unavailable} {
 		slots := slices.Collect(tier.All())
 		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
 		chosen = append(chosen, slots...)

@@ -55,11 +55,11 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	shards := extent.LocateShards(clusterMap, extentID)
 	fileLengths, fenced := s.fenceShards(ctx, row, shards)
 
-	replaced := erasure.SlotSet(row.MissingSlots)
+	replaced := row.MissingSlots()
 	group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]
 	isGenerationFenced := group.GetGeneration() > row.GroupGeneration && group.State == clusterpb.Group_ACTIVE
-	if len(shards) == 0 || !isGenerationFenced && !erasure.IsGroupFenced(len(shards), fenced&^replaced) {
-		return nil, fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, extentID, fenced&^replaced)
+	if len(shards) == 0 || !isGenerationFenced && !erasure.IsGroupFenced(len(shards), fenced.Subtract(replaced)) {
+		return nil, fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, extentID, fenced.Subtract(replaced))
 	}
 	s.dependencies.Hook.Reach(extent.PointRecoveryAfterFence)
 
@@ -85,10 +85,10 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	if row, err = s.dependencies.Table.GetExtent(ctx, extentID); err != nil {
 		return nil, fmt.Errorf("seal extent %#x: %w", extentID, err)
 	}
-	if changed := erasure.SlotSet(row.MissingSlots) &^ replaced; changed != 0 && row.State == clusterpb.Extent_OPEN {
+	if changed := row.MissingSlots().Subtract(replaced); !changed.IsEmpty() && row.State == clusterpb.Extent_OPEN {
 		return nil, fmt.Errorf("%w: slots %v of extent %#x were replaced or damaged during the survey", extent.ErrSealUndecided, changed, extentID)
 	}
-	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", erasure.SlotSet(seal.MissingSlots))
+	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", seal.MissingSlots)
 	return RecordSeal(ctx, s.dependencies, seal, shards)
 }
 
@@ -141,7 +141,7 @@ func (s *Sealer) fenceShards(ctx context.Context, row *clusterpb.Extent, shards 
 
 // surveyShards verifies every block of the fenced slots at their drives.
 func (s *Sealer) surveyShards(ctx context.Context, shards []drive.Shard, fileLengths []uint32, fenced erasure.SlotSet) *blockSurvey {
-	survey := &blockSurvey{states: make([]drive.BlockStates, len(shards)), unreachable: erasure.AllSlots(len(shards)) &^ fenced}
+	survey := &blockSurvey{states: make([]drive.BlockStates, len(shards)), unreachable: erasure.AllSlots(len(shards)).Subtract(fenced)}
 	errs := make([]error, len(shards))
 	extent.RunForSlots(fenced, func(slot int) {
 		for start := uint32(0); start < fileLengths[slot] && errs[slot] == nil; start += drive.MaxRequestBlocks {

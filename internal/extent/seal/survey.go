@@ -64,14 +64,14 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 // decideVerdict decides the fate of the stripe that contains the block.
 func (e blockEvidence) decideVerdict(geometry erasure.Geometry) verdict {
 	isDecodable := func(slots erasure.SlotSet) bool { return geometry.Margin(slots) >= 0 }
-	possible := e.valid | e.unreachable | e.lost
-	mayBecomeDecodable := isDecodable(e.valid | e.unreachable)
+	possible := e.valid.Union(e.unreachable).Union(e.lost)
+	mayBecomeDecodable := isDecodable(e.valid.Union(e.unreachable))
 	switch {
 	case isDecodable(e.valid):
 		return verdictKeep
 	case !isDecodable(possible):
 		return verdictDrop
-	case mayBecomeDecodable && e.valid != 0:
+	case mayBecomeDecodable && !e.valid.IsEmpty():
 		return verdictWait
 	case !mayHaveBeenAcknowledged(geometry, possible):
 		return verdictDrop
@@ -121,8 +121,8 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		outcome, complete, isPartial := verdictKeep, header.Geometry.Slots(), false
 		for block := start; block < start+header.BlockCount; block++ {
 			evidence := s.assessBlock(block)
-			outcome, complete = max(outcome, evidence.decideVerdict(header.Geometry)), complete&evidence.valid
-			isPartial = isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.valid|evidence.unreachable|evidence.lost)
+			outcome, complete = max(outcome, evidence.decideVerdict(header.Geometry)), complete.Intersect(evidence.valid)
+			isPartial = isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.valid.Union(evidence.unreachable).Union(evidence.lost))
 		}
 		switch outcome {
 		case verdictDrop:
@@ -131,13 +131,13 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 			return seal, nil, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", extent.ErrSealUndecided, start, extentID, complete, s.unreachable)
 		}
 		if isPartial {
-			partial = append(partial, partialStripe{start, header.Geometry.Slots() &^ (complete | s.unreachable | s.lost)})
+			partial = append(partial, partialStripe{start, header.Geometry.Slots().Subtract(complete.Union(s.unreachable).Union(s.lost))})
 		}
 		if start != seal.BlockCount {
-			complete = 0 // The seal now includes a lost stripe.
+			complete = erasure.SlotSet{} // The seal now includes a lost stripe.
 		}
 		seal.Geometry, seal.BlockCount = uint32(header.Geometry), start+header.BlockCount
-		seal.MissingSlots |= uint64(header.Geometry.Slots() &^ complete)
+		seal.MissingSlots = seal.MissingSlots.Union(header.Geometry.Slots().Subtract(complete))
 	}
 }
 
@@ -146,14 +146,14 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 // waiting cannot help: the result is the next header that any drive has.
 func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry, reader sealReader) (format.UnitHeader, error) {
 	first := s.assessBlock(start)
-	if first.valid != 0 {
+	if !first.valid.IsEmpty() {
 		return reader.readHeader(start)
 	}
 	// Without a header the seal would end here, so even a failed drive is worth waiting for. So is a former
 	// drive, which copies its blocks to the slot's current drive while the extent is open.
-	first.unreachable |= s.failed
+	first.unreachable = first.unreachable.Union(s.failed)
 	if slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return first.decideVerdict(geometry) == verdictKeep }) {
-		first.unreachable |= reader.findFormerHolders(start)
+		first.unreachable = first.unreachable.Union(reader.findFormerHolders(start))
 	}
 	mayBeLost := false
 	for _, geometry := range geometries {
@@ -169,7 +169,7 @@ func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry
 		end = max(end, len(states))
 	}
 	for block := start + 1; mayBeLost && int(block) < end; block++ {
-		if s.assessBlock(block).valid != 0 {
+		if !s.assessBlock(block).valid.IsEmpty() {
 			if header, err := reader.readHeader(block); !errors.Is(err, format.ErrCorrupt) {
 				return header, err
 			}

@@ -15,10 +15,10 @@ const (
 
 // computePenalty rates writing in geometry without the unavailable slots.
 func computePenalty(geometry erasure.Geometry, unavailable erasure.SlotSet) int {
-	if !extent.CanAcknowledge(geometry, geometry.Slots()&^unavailable) {
+	if !geometry.CanAcknowledge(geometry.Slots().Subtract(unavailable)) {
 		return unwritablePenalty
 	}
-	penalty := (geometry.Slots() & unavailable).Count()
+	penalty := geometry.Slots().Intersect(unavailable).Count()
 	if _, excluded := geometry.ExcludedSite(); excluded {
 		penalty += twoSitePenalty
 	}
@@ -37,12 +37,12 @@ type geometrySelector struct {
 func (s geometrySelector) assessGroup(clusterMap *cluster.Map, driveIDs []uint64) (unavailable erasure.SlotSet, isFull bool) {
 	slots := erasure.AllSlots(len(driveIDs))
 	unavailable, full := s.health.AssessSlots(clusterMap, driveIDs, slots)
-	for slot := range (slots &^ unavailable).All() {
+	for slot := range slots.Subtract(unavailable).All() {
 		if !s.mayUseReserve && clusterMap.Drives[driveIDs[slot]].Full {
 			full = full.With(slot)
 		}
 	}
-	return unavailable, full != 0
+	return unavailable, !full.IsEmpty()
 }
 
 // selectGeometry returns the best geometry for a new extent on driveIDs, and its penalty.

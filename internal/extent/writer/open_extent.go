@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -72,14 +71,14 @@ func (e *openExtent) hasReachedLimit(clusterMap *cluster.Map, factor int64) bool
 // selectTargetsLocked returns the slots to which the next stripe would be sent, and whether they suffice.
 func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotSet, bool) {
 	unavailable, isFull := e.writer.selector.assessGroup(clusterMap, e.driveIDs)
-	targets := e.geometry.Slots() &^ (unavailable | e.missing)
-	return targets, !isFull && !e.isObsolete(clusterMap) && extent.CanAcknowledge(e.geometry, targets)
+	targets := e.geometry.Slots().Subtract(unavailable.Union(e.missing))
+	return targets, !isFull && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
 }
 
 // findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability.
 func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.SlotSet {
 	if e.retainedMap != clusterMap {
-		e.retainedMap, e.retainedSlots = clusterMap, 0
+		e.retainedMap, e.retainedSlots = clusterMap, erasure.SlotSet{}
 		for slot, driveID := range clusterMap.Groups[e.groupID()].GetDriveIds() {
 			if driveID == e.driveIDs[slot] && clusterMap.IsDriveUsable(driveID) {
 				e.retainedSlots = e.retainedSlots.With(slot)
@@ -97,12 +96,12 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	if len(e.inFlight) > 0 {
 		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
 		first := e.inFlight[0]
-		if !extent.CanAcknowledge(e.geometry, first.synced|first.pending&^unavailable) && w.pool.hasSpare(clusterMap, unwritablePenalty) {
-			e.failOverLocked(errors.New("drives are unreachable or stalled"), first.pending&unavailable)
+		if !e.geometry.CanAcknowledge(first.synced.Union(first.pending.Subtract(unavailable))) && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+			e.failOverLocked(errors.New("drives are unreachable or stalled"), first.pending.Intersect(unavailable))
 			return 0
 		}
 	}
-	penalty := computePenalty(e.geometry, unavailable|e.missing)
+	penalty := computePenalty(e.geometry, unavailable.Union(e.missing))
 	switch {
 	case e.isRetired:
 	case isFull || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
@@ -111,7 +110,7 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		e.retireLocked()
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
-		if w.pool.hasSpare(clusterMap, penalty) || e.missing&^unavailable != 0 && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, unwritablePenalty) {
 			e.retireLocked()
 		}
 	}
@@ -173,10 +172,10 @@ func (e *openExtent) seal() {
 	if e.acknowledgedBlocks > 0 {
 		for stripe := range e.stragglers {
 			if stripe.state == stripeAcknowledged {
-				e.missing |= stripe.pending
+				e.missing = e.missing.Union(stripe.pending)
 			}
 		}
-		request.Geometry, request.BlockCount, request.MissingSlots = uint32(e.geometry), e.acknowledgedBlocks, uint64(e.missing)
+		request.Geometry, request.BlockCount, request.MissingSlots = uint32(e.geometry), e.acknowledgedBlocks, e.missing
 	}
 	w.mutex.Unlock()
 	w.recordSealUntilClosed(request, e.shards)

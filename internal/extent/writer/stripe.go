@@ -134,8 +134,8 @@ func (s *stripe) handleResponse(slot int, err error) {
 		// The fence may be the group's, or this writer was declared dead: either way its spares there are void.
 		w.pool.discard(func(spare allocation) bool { return spare.groupID() == e.groupID() })
 		e.failOverLocked(err, erasure.SlotSetOf(slot))
-	case !extent.CanAcknowledge(e.geometry, s.synced|s.pending):
-		e.failOverLocked(err, e.geometry.Slots()&^(s.synced|s.pending))
+	case !e.geometry.CanAcknowledge(s.synced.Union(s.pending)):
+		e.failOverLocked(err, e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
 	default:
 		return
 	}
@@ -146,7 +146,7 @@ func (s *stripe) handleResponse(slot int, err error) {
 // reports whether there is one.
 func (e *openExtent) acknowledgeStripesLocked() bool {
 	count := 0
-	for ; count < len(e.inFlight) && extent.CanAcknowledge(e.geometry, e.inFlight[count].synced); count++ {
+	for ; count < len(e.inFlight) && e.geometry.CanAcknowledge(e.inFlight[count].synced); count++ {
 		e.inFlight[count].acknowledgeLocked()
 	}
 	e.inFlight = slices.Delete(e.inFlight, 0, count)
@@ -163,7 +163,7 @@ func (s *stripe) acknowledgeLocked() {
 		pending.complete(s.entries[index].Locator, nil)
 	}
 	e.acknowledgedBlocks = s.blocks.End
-	e.missing |= e.geometry.Slots() &^ (s.synced | s.pending)
+	e.missing = e.missing.Union(e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
 	e.stream.recordAcknowledgmentLocked(s, now)
 	e.writer.metrics.stripeSeconds.Observe(now.Sub(s.closeTime).Seconds())
 	s.finishLocked(stripeAcknowledged)
@@ -175,7 +175,7 @@ func (s *stripe) finishLocked(state stripeState) {
 	s.extent.stream.batcher.RecordFinish(s.payloadBytes)
 	// A unit that arrives after the seal's trim occupies space until the extent is collected. That is
 	// worth a delay of the seal only if space is short.
-	if s.pending != 0 && (state == stripeAcknowledged || s.extent.hasFullDrive) {
+	if !s.pending.IsEmpty() && (state == stripeAcknowledged || s.extent.hasFullDrive) {
 		s.extent.stragglers[s] = struct{}{}
 	}
 	for slot := range s.pending.All() {
@@ -189,7 +189,7 @@ func (s *stripe) finishStragglerLocked(slot int) {
 	if s.state == stripeAcknowledged && !s.synced.Contains(slot) {
 		e.missing = e.missing.With(slot)
 	}
-	if s.pending == 0 {
+	if s.pending.IsEmpty() {
 		delete(e.stragglers, s)
 		if len(e.stragglers) == 0 {
 			timing.Notify(e.stragglersFinished)

@@ -151,12 +151,12 @@ func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
 	}
 	for _, stripe := range u.stripes {
 		extent := stripe.extent
-		if intact := stripe.synced & extent.findRetainedSlotsLocked(clusterMap); !extent.geometry.IsDurable(intact) {
+		if intact := stripe.synced.Intersect(extent.findRetainedSlotsLocked(clusterMap)); !extent.geometry.IsDurable(intact) {
 			if weakened == nil {
 				weakened = map[*openExtent]erasure.SlotSet{}
 			}
 			if previous, ok := weakened[extent]; ok {
-				intact &= previous
+				intact = intact.Intersect(previous)
 			}
 			weakened[extent] = intact
 		}
@@ -182,7 +182,7 @@ func (u *Upload) checkRepaired(ctx context.Context, clusterMap *cluster.Map, tar
 	}
 	if row.State == clusterpb.Extent_SEALED {
 		for slot, driveID := range clusterMap.Groups[target.groupID()].GetDriveIds() {
-			if !erasure.SlotSet(row.MissingSlots).Contains(slot) && clusterMap.IsDriveUsable(driveID) {
+			if !row.MissingSlots().Contains(slot) && clusterMap.IsDriveUsable(driveID) {
 				intact = intact.With(slot)
 			}
 		}

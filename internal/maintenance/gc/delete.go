@@ -76,7 +76,7 @@ func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) er
 		return c.deleteOrRestore(ctx, row, measured)
 	}
 	geometry := erasure.Geometry(row.Geometry)
-	if !errors.Is(err, format.ErrCorrupt) && geometry.Margin(geometry.Slots()&^erasure.SlotSet(row.MissingSlots)) >= 0 {
+	if !errors.Is(err, format.ErrCorrupt) && geometry.Margin(geometry.Slots().Subtract(row.MissingSlots())) >= 0 {
 		return err
 	}
 	_, err = cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {

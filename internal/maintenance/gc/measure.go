@@ -53,7 +53,7 @@ func (c *collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) e
 func hasWritableGroup(clusterMap *cluster.Map) bool {
 	for _, group := range clusterMap.Groups {
 		online := clusterMap.FindOnlineSlots(group)
-		if cluster.AcceptsExtents(group) && erasure.DefaultGeometry(len(group.DriveIds)).IsDurable(online) {
+		if cluster.AcceptsExtents(group) && erasure.DefaultGeometry(len(group.DriveIds)).CanAcknowledge(online) {
 			return true
 		}
 	}

@@ -60,8 +60,13 @@ func (m *RebuildRequest) CloneVT() *RebuildRequest {
 	r.DestinationDriveId = m.DestinationDriveId
 	r.GroupGeneration = m.GroupGeneration
 	r.BlockCount = m.BlockCount
-	r.MissingSlots = m.MissingSlots
+	r.MissingSlotsLow = m.MissingSlotsLow
 	r.FirstBlock = m.FirstBlock
+	if rhs := m.MissingSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingSlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -100,8 +105,18 @@ func (m *PartialSumRequest) CloneVT() *PartialSumRequest {
 	r.Target = m.Target.CloneVT()
 	r.FirstBlock = m.FirstBlock
 	r.BlockCount = m.BlockCount
-	r.SourceSlots = m.SourceSlots
-	r.SubsetSlots = m.SubsetSlots
+	r.SourceSlotsLow = m.SourceSlotsLow
+	r.SubsetSlotsLow = m.SubsetSlotsLow
+	if rhs := m.SourceSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SourceSlotsHigh = tmpContainer
+	}
+	if rhs := m.SubsetSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SubsetSlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -118,7 +133,12 @@ func (m *PartialSumResponse) CloneVT() *PartialSumResponse {
 		return (*PartialSumResponse)(nil)
 	}
 	r := new(PartialSumResponse)
-	r.FailedSlots = m.FailedSlots
+	r.FailedSlotsLow = m.FailedSlotsLow
+	if rhs := m.FailedSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FailedSlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,11 +217,20 @@ func (this *RebuildRequest) EqualVT(that *RebuildRequest) bool {
 	if this.BlockCount != that.BlockCount {
 		return false
 	}
-	if this.MissingSlots != that.MissingSlots {
+	if this.MissingSlotsLow != that.MissingSlotsLow {
 		return false
 	}
 	if this.FirstBlock != that.FirstBlock {
 		return false
+	}
+	if len(this.MissingSlotsHigh) != len(that.MissingSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.MissingSlotsHigh {
+		vy := that.MissingSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -253,11 +282,29 @@ func (this *PartialSumRequest) EqualVT(that *PartialSumRequest) bool {
 	if this.BlockCount != that.BlockCount {
 		return false
 	}
-	if this.SourceSlots != that.SourceSlots {
+	if this.SourceSlotsLow != that.SourceSlotsLow {
 		return false
 	}
-	if this.SubsetSlots != that.SubsetSlots {
+	if this.SubsetSlotsLow != that.SubsetSlotsLow {
 		return false
+	}
+	if len(this.SourceSlotsHigh) != len(that.SourceSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SourceSlotsHigh {
+		vy := that.SourceSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SubsetSlotsHigh) != len(that.SubsetSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SubsetSlotsHigh {
+		vy := that.SubsetSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -275,8 +322,17 @@ func (this *PartialSumResponse) EqualVT(that *PartialSumResponse) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.FailedSlots != that.FailedSlots {
+	if this.FailedSlotsLow != that.FailedSlotsLow {
 		return false
+	}
+	if len(this.FailedSlotsHigh) != len(that.FailedSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.FailedSlotsHigh {
+		vy := that.FailedSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -406,13 +462,22 @@ func (m *RebuildRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingSlotsHigh) > 0 {
+		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.FirstBlock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBlock))
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.MissingSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingSlotsLow))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -528,13 +593,31 @@ func (m *PartialSumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SubsetSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubsetSlots))
+	if len(m.SubsetSlotsHigh) > 0 {
+		for iNdEx := len(m.SubsetSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SubsetSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SubsetSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.SourceSlotsHigh) > 0 {
+		for iNdEx := len(m.SourceSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SourceSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.SubsetSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubsetSlotsLow))
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.SourceSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceSlots))
+	if m.SourceSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceSlotsLow))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -591,8 +674,17 @@ func (m *PartialSumResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FailedSlots != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedSlots))
+	if len(m.FailedSlotsHigh) > 0 {
+		for iNdEx := len(m.FailedSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FailedSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.FailedSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedSlotsLow))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -653,11 +745,14 @@ func (m *RebuildRequest) SizeVT() (n int) {
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
-	if m.MissingSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlots))
+	if m.MissingSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingSlotsLow))
 	}
 	if m.FirstBlock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBlock))
+	}
+	if len(m.MissingSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -698,11 +793,17 @@ func (m *PartialSumRequest) SizeVT() (n int) {
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
-	if m.SourceSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceSlots))
+	if m.SourceSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceSlotsLow))
 	}
-	if m.SubsetSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubsetSlots))
+	if m.SubsetSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubsetSlotsLow))
+	}
+	if len(m.SourceSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SourceSlotsHigh)*8)) + len(m.SourceSlotsHigh)*8
+	}
+	if len(m.SubsetSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SubsetSlotsHigh)*8)) + len(m.SubsetSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -714,8 +815,11 @@ func (m *PartialSumResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.FailedSlots != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedSlots))
+	if m.FailedSlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedSlotsLow))
+	}
+	if len(m.FailedSlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FailedSlotsHigh)*8)) + len(m.FailedSlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1103,9 +1207,9 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsLow", wireType)
 			}
-			m.MissingSlots = 0
+			m.MissingSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1115,7 +1219,7 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MissingSlots |= uint64(b&0x7F) << shift
+				m.MissingSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1138,6 +1242,58 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MissingSlotsHigh) == 0 {
+					m.MissingSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MissingSlotsHigh = append(m.MissingSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1375,9 +1531,9 @@ func (m *PartialSumRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceSlotsLow", wireType)
 			}
-			m.SourceSlots = 0
+			m.SourceSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1387,16 +1543,16 @@ func (m *PartialSumRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SourceSlots |= uint64(b&0x7F) << shift
+				m.SourceSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SubsetSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SubsetSlotsLow", wireType)
 			}
-			m.SubsetSlots = 0
+			m.SubsetSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1406,10 +1562,114 @@ func (m *PartialSumRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SubsetSlots |= uint64(b&0x7F) << shift
+				m.SubsetSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SourceSlotsHigh = append(m.SourceSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SourceSlotsHigh) == 0 {
+					m.SourceSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SourceSlotsHigh = append(m.SourceSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceSlotsHigh", wireType)
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SubsetSlotsHigh = append(m.SubsetSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SubsetSlotsHigh) == 0 {
+					m.SubsetSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SubsetSlotsHigh = append(m.SubsetSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubsetSlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1464,9 +1724,9 @@ func (m *PartialSumResponse) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailedSlots", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedSlotsLow", wireType)
 			}
-			m.FailedSlots = 0
+			m.FailedSlotsLow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1476,10 +1736,62 @@ func (m *PartialSumResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FailedSlots |= uint64(b&0x7F) << shift
+				m.FailedSlotsLow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FailedSlotsHigh = append(m.FailedSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FailedSlotsHigh) == 0 {
+					m.FailedSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FailedSlotsHigh = append(m.FailedSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedSlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex
