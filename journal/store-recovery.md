@@ -142,6 +142,12 @@ Pebble retries a failed flush or compaction at once: 2.4 million jobs in 10 minu
 runs under the database mutex, so a sleep there would block writes. The listener fails the store instead, and the reopening
 after 2 s is the backoff. Canceled compactions do not reach the listener (Pebble 2.1.7, `handleCompactFailure`).
 
+The retries still ran between the failure and `Close`, which waits for snapshots and open views. In simulation seed 101 a delayed
+snapshot made that wait last, and virtual time stopped. A concurrency limit of 0 does not help, because Pebble reads it only when a
+job succeeds. Pebble exports its scheduler only without the timer that raises the concurrency, so the store has its own, which
+starts no compaction after a failure. The first scan of table statistics after `Open` also retries without a delay until `Close`,
+and has no such hook.
+
 Wrong guess: that a control voter with a missing MANIFEST was not replaced. A failed open was already reported in the heartbeat. The
 voter that was never replaced had a store that opened and then failed at its first write: control reopened it without a delay,
 and reported no failure. In virtual time that test never ended. Control now reports the failure and waits, as the index does.

@@ -86,6 +86,7 @@ func openDatabase(config *Config, initialize func(*Store) error) (*Store, error)
 	s.options = s.makeOptions()
 	err := s.checkLedger()
 	if err == nil {
+		s.options.Experimental.CompactionScheduler = newCompactionScheduler(s.failure)
 		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
 	}
 	if err != nil {

@@ -187,3 +187,35 @@ func TestStatErrorOfRecycledWALFailsStore(t *testing.T) {
 		t.Errorf("write error %v, expected EIO", err)
 	}
 }
+
+func TestFailedStoreDoesNotRepeatCompactionsBeforeClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxErrorCount = 1000
+		image := newStoreImage(t)
+		var isArmed atomic.Bool
+		var errorCount atomic.Int64
+		readsResumed := make(chan struct{})
+		opened, err := image.open(injectErrors(image.disk, func(operation errorfs.Op) error {
+			if isArmed.Load() && operation.Kind == errorfs.OpOpen && path.Ext(operation.Path) == ".sst" {
+				<-readsResumed
+				if errorCount.Add(1) < maxErrorCount { // The limit turns a hang into a failure.
+					return syscall.EIO
+				}
+			}
+			return nil
+		}))
+		image.requireNoError(err)
+		synctest.Wait()
+		isArmed.Store(true)
+		for index := range 10 {
+			image.requireNoError(writeRow(opened, index, writeLargeBatch))
+			synctest.Wait()
+		}
+		close(readsResumed)
+		time.Sleep(time.Minute)
+		if !errors.Is(opened.Err(), syscall.EIO) || errorCount.Load() >= maxErrorCount {
+			t.Errorf("store has failure %v after %d attempts to open a table, expected EIO after a few", opened.Err(), errorCount.Load())
+		}
+		image.requireNoError(opened.Close())
+	})
+}
