@@ -71,12 +71,17 @@ func (c *Cluster) StartNode(name string) error {
 	defer logFile.Close()
 	command := exec.Command(c.options.Executable, "server", "--config", c.ConfigPath(), "--node", name)
 	command.Stdout, command.Stderr = logFile, logFile
+	startCommand := (*exec.Cmd).Start
+	processorCount := c.options.ProcessorCounts[name]
+	if processorCount == 0 {
+		startCommand = startWithTimerSlack
+		processorCount = computeProcessorShare(runtime.GOMAXPROCS(0), len(c.Config.Nodes))
+	}
 	// A later entry takes precedence, so GOMAXPROCS in the environment overrides the share.
-	processorCount := computeProcessorShare(runtime.GOMAXPROCS(0), len(c.Config.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...)
 	// The terminal's SIGINT reaches only the parent, and no node outlives a killed parent.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := startWithTimerSlack(command); err != nil {
+	if err := startCommand(command); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
 	started := &process{command: command, exited: make(chan struct{})}

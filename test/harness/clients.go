@@ -28,6 +28,8 @@ type Load struct {
 	SizeScale float64
 	Step      bench.Step
 	MaxBytes  int64
+	// HasZipfReads keeps the read distribution of the workload. Otherwise reads are uniform.
+	HasZipfReads bool
 }
 
 func (c *Cluster) buildTarget(nodes []devcluster.NodeDescription) bench.Target {
@@ -46,7 +48,8 @@ func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error
 	if err != nil {
 		return nil, err
 	}
-	specification.SizeScale, specification.UniformReads = load.SizeScale, true
+	specification.SizeScale = load.SizeScale
+	specification.UniformReads = !load.HasZipfReads
 	return bench.Run(ctx, bench.Config{
 		Target: c.buildTarget(load.Nodes), Workload: specification, Steps: []bench.Step{load.Step}, MaximumBytes: load.MaxBytes, ClientCount: 1,
 		MaximumConcurrency: 8192, PreloadConcurrency: 64, Timeout: clientTimeout, PartSize: partSize, History: &c.history,

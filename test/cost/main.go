@@ -1,0 +1,114 @@
+// Command cost measures the CPU time that each role spends per PUT of the main job, with one process per
+// role and machine, on one Linux machine. It exits with status 1 if the history violates a promise.
+//
+//	go build -o /tmp/tristore ./cmd/tristore
+//	go run ./test/cost -executable /tmp/tristore -data-dir /tmp/cost
+package main
+
+import (
+	"context"
+	"flag"
+	"log"
+	"time"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/test/harness"
+)
+
+type options struct {
+	devcluster.Options
+	gatewaysPerSite, indexNodesPerSite int
+	putRatePerGateway                  float64
+	workload                           string
+	idleWindow, warmUp, window         time.Duration
+}
+
+var processorCounts = map[config.Role]int{config.RoleGateway: 4, config.RoleIndex: 4, config.RoleStorage: 2}
+
+func main() {
+	var o options
+	harness.AddFlags(&o.Options, 14, 9)
+	flag.Lookup("nodes-per-site").Usage = "storage processes per site"
+	flag.IntVar(&o.gatewaysPerSite, "gateways-per-site", 1, "gateway processes per site")
+	flag.IntVar(&o.indexNodesPerSite, "index-nodes-per-site", 4, "processes per site with the index and control roles")
+	flag.Float64Var(&o.putRatePerGateway, "rate", 300, "PUT/s per gateway")
+	flag.StringVar(&o.workload, "workload", "main", "workload of tristore bench: main or put")
+	flag.DurationVar(&o.idleWindow, "idle-window", 0, "duration of a measurement without load, which precedes the warm-up")
+	flag.DurationVar(&o.warmUp, "warm-up", 4*time.Second, "duration of the load before the measurement")
+	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of the measured load")
+	harness.RunMain(&o.Options, func(ctx context.Context) error {
+		if err := o.assignRoles(); err != nil {
+			return err
+		}
+		return harness.RunCluster(ctx, o.Options, func(c *harness.Cluster) error { return o.measureCost(ctx, c) })
+	})
+}
+
+// assignRoles writes the cluster file, and sets the processor count of each node.
+func (o *options) assignRoles() error {
+	layout := o.Layout
+	layout.NodesPerSite += o.gatewaysPerSite + o.indexNodesPerSite
+	file, err := layout.BuildConfig()
+	if err != nil {
+		return err
+	}
+	o.ProcessorCounts = map[string]int{}
+	for index := range file.Nodes {
+		member := &file.Nodes[index]
+		switch indexInSite := index / placement.SiteCount; {
+		case indexInSite < o.gatewaysPerSite:
+			member.Roles = []config.Role{config.RoleGateway}
+		case indexInSite < o.gatewaysPerSite+o.indexNodesPerSite:
+			member.Roles = []config.Role{config.RoleIndex, config.RoleControl}
+		default:
+			member.Roles = []config.Role{config.RoleStorage}
+		}
+		if !member.HasRole(config.RoleGateway) {
+			member.S3Address = ""
+		}
+		if !member.HasRole(config.RoleIndex) {
+			member.IndexDirectory = ""
+		}
+		if !member.HasRole(config.RoleStorage) {
+			member.Drives = nil
+		}
+		o.ProcessorCounts[member.Name] = processorCounts[member.Roles[0]]
+	}
+	return harness.WriteConfig(o.DataDirectory, file)
+}
+
+func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
+	if o.idleWindow > 0 {
+		timing.Sleep(ctx, o.warmUp)
+		err := measureUsage(ctx, c, "idle second", func() (float64, error) {
+			timing.Sleep(ctx, o.idleWindow)
+			return o.idleWindow.Seconds(), ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	load := harness.Load{Nodes: c.Describe().Nodes, Workload: o.workload, SizeScale: 1, HasZipfReads: true}
+	load.Step = bench.Step{Rate: o.putRatePerGateway * float64(o.gatewaysPerSite*placement.SiteCount), Duration: o.warmUp}
+	if _, err := c.RunLoad(ctx, load); err != nil {
+		return err
+	}
+	load.Step.Duration = o.window
+	log.Printf("measuring %.0f PUT/s for %v", load.Step.Rate, o.window)
+	err := measureUsage(ctx, c, "PUT", func() (float64, error) {
+		measured, err := c.RunLoad(ctx, load)
+		if err != nil {
+			return 0, err
+		}
+		harness.LogLatencies("load", measured, 0, o.window)
+		return measured.SummarizeStep(measured.NewWindow(0, int(o.window/time.Second))).PutsPerSecond * o.window.Seconds(), nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.CheckReadBack(ctx, load.Nodes)
+}
