@@ -162,3 +162,10 @@ groups:
         annotations:
           summary: The 99th percentile of PUT latency is {{ $value | humanizeDuration }}.
           remedy: Run "tristore admin trace --operation PutObject --slower-than 1s".
+      - alert: TristoreCertificateExpiring
+        expr: min(tristore_s3_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node's S3 certificate expires in {{ $value | humanizeDuration }}.
+          remedy: Replace s3.certificate_file and s3.key_file on every node. No restart is needed.

@@ -60,7 +60,7 @@ The commands call the admin listener of the first node in the cluster file that 
 root key in the security directory. $TRISTORE_ACCESS_KEY and $TRISTORE_SECRET_KEY select another
 administrator's key; with them and --endpoint, no cluster file is needed.
 
-A TARGET is a site, a node, NODE:PATH of a drive, or a drive ID.
+A TARGET is a site, SITE/RACK, a node, NODE:PATH of a drive, or a drive ID.
 
 Exit status: 0 success; 1 the request failed; 2 a warning or a negative answer; 3 critical.`
 	persistent := command.PersistentFlags()

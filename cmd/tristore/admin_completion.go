@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/config"
@@ -27,6 +29,9 @@ func listNodeNames(cluster *config.Cluster) (names []string) {
 func listTargetNames(cluster *config.Cluster) []string {
 	names := append(cluster.SiteNames(), listNodeNames(cluster)...)
 	for _, node := range cluster.Nodes {
+		if rack := node.Site + "/" + node.Rack; node.Rack != "" && !slices.Contains(names, rack) {
+			names = append(names, rack)
+		}
 		for _, path := range node.Drives {
 			names = append(names, node.Name+":"+path)
 		}

@@ -17,7 +17,7 @@ import (
 func newTargetCommand(flags *adminFlags, name, summary, details string) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " TARGET...", Short: summary, Args: cobra.MinimumNArgs(1),
-		Long:              summary + ".\n\n" + details + "\n\nA TARGET is a site, a node, NODE:PATH of a drive, or a drive ID.",
+		Long:              summary + ".\n\n" + details + "\n\nA TARGET is a site, SITE/RACK, a node, NODE:PATH of a drive, or a drive ID.",
 		ValidArgsFunction: flags.completeNames(listTargetNames),
 	}
 }

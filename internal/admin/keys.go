@@ -44,9 +44,9 @@ func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (ad
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
 	}
-	return s.addKey(ctx, func(*cluster.Map) (*clusterpb.AccessKey, error) {
+	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) {
 		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin}
-		return key, setScopes(key, request.Scopes, request.Unrestricted || request.Admin)
+		return key, setScopes(m, key, request.Scopes, request.Unrestricted || request.Admin)
 	})
 }
 
@@ -87,7 +87,7 @@ func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (
 		if err != nil {
 			return nil, err
 		}
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(key, request.Scopes, request.Unrestricted)
+		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(m, key, request.Scopes, request.Unrestricted)
 	})
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
 }
@@ -130,7 +130,7 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 }
 
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
-func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
+func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
 	if key.Admin && len(scopes) > 0 {
 		return fmt.Errorf("%w: an administrator's key takes no scopes, because it could remove them", errInvalid)
 	}
@@ -150,6 +150,10 @@ func setScopes(key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted
 			return fmt.Errorf(`%w: scope %d has no "bucket", expected a name or %q`, errInvalid, index+1, adminapi.AllBuckets)
 		case adminapi.AllBuckets:
 			scope.Bucket = ""
+		}
+		if bucket := m.FindBucket(scope.Bucket); bucket != nil && bucket.Owner != key.Owner {
+			return fmt.Errorf("%w: scope %d names bucket %q of owner %q, which a key of owner %q cannot access",
+				errInvalid, index+1, bucket.Name, bucket.Owner, key.Owner)
 		}
 		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
 	}

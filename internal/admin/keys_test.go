@@ -99,3 +99,13 @@ func TestFailedSignInsAreLoggedWithoutSecrets(t *testing.T) {
 		}
 	})
 }
+
+func TestScopeOfAnotherOwnersBucketIsRefused(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		const expected = `bucket "photos" of owner "root", which a key of owner "alice" cannot access`
+		foreign := []adminapi.Scope{{Bucket: testcluster.Bucket, Read: true}}
+		expectError(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Scopes: foreign}, expected)
+		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Scopes: []adminapi.Scope{{Bucket: "future", Read: true}}})
+		expectError(f, adminapi.ScopeKey, adminapi.ScopeRequest{ID: key.ID, Scopes: foreign}, expected)
+	})
+}

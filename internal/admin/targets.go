@@ -18,26 +18,34 @@ func resolveTargets(m *cluster.Map, names []string) (health.Targets, error) {
 		return resolved, fmt.Errorf("%w: no target", errInvalid)
 	}
 	for _, name := range names {
-		isNode, isSite := false, false
+		isNode, isDomain := false, false
 		for _, node := range m.Nodes {
-			matchesSite := health.GetSiteName(m, node.Site) == name && node.State != clusterpb.Node_REMOVED
-			if node.Name == name || matchesSite {
-				isNode, isSite = isNode || node.Name == name, isSite || matchesSite
+			matchesDomain := isInFailureDomain(m, node, name)
+			if node.Name == name || matchesDomain {
+				isNode = isNode || node.Name == name
+				isDomain = isDomain || matchesDomain
 				resolved.Nodes[node.Id] = node.CloneVT()
 			}
 		}
-		if isNode && isSite {
-			return resolved, fmt.Errorf("%w: target %q is both a node and a site", errInvalid, name)
-		} else if isNode || isSite {
+		if isNode && isDomain {
+			return resolved, fmt.Errorf("%w: target %q is both a node and a site or rack", errInvalid, name)
+		} else if isNode || isDomain {
 			continue
 		}
 		drive := findDrive(m, name)
 		if drive == nil {
-			return resolved, fmt.Errorf("target %q is no site, node, NODE:PATH or drive ID: %w", name, errNotFound)
+			return resolved, fmt.Errorf("target %q is no site, SITE/RACK, node, NODE:PATH or drive ID: %w", name, errNotFound)
 		}
 		resolved.Drives[drive.Id] = drive.CloneVT()
 	}
 	return resolved, nil
+}
+
+// isInFailureDomain reports whether name is the SITE or the SITE/RACK of a node that is not removed.
+func isInFailureDomain(m *cluster.Map, node *clusterpb.Node, name string) bool {
+	siteName := health.GetSiteName(m, node.Site)
+	isRack := node.Rack != "" && name == siteName+"/"+node.Rack
+	return (name == siteName || isRack) && node.State != clusterpb.Node_REMOVED
 }
 
 // findDrive returns the drive with an ID, or the one at NODE:PATH that is in use or was changed last.

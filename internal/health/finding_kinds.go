@@ -36,7 +36,7 @@ var (
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
 	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and the ranges that they lead refuse PUTs",
-		"Enlarge the index drives, add index nodes, or delete objects.")
+		"Enlarge the index drives, add index nodes, or delete objects. If bytes are free, check the inodes with df -i.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
 	quorumAtRisk = defineKind("QUORUM_AT_RISK", critical, "voter sets lose their quorum with one more failure",
 		"Restore the nodes that are down, or add nodes with the index and control roles to their sites.")
@@ -73,7 +73,7 @@ var (
 		"Mount each drive's own filesystem, or run 'tristore admin drain' on all but one drive of each device.")
 	driveSlow = defineKind("DRIVE_SLOW", warning, "drives answer slowly", "Check the hardware; 'tristore admin drain' takes a drive out of use.")
 	driveFull = defineKind("DRIVE_FULL", warning, "drives are full, and their groups take no writes",
-		"Add drives, or delete objects and lower quarantine_period.")
+		"Add drives, or delete objects and lower quarantine_period. If bytes are free, check the inodes with df -i.")
 	spaceLow        = defineKind("SPACE_LOW", warning, "sites have less than 15% of their capacity available", "Add drives to every site.")
 	slotsUnassigned = defineKind("SLOTS_UNASSIGNED", warning, "placement groups have slots on failed or removed drives",
 		"If this persists: add a drive to that site, end its maintenance, or restore the drives that unreadable data needs.")

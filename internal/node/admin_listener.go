@@ -20,11 +20,12 @@ import (
 	"github.com/tristore/tristore/internal/extent/reader"
 )
 
-// Paths of the admin listener. Metrics and the two probes need no credentials.
+// Paths of the admin listener. Metrics, their targets and the two probes need no credentials.
 const (
-	MetricsPath   = "/metrics"
-	LivenessPath  = "/healthz"
-	ReadinessPath = "/readyz"
+	MetricsPath       = "/metrics"
+	ScrapeTargetsPath = "/metrics/targets"
+	LivenessPath      = "/healthz"
+	ReadinessPath     = "/readyz"
 	// FaultsPath accepts a PUT of Faults as JSON. It exists only in a development cluster.
 	FaultsPath = "/faults"
 )
@@ -53,6 +54,7 @@ func (n *Node) startAdminListener() error {
 		listener = optionalTLSListener{listener, newAdminTLSConfig(n.tlsConfig, credentials, n.self.AdminHost())}
 	}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(newExpiryGauge(n.tlsConfig))
 	server := &http.Server{
 		Handler: n.newAdminHandler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		ConnContext: addConnToContext, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
@@ -81,6 +83,7 @@ func (n *Node) newAdminHandler() http.Handler {
 
 	public := http.NewServeMux()
 	public.Handle("GET "+MetricsPath, promhttp.HandlerFor(n, promhttp.HandlerOpts{}))
+	public.HandleFunc("GET "+ScrapeTargetsPath, n.serveScrapeTargets)
 	public.HandleFunc("GET "+LivenessPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	public.HandleFunc("GET "+ReadinessPath, func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.CheckReady(); err != nil {

@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/pki"
@@ -35,6 +38,19 @@ func newServerTLSConfig(files config.S3, logger *slog.Logger) (*tls.Config, erro
 		return nil, err
 	}
 	return &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}, nil
+}
+
+// newExpiryGauge follows the certificate of s3Config, which may be nil. Node certificates do not expire.
+func newExpiryGauge(s3Config *tls.Config) prometheus.GaugeFunc {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tristore_s3_certificate_expiry_timestamp_seconds", Help: "Unix time at which the S3 certificate in use expires; +Inf without one.",
+	}, func() float64 {
+		if s3Config == nil {
+			return math.Inf(1)
+		}
+		certificate, _ := s3Config.GetCertificate(nil) // never fails
+		return float64(certificate.Leaf.NotAfter.Unix())
+	})
 }
 
 // newAdminTLSConfig presents the certificate of s3Config, which may be nil, if that is valid for the

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/pki"
 )
@@ -28,6 +30,11 @@ func TestCertificateIsReloadedOnlyWhenItsKeyMatches(t *testing.T) {
 		tlsConfig, err := newServerTLSConfig(files, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
+		}
+		var metric dto.Metric
+		loaded, _ := tlsConfig.GetCertificate(nil)
+		if err := newExpiryGauge(tlsConfig).Write(&metric); err != nil || int64(metric.Gauge.GetValue()) != loaded.Leaf.NotAfter.Unix() {
+			t.Errorf("the expiry metric is %v with error %v, expected %v", metric.Gauge, err, loaded.Leaf.NotAfter)
 		}
 		for _, step := range []struct{ extension, expectedName string }{{".crt", "old"}, {".key", "new"}} {
 			if err := os.Rename(filepath.Join(directory, "new"+step.extension), filepath.Join(directory, "old"+step.extension)); err != nil {

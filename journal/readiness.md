@@ -1,0 +1,39 @@
+# Readiness and the drain
+
+## Problem
+
+`/readyz` stayed 200 on a gateway that was cut off, so a load balancer never failed over. SIGTERM closed the listener at the
+instant that readiness failed. The opposite error is worse: a check that fails on every gateway turns a partial outage into a total one.
+
+## What readiness rests on
+
+Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| Heartbeats to control | Fails everywhere when control is down, although objects are still served. |
+| The error rate of requests, or a test read | Fails everywhere for one lost range or under overload. A gateway without traffic has no error rate, and never returns. |
+| The transport's reachability hints | An idle gateway sends nothing, so it learns nothing. |
+| Background probes | Constant traffic from every gateway, also where nothing reads the result. |
+| A probe per check, shared for 500 ms | Chosen. It passes when five index or storage nodes answer, counting at most three per site. |
+
+- "Two sites answer" was the first rule. It accepts a gateway that reaches one remote node. "Two nodes in each of two sites" rejects
+  all gateways when a range survives on 3 + 1 + 1 voters. Five with at most three per site is a necessary condition for any quorum.
+- The first version skipped nodes that the transport suspects. A silent data connection raises that suspicion too, so overload could
+  have failed the probe. Suspected nodes are now only tried last.
+- A gateway that reaches everything but control runs out of extents. It cannot tell that from an outage of control, but its peers can: one
+  that reaches control, and whose map shows the gateway as down, says so. This takes `node_down_timeout` and not 3 s.
+- A wrong clock no longer matters: with cluster time, a gateway that is 2 h ahead serves PUTs, and stays ready.
+
+## The drain
+
+A delay that depends on recent checks would guess whether a load balancer exists. It is a fixed 5 s after SIGTERM. SIGINT skips it,
+which keeps Ctrl-C, `tristore dev` and the tests quick.
+
+HAProxy could hide the close by retrying requests that got no response. A repeated PUT or DELETE is a new mutation, though, and
+could undo another client's write, so the configuration retries only failed connections.
+
+## Measurement
+
+`go test -tags haproxy ./test/loadbalancer`, with HAProxy 2.6.12, 12 processes, 20 ms between sites, and 24 clients that never retry.
+A rolling restart of all nodes failed none of 20,247 requests. A site that was cut off left the rotation after 2.2 s.
