@@ -263,8 +263,8 @@ func TestSettingsKeysSplitsAndTraffic(t *testing.T) {
 		expectError(f, adminapi.RevokeKey, root, "last administrator")
 		expectError(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "a b"}, "owner")
 		expectError(f, adminapi.ScopeKey, adminapi.ScopeRequest{ID: root.ID, Scopes: []adminapi.Scope{{Read: true}}}, "takes no scopes")
-		user := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Scopes: []adminapi.Scope{{Bucket: "photos", Prefix: "2027/", Read: true}}})
-		if rotated := call(f, adminapi.RotateKey, adminapi.KeyRequest{ID: user.ID}); rotated.Secret == user.Secret || rotated.Owner != "alice" || !slices.Equal(rotated.Scopes, user.Scopes) {
+		user := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Scopes: []adminapi.Scope{{Bucket: "photos", Prefix: "2027/", Read: true}}})
+		if rotated := call(f, adminapi.RotateKey, adminapi.KeyRequest{ID: user.ID}); rotated.Secret == user.Secret || rotated.Owner != "root" || !slices.Equal(rotated.Scopes, user.Scopes) {
 			f.t.Errorf("key %+v was rotated to %+v", user, rotated)
 		}
 		successor := call(f, adminapi.RotateKey, root)

@@ -33,9 +33,9 @@ func (f *fixture) postText(path, body string) (status int, text string) {
 
 func TestMissingOrMisspelledFieldNeverWidensAccess(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
-		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Scopes: []adminapi.Scope{{Bucket: "photos", Prefix: "2027/", Read: true}}})
+		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Scopes: []adminapi.Scope{{Bucket: "photos", Prefix: "2027/", Read: true}}})
 		expectedKeys := call(f, adminapi.ListKeys, adminapi.Empty{})
-		for path, subject := range map[string]string{"keys": `{"owner": "alice"`, "keys/scope": `{"access_key": "` + key.ID + `"`} {
+		for path, subject := range map[string]string{"keys": `{"owner": "root"`, "keys/scope": `{"access_key": "` + key.ID + `"`} {
 			for _, suffix := range []string{
 				`}`,
 				`, "scopes": null}`,

@@ -34,7 +34,7 @@ func resolveTargets(m *cluster.Map, names []string) (health.Targets, error) {
 		}
 		drive := findDrive(m, name)
 		if drive == nil {
-			return resolved, fmt.Errorf("target %q is no site, SITE/RACK, node, NODE:PATH or drive ID: %w", name, errNotFound)
+			return resolved, fmt.Errorf("target %q is no site, node, SITE/RACK, NODE:PATH or drive ID: %w", name, errNotFound)
 		}
 		resolved.Drives[drive.Id] = drive.CloneVT()
 	}

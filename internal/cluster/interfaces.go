@@ -87,6 +87,9 @@ type ExtentTable interface {
 	// SealExtent records seal unless the extent is already sealed, and returns the resulting row.
 	// Slots replaced since the allocation stay missing.
 	SealExtent(ctx context.Context, seal Seal) (*clusterpb.Extent, error)
+	// RenewExtents gives the current epoch to those of extentIDs that are sealed and were allocated to
+	// writerID, and returns their rows.
+	RenewExtents(ctx context.Context, writerID uint64, extentIDs []uint64) ([]*clusterpb.Extent, error)
 	// GetExtent returns ErrExtentNotFound for an extent that was deleted or never allocated.
 	GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error)
 	// GetExtents returns the rows of those of extentIDs that exist.

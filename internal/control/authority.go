@@ -104,7 +104,7 @@ func getCommandCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers {
 	switch operation := command.Operation.(type) {
 	case *controlpb.Command_ChangeMap:
 		return getMapChangeCallers(m, operation.ChangeMap)
-	case *controlpb.Command_Allocate, *controlpb.Command_Seal:
+	case *controlpb.Command_Allocate, *controlpb.Command_Seal, *controlpb.Command_Renew:
 		return rpc.GatewayNodes | rpc.StorageNodes
 	case *controlpb.Command_Hints:
 		return rpc.GatewayNodes | rpc.StorageNodes | rpc.ControlNodes

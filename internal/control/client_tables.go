@@ -50,6 +50,13 @@ func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.
 	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: row}})
 }
 
+// RenewExtents implements cluster.ExtentTable.
+func (c *Client) RenewExtents(ctx context.Context, writerID uint64, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	renewal := &controlpb.Renewal{WriterId: writerID, ExtentIds: extentIDs}
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Renew{Renew: renewal}})
+	return result.GetExtents(), err
+}
+
 // UpdateExtent implements cluster.ExtentTable.
 func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
 	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Update{Update: row}})

@@ -133,7 +133,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -152,6 +152,7 @@ type Command struct {
 	//	*Command_Update
 	//	*Command_DeleteExtentId
 	//	*Command_Hints
+	//	*Command_Renew
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -276,6 +277,15 @@ func (x *Command) GetHints() *Hints {
 	return nil
 }
 
+func (x *Command) GetRenew() *Renewal {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -306,6 +316,10 @@ type Command_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
 
+type Command_Renew struct {
+	Renew *Renewal `protobuf:"bytes,11,opt,name=renew,proto3,oneof"`
+}
+
 func (*Command_ChangeMap) isCommand_Operation() {}
 
 func (*Command_Allocate) isCommand_Operation() {}
@@ -317,6 +331,8 @@ func (*Command_Update) isCommand_Operation() {}
 func (*Command_DeleteExtentId) isCommand_Operation() {}
 
 func (*Command_Hints) isCommand_Operation() {}
+
+func (*Command_Renew) isCommand_Operation() {}
 
 type Allocation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -402,6 +418,58 @@ func (x *Allocation) GetUseReserve() bool {
 	return false
 }
 
+type Renewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	ExtentIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Renewal) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *Renewal) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
+}
+
 type Hints struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Garbage       []*clusterpb.ExtentBytes `protobuf:"bytes,1,rep,name=garbage,proto3" json:"garbage,omitempty"`
@@ -412,7 +480,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +492,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +505,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hints) GetGarbage() []*clusterpb.ExtentBytes {
@@ -465,7 +533,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +545,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +558,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Damage) GetExtentId() uint64 {
@@ -528,7 +596,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +608,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +621,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -605,7 +673,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +685,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +698,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -678,7 +746,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +758,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +771,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -731,7 +799,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +811,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +824,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindLeaderResponse) GetIsLeader() bool {
@@ -800,7 +868,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +880,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +893,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -922,7 +990,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1002,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1015,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -979,7 +1047,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1059,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1072,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1056,7 +1124,7 @@ type ExtentsRequest struct {
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1136,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1149,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1136,7 +1204,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1216,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1229,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1187,7 +1255,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1267,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1280,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1243,7 +1311,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1323,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1336,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1360,7 +1428,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1440,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1453,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1420,7 +1488,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xcd\x03\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\x80\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1435,7 +1503,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x06update\x18\b \x01(\v2\x18.tristore.cluster.ExtentH\x00R\x06update\x12*\n" +
 	"\x10delete_extent_id\x18\t \x01(\x06H\x00R\x0edeleteExtentId\x12/\n" +
 	"\x05hints\x18\n" +
-	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hintsB\v\n" +
+	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
+	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renewB\v\n" +
 	"\toperation\"\xd9\x01\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
@@ -1445,7 +1514,11 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x11avoided_group_ids\x18\x04 \x03(\rR\x0favoidedGroupIds\x12\x1b\n" +
 	"\tgroup_ids\x18\x05 \x03(\rR\bgroupIds\x12\x1f\n" +
 	"\vuse_reserve\x18\x06 \x01(\bR\n" +
-	"useReserve\"r\n" +
+	"useReserve\"E\n" +
+	"\aRenewal\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x02 \x03(\x06R\textentIds\"r\n" +
 	"\x05Hints\x127\n" +
 	"\agarbage\x18\x01 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\agarbage\x120\n" +
 	"\x06damage\x18\x02 \x03(\v2\x18.tristore.control.DamageR\x06damage\"a\n" +
@@ -1573,57 +1646,59 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),             // 0: tristore.control.Contradiction
 	(Result_Code)(0),               // 1: tristore.control.Result.Code
 	(*Command)(nil),                // 2: tristore.control.Command
 	(*Allocation)(nil),             // 3: tristore.control.Allocation
-	(*Hints)(nil),                  // 4: tristore.control.Hints
-	(*Damage)(nil),                 // 5: tristore.control.Damage
-	(*Result)(nil),                 // 6: tristore.control.Result
-	(*Counters)(nil),               // 7: tristore.control.Counters
-	(*NodeAddress)(nil),            // 8: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),     // 9: tristore.control.FindLeaderResponse
-	(*HeartbeatRequest)(nil),       // 10: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),             // 11: tristore.control.MapRequest
-	(*MapResponse)(nil),            // 12: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),         // 13: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),        // 14: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),          // 15: tristore.control.StatusRequest
-	(*Status)(nil),                 // 16: tristore.control.Status
-	(*NodeStatus)(nil),             // 17: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),    // 18: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),       // 19: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),  // 20: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),         // 21: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),  // 22: tristore.cluster.DriveReport
-	(*clusterpb.GroupSummary)(nil), // 23: tristore.cluster.GroupSummary
+	(*Renewal)(nil),                // 4: tristore.control.Renewal
+	(*Hints)(nil),                  // 5: tristore.control.Hints
+	(*Damage)(nil),                 // 6: tristore.control.Damage
+	(*Result)(nil),                 // 7: tristore.control.Result
+	(*Counters)(nil),               // 8: tristore.control.Counters
+	(*NodeAddress)(nil),            // 9: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),     // 10: tristore.control.FindLeaderResponse
+	(*HeartbeatRequest)(nil),       // 11: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),             // 12: tristore.control.MapRequest
+	(*MapResponse)(nil),            // 13: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),         // 14: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),        // 15: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),          // 16: tristore.control.StatusRequest
+	(*Status)(nil),                 // 17: tristore.control.Status
+	(*NodeStatus)(nil),             // 18: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),    // 19: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),       // 20: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),  // 21: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),         // 22: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),  // 23: tristore.cluster.DriveReport
+	(*clusterpb.GroupSummary)(nil), // 24: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	18, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	19, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
 	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	19, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	19, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	4,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	20, // 5: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	5,  // 6: tristore.control.Hints.damage:type_name -> tristore.control.Damage
-	1,  // 7: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	19, // 8: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	8,  // 9: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	21, // 10: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	22, // 11: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	0,  // 12: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	8,  // 13: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	19, // 14: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	23, // 15: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	17, // 16: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	10, // 17: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	20, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	5,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	4,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
+	21, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	6,  // 7: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	1,  // 8: tristore.control.Result.code:type_name -> tristore.control.Result.Code
+	20, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	9,  // 10: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	22, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	23, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
+	9,  // 14: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	20, // 15: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	24, // 16: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	18, // 17: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	11, // 18: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -1638,6 +1713,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_Update)(nil),
 		(*Command_DeleteExtentId)(nil),
 		(*Command_Hints)(nil),
+		(*Command_Renew)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1645,7 +1721,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -174,6 +174,8 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 		result, err = m.allocateExtents(writer, operation.Allocate)
 	case *controlpb.Command_Seal:
 		result, err = m.sealExtent(writer, operation.Seal, command.NowMs)
+	case *controlpb.Command_Renew:
+		result, err = m.renewExtents(writer, operation.Renew)
 	case *controlpb.Command_Update:
 		result, err = m.updateExtent(writer, operation.Update, command.NowMs)
 	case *controlpb.Command_DeleteExtentId:

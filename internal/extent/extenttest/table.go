@@ -208,6 +208,22 @@ func (t *Table) UpdateExtent(ctx context.Context, replacement *clusterpb.Extent)
 	return stored, nil
 }
 
+// RenewExtents implements cluster.ExtentTable, for any writer.
+func (t *Table) RenewExtents(ctx context.Context, _ uint64, extentIDs []uint64) (renewed []*clusterpb.Extent, err error) {
+	if err := t.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer t.mutex.Unlock()
+	for _, extentID := range extentIDs {
+		if row := t.rows[extentID]; row.GetState() == clusterpb.Extent_SEALED {
+			row.Epoch = t.source.Map().Header.Epoch
+			row.Revision++
+			renewed = append(renewed, row.CloneVT())
+		}
+	}
+	return renewed, nil
+}
+
 // DeleteExtent implements cluster.ExtentTable, for a row in any state.
 func (t *Table) DeleteExtent(ctx context.Context, extentID uint64) error {
 	if err := t.lock(ctx); err != nil {

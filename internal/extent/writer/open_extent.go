@@ -34,6 +34,7 @@ type openExtent struct {
 	nextBlock          uint32
 	acknowledgedBlocks uint32
 	payloadBytes       uint64
+	renewedEpoch       uint64               // Zero until control renews the extent.
 	inFlight           []*stripe            // Unacknowledged, in order.
 	stragglers         map[*stripe]struct{} // Finished, with units still being written.
 	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.

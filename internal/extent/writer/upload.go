@@ -23,6 +23,7 @@ type Upload struct {
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
 	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
 	hasStripe    bool      // One of its records was sent to the drives.
+	isCommitting bool      // PrepareCommit was called, so epoch is final.
 	isReleased   bool
 	pendingCount int // Records that are queued or in flight.
 }
@@ -103,21 +104,11 @@ func (u *Upload) addStripeLocked(acknowledged *stripe) {
 	if u.isReleased {
 		return
 	}
-	if epoch := acknowledged.extent.row.Epoch; len(u.stripes) == 0 || epoch < u.epoch {
-		u.dropLeaseLocked()
+	if epoch := acknowledged.extent.getEpochLocked(); len(u.stripes) == 0 || epoch < u.epoch {
 		u.epoch = epoch
-		u.writer.leaseCounts[epoch]++
+		u.writer.leaseHolders[u] = struct{}{}
 	}
 	u.stripes = append(u.stripes, acknowledged)
-}
-
-func (u *Upload) dropLeaseLocked() {
-	if len(u.stripes) == 0 {
-		return
-	}
-	if u.writer.leaseCounts[u.epoch]--; u.writer.leaseCounts[u.epoch] == 0 {
-		delete(u.writer.leaseCounts, u.epoch)
-	}
 }
 
 // Release ends the lease, once the commit has an outcome or is abandoned. Records that are still
@@ -125,7 +116,7 @@ func (u *Upload) dropLeaseLocked() {
 func (u *Upload) Release() {
 	u.writer.mutex.Lock()
 	defer u.writer.mutex.Unlock()
-	u.dropLeaseLocked()
+	delete(u.writer.leaseHolders, u)
 	if u.isStarted && !u.isReleased {
 		u.writer.uploads.Remove()
 	}
@@ -145,6 +136,7 @@ func (u *Upload) PrepareCommit(ctx context.Context) (epoch uint64, err error) {
 	var weakened map[*openExtent]erasure.SlotSet // The slots that still hold all the weakened stripes.
 
 	u.writer.mutex.Lock()
+	u.isCommitting = true
 	epoch = clusterMap.Header.Epoch
 	if len(u.stripes) > 0 {
 		epoch = u.epoch

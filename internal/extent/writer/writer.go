@@ -53,27 +53,27 @@ type Writer struct {
 	tasks       sync.WaitGroup
 	wakeup      chan struct{}
 
-	mutex       sync.Mutex // Acquired before the pool's.
-	isClosed    bool
-	isActive    bool // The maintenance loop runs every activeCheckInterval.
-	small, bulk stream
-	uploads     *flow.UploadCounter
-	pacer       *flow.Pacer
-	extents     map[*openExtent]struct{} // Those that may still acknowledge a record.
-	leaseCounts map[uint64]int           // Uploads by minimum epoch.
-	encoders    map[erasure.Geometry]*erasure.Encoder
+	mutex        sync.Mutex // Acquired before the pool's.
+	isClosed     bool
+	isActive     bool // The maintenance loop runs every activeCheckInterval.
+	small, bulk  stream
+	uploads      *flow.UploadCounter
+	pacer        *flow.Pacer
+	extents      map[*openExtent]struct{} // Those that may still acknowledge a record.
+	leaseHolders map[*Upload]struct{}     // The uploads that have an acknowledged stripe.
+	encoders     map[erasure.Geometry]*erasure.Encoder
 }
 
 // New starts a Writer. It does not wait for control.
 func New(config Config) *Writer {
 	config.Dependencies = config.ApplyDefaults()
 	w := &Writer{
-		config:      config,
-		health:      extent.NewDriveHealth(config.Drives),
-		wakeup:      make(chan struct{}, 1),
-		extents:     map[*openExtent]struct{}{},
-		leaseCounts: map[uint64]int{},
-		encoders:    map[erasure.Geometry]*erasure.Encoder{},
+		config:       config,
+		health:       extent.NewDriveHealth(config.Drives),
+		wakeup:       make(chan struct{}, 1),
+		extents:      map[*openExtent]struct{}{},
+		leaseHolders: map[*Upload]struct{}{},
+		encoders:     map[erasure.Geometry]*erasure.Encoder{},
 	}
 	w.class = extent.SelectClass(config.Background)
 	w.metrics = newWriterMetrics(config.Registerer, w.class)
@@ -95,17 +95,18 @@ func New(config Config) *Writer {
 	w.cancelLoops = cancelLoops
 	w.loops.Go(func() { w.pool.run(loopContext) })
 	w.loops.Go(func() { w.runMaintenance(loopContext) })
+	w.loops.Go(func() { w.runRenewals(loopContext) })
 	return w
 }
 
-// MinimumEpoch returns the lowest epoch that an upload of this Writer may still commit. Without
-// uploads in progress, it lags the current epoch by at most the maximum age of an extent.
+// MinimumEpoch returns the lowest epoch that an upload of this Writer may still commit. It lags the
+// current epoch by about renewalAge or the maximum age of an extent, whichever is longer.
 func (w *Writer) MinimumEpoch() uint64 {
 	epoch := w.config.Source.Map().Header.Epoch
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for leaseEpoch := range w.leaseCounts {
-		epoch = min(epoch, leaseEpoch)
+	for upload := range w.leaseHolders {
+		epoch = min(epoch, upload.epoch)
 	}
 	for extent := range w.extents {
 		epoch = min(epoch, extent.row.Epoch)

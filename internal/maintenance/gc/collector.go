@@ -9,6 +9,7 @@
 //  3. An extent is quarantined only after one complete scan finds every record unreferenced,
 //     or, if it cannot be decoded, after a scan of the whole index under raised floors does.
 //     A rewrite proves nothing by itself: the extent is measured again afterwards.
+//     A renewal of the extent's epoch voids the proof, and a quarantined extent is never renewed.
 //  4. A row is deleted only if that proof succeeds again after the quarantine. If it finds a
 //     reference, the extent is restored.
 //  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never

@@ -67,7 +67,8 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 	}
 	c.metrics.measuredExtents.Inc()
 	_, err := cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
-		if current.State != clusterpb.Extent_SEALED {
+		// After a renewal, a commit can pass the floors on which the measurement rests.
+		if current.State != clusterpb.Extent_SEALED || current.Epoch != row.Epoch {
 			return false
 		}
 		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
