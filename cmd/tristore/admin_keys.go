@@ -43,7 +43,7 @@ func newKeyAction(endpoint adminapi.Endpoint[adminapi.KeyRequest, adminapi.Acces
 }
 
 func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
-	var isAdmin bool
+	var isAdmin, isReadOnlyAdmin bool
 	var scopeTexts []string
 	command := adminAction[adminapi.AccessKey]{
 		fetch: func(ctx context.Context, client *adminapi.Client, arguments []string) (adminapi.AccessKey, error) {
@@ -51,7 +51,9 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 			if err != nil {
 				return adminapi.AccessKey{}, err
 			}
-			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{Owner: arguments[0], Admin: isAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0})
+			return adminapi.CreateKey.Call(ctx, client, adminapi.AccessKey{
+				Owner: arguments[0], Admin: isAdmin, ReadOnlyAdmin: isReadOnlyAdmin, Scopes: scopes, Unrestricted: len(scopes) == 0 && !isReadOnlyAdmin,
+			})
 		},
 		print: printKey,
 	}.attach(flags, &cobra.Command{
@@ -59,6 +61,7 @@ func newCreateKeyCommand(flags *adminFlags) *cobra.Command {
 		Example: "  tristore admin keys create root --scope rw:photos/2027/ --scope r:photos",
 	})
 	command.Flags().BoolVar(&isAdmin, "admin", false, "also allow the admin API")
+	command.Flags().BoolVar(&isReadOnlyAdmin, "read-only-admin", false, "allow only the dashboard and the admin commands that change nothing")
 	command.Flags().StringArrayVar(&scopeTexts, "scope", nil, "restrict the key to "+scopeSyntax+"; repeatable")
 	return command
 }
@@ -108,6 +111,8 @@ func describeRights(key adminapi.AccessKey) string {
 		return "revoked"
 	case key.Admin:
 		return "administrator"
+	case key.ReadOnlyAdmin:
+		return "read-only administrator"
 	case len(key.Scopes) == 0:
 		return "all of the owner's buckets"
 	}

@@ -39,13 +39,13 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 
 func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
 	if request.ID != "" || request.Secret != "" || request.Revoked {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, unrestricted and scopes", errInvalid)
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, read_only_admin, unrestricted and scopes", errInvalid)
 	}
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
 	}
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) {
-		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin}
+		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin, ReadOnlyAdmin: request.ReadOnlyAdmin}
 		return key, setScopes(m, key, request.Scopes, request.Unrestricted || request.Admin)
 	})
 }
@@ -131,6 +131,12 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
 func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
+	if key.ReadOnlyAdmin {
+		if isUnrestricted || len(scopes) > 0 {
+			return fmt.Errorf("%w: a read-only administrator's key takes no other right", errInvalid)
+		}
+		return nil
+	}
 	if key.Admin && len(scopes) > 0 {
 		return fmt.Errorf("%w: an administrator's key takes no scopes, because it could remove them", errInvalid)
 	}
@@ -164,7 +170,8 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
-		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, Unrestricted: len(key.GetScopes()) == 0,
+		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, ReadOnlyAdmin: key.GetReadOnlyAdmin(),
+		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin(),
 	}
 	for _, scope := range key.GetScopes() {
 		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})

@@ -109,3 +109,31 @@ func TestScopeOfAnotherOwnersBucketIsRefused(t *testing.T) {
 		expectError(f, adminapi.ScopeKey, adminapi.ScopeRequest{ID: key.ID, Scopes: foreign}, expected)
 	})
 }
+
+func TestReadOnlyAdministratorReadsAndChangesNothing(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		expectError(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", ReadOnlyAdmin: true, Admin: true}, "no other right")
+		created := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", ReadOnlyAdmin: true})
+		key := call(f, adminapi.RotateKey, adminapi.KeyRequest{ID: created.ID})
+		expectError(f, adminapi.ScopeKey, adminapi.ScopeRequest{ID: key.ID, Unrestricted: true}, "no other right")
+		expectError(f, adminapi.RevokeKey, adminapi.KeyRequest{ID: f.RootKey.AccessKey}, "last administrator")
+
+		f.client = f.newClient(key.ID, key.Secret)
+		call(f, adminapi.GetStatus, adminapi.Empty{})
+		call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: f.listNames(0)})
+		expectError(f, adminapi.Audit, adminapi.Empty{}, "read-only")
+		for _, path := range []string{
+			"ranges/split", "settings", "maintenance", "drain", "activate", "remove", "site-lost", "scrub", "keys", "keys/rotate", "keys/revoke", "keys/scope",
+			"../../debug/pprof/heap",
+		} {
+			if status, text := f.postText(path, "{}"); status != http.StatusForbidden {
+				t.Errorf("POST %s: status %d with %.200q, expected 403", path, status, text)
+			}
+		}
+		f.RootKey.AccessKey = key.ID
+		f.RootKey.SecretKey = key.Secret
+		if response := f.NewS3Client(0).Get("key-0"); response.Status != http.StatusForbidden {
+			t.Errorf("the S3 request returned %+v, expected status 403", response)
+		}
+	})
+}

@@ -123,7 +123,7 @@ func addRoute[Request, Response any](
 	routes router, endpoint adminapi.Endpoint[Request, Response], timeout time.Duration,
 	handler func(context.Context, Request) (Response, error),
 ) {
-	routes.mux.HandleFunc(endpoint.Method+" "+adminapi.PathPrefix+endpoint.Path, func(w http.ResponseWriter, r *http.Request) {
+	serve := func(w http.ResponseWriter, r *http.Request) {
 		ctx := r.Context()
 		if timeout != noTimeout {
 			var cancel context.CancelFunc
@@ -142,7 +142,12 @@ func addRoute[Request, Response any](
 			writeAuditRecord(routes.logger, r, requestID, request, response, err)
 		}
 		writeResponse(w, response, err)
-	})
+	}
+	// An audit of the index stores its result.
+	if endpoint.IsAudited || endpoint.Path == adminapi.Audit.Path {
+		serve = RequireFullRights(serve)
+	}
+	routes.mux.HandleFunc(endpoint.Method+" "+adminapi.PathPrefix+endpoint.Path, serve)
 }
 
 // decodeRequest refuses whatever it would have to ignore, because that may have been a restriction.
@@ -183,6 +188,8 @@ func chooseHTTPStatus(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, errNotFound):
 		return http.StatusNotFound
+	case errors.Is(err, errReadOnly):
+		return http.StatusForbidden
 	case errors.Is(err, errRefused):
 		return http.StatusConflict
 	default:

@@ -15,7 +15,10 @@ func NeedsSecrets(roles *clusterpb.Roles) bool { return roles.GetGateway() || ro
 func RemoveSecrets(update *clusterpb.MapUpdate) {
 	update.LacksSecrets = true
 	for i, key := range update.AccessKeys {
-		redacted := &clusterpb.AccessKey{ModifiedVersion: key.ModifiedVersion, Id: key.Id, Admin: key.Admin, Revoked: key.Revoked || !key.Admin}
+		redacted := &clusterpb.AccessKey{
+			ModifiedVersion: key.ModifiedVersion, Id: key.Id, Admin: key.Admin, ReadOnlyAdmin: key.ReadOnlyAdmin,
+			Revoked: key.Revoked || !key.Admin && !key.ReadOnlyAdmin,
+		}
 		if !redacted.Revoked {
 			redacted.SecretDigest = getSecretDigest(key)
 		}

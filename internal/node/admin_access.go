@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 
+	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
@@ -42,7 +43,7 @@ func (n *Node) requireAdministrator(next http.Handler) http.Handler {
 		key := n.Control.Map().AccessKeys[accessKeyID]
 		reason := findRefusalReason(key, secret)
 		if reason == "" {
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(w, admin.AttachKey(r, key))
 			return
 		}
 		if hasCredentials { // a browser's first request has none
@@ -62,7 +63,7 @@ func findRefusalReason(key *clusterpb.AccessKey, secret string) string {
 		return "wrong secret key"
 	case key.Revoked:
 		return "revoked access key"
-	case !key.Admin:
+	case !key.Admin && !key.ReadOnlyAdmin:
 		return "not an administrator's key"
 	default:
 		return ""

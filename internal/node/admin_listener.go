@@ -73,12 +73,12 @@ func (n *Node) newAdminHandler() http.Handler {
 	private := http.NewServeMux()
 	private.Handle(adminapi.PathPrefix, n.adminService.Handler())
 	dashboard.Register(private)
-	private.HandleFunc("/debug/pprof/", pprof.Index)
-	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	private.HandleFunc("/debug/pprof/", admin.RequireFullRights(pprof.Index))
+	private.HandleFunc("/debug/pprof/profile", admin.RequireFullRights(pprof.Profile))
+	private.HandleFunc("/debug/pprof/symbol", admin.RequireFullRights(pprof.Symbol))
+	private.HandleFunc("/debug/pprof/trace", admin.RequireFullRights(pprof.Trace))
 	if n.faults != nil {
-		private.HandleFunc("PUT "+FaultsPath, n.serveFaults)
+		private.HandleFunc("PUT "+FaultsPath, admin.RequireFullRights(n.serveFaults))
 	}
 
 	public := http.NewServeMux()

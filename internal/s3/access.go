@@ -93,6 +93,9 @@ func (r *request) checkAccess(verifySignature func(secretKey string) error) erro
 		if err := verifySignature(r.accessKey.Secret); err != nil {
 			return err
 		}
+		if r.accessKey.ReadOnlyAdmin {
+			return errAccessDenied.withMessage("A read-only administrator's key has no access to the S3 API.")
+		}
 		return r.authorize()
 	})
 }

@@ -15,7 +15,7 @@ type KeyList struct {
 	Keys []AccessKey `json:"keys"`
 }
 
-// AccessKey describes an access key. CreateKey takes Owner, and Admin, Unrestricted or Scopes.
+// AccessKey describes an access key. CreateKey takes Owner, and Admin, ReadOnlyAdmin, Unrestricted or Scopes.
 type AccessKey struct {
 	ID string `json:"access_key"`
 	// Secret is returned once, when the key is created.
@@ -25,6 +25,8 @@ type AccessKey struct {
 	Revoked bool      `json:"revoked"`
 	Scopes  []Scope   `json:"scopes"`
 	Created time.Time `json:"created,omitzero"`
+	// ReadOnlyAdmin allows the dashboard and the endpoints that change nothing, and no S3 request.
+	ReadOnlyAdmin bool `json:"read_only_admin"`
 	// Unrestricted is true of a key without scopes, which may use everything that its owner owns.
 	Unrestricted bool `json:"unrestricted"`
 }

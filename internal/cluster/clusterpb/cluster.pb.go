@@ -1794,7 +1794,9 @@ type AccessKey struct {
 	Scopes    []*Scope `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	CreatedMs int64    `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	// The SHA-256 of an administrator's secret. It is not stored: it replaces secret on nodes that get no secrets.
-	SecretDigest  []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
+	SecretDigest []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
+	// The key may read the admin API and the dashboard, and nothing else. It excludes admin and scopes.
+	ReadOnlyAdmin bool `protobuf:"varint,10,opt,name=read_only_admin,json=readOnlyAdmin,proto3" json:"read_only_admin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1890,6 +1892,13 @@ func (x *AccessKey) GetSecretDigest() []byte {
 		return x.SecretDigest
 	}
 	return nil
+}
+
+func (x *AccessKey) GetReadOnlyAdmin() bool {
+	if x != nil {
+		return x.ReadOnlyAdmin
+	}
+	return false
 }
 
 type Scope struct {
@@ -2673,7 +2682,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"\x99\x02\n" +
+	"\aDELETED\x10\x01\"\xc1\x02\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2684,7 +2693,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06scopes\x18\a \x03(\v2\x17.tristore.cluster.ScopeR\x06scopes\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12#\n" +
-	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\"s\n" +
+	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\x12&\n" +
+	"\x0fread_only_admin\x18\n" +
+	" \x01(\bR\rreadOnlyAdmin\"s\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +

@@ -480,6 +480,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.Admin = m.Admin
 	r.Revoked = m.Revoked
 	r.CreatedMs = m.CreatedMs
+	r.ReadOnlyAdmin = m.ReadOnlyAdmin
 	if rhs := m.Scopes; rhs != nil {
 		tmpContainer := make([]*Scope, len(rhs))
 		for k, v := range rhs {
@@ -1468,6 +1469,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if string(this.SecretDigest) != string(that.SecretDigest) {
+		return false
+	}
+	if this.ReadOnlyAdmin != that.ReadOnlyAdmin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3154,6 +3158,16 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadOnlyAdmin {
+		i--
+		if m.ReadOnlyAdmin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.SecretDigest) > 0 {
 		i -= len(m.SecretDigest)
 		copy(dAtA[i:], m.SecretDigest)
@@ -4335,6 +4349,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	l = len(m.SecretDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadOnlyAdmin {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8559,6 +8576,26 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 				m.SecretDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyAdmin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadOnlyAdmin = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
