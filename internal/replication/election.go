@@ -23,6 +23,9 @@ func (r *replica) tickFollower() bool {
 		}
 		return true
 	}
+	if r.isCampaignUrgent {
+		return true
+	}
 	r.campaignTicks--
 	if r.campaignTicks <= 0 && !r.deferCampaign() {
 		r.campaign()
@@ -37,6 +40,7 @@ func (r *replica) suspectLeader() {
 		r.suspicionTicks = livenessTimeoutTicks
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
 		r.wake()
+		r.pingLeader()
 	}
 }
 
@@ -48,6 +52,7 @@ func (r *replica) forgetLeader() {
 
 func (r *replica) scheduleFirstCampaign(delayTicks int) {
 	r.campaignTicks = r.computeCampaignDelay(delayTicks)
+	r.isCampaignUrgent = false
 	r.wake()
 }
 
@@ -74,6 +79,7 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 // postponeCampaign leaves time for an election that is in progress.
 func (r *replica) postponeCampaign() {
 	r.campaignTicks = retryTicks + 1 + rand.IntN(livenessTimeoutTicks)
+	r.isCampaignUrgent = false
 	r.wake()
 }
 
@@ -114,17 +120,20 @@ func (r *replica) prepareForVoteRequest(request *pb.Message) {
 		return
 	case r.host.isPeerSilent(r.leaderNodeID):
 		r.forgetLeader()
+		r.expediteCampaign()
 	default:
 		r.suspectLeader()
 		return
 	}
-	lastIndex := r.log.lastIndex()
-	if lastTerm := r.log.findTerm(lastIndex); lastTerm > request.LogTerm || (lastTerm == request.LogTerm && lastIndex > request.Index) {
-		// This replica will refuse, so the candidate may lose: the next one must not wait long.
-		if r.role == raft.StateFollower {
-			r.campaignTicks = min(r.campaignTicks, 2+rand.IntN(retryTicks))
-		}
-	} else if r.campaignTicks <= retryTicks {
+	willRefuse := r.log.lastPosition().isAheadOf(logPosition{request.Index, request.LogTerm})
+	hasWonPreVote := raftpb.MessageType(request.RaftType) == raftpb.MsgVote
+	switch {
+	case r.isCampaignUrgent && (hasWonPreVote || !willRefuse):
+		r.postponeCampaign()
+	case willRefuse && r.role == raft.StateFollower:
+		// The candidate may lose, so the next one must not wait long. Two ticks show whether it has.
+		r.campaignTicks = min(r.campaignTicks, 2+r.computeCampaignDelay(0)/campaignStaggerTicks)
+	case !willRefuse && r.campaignTicks <= retryTicks:
 		r.postponeCampaign()
 	}
 }

@@ -35,8 +35,11 @@ type loopState struct {
 	earlyBytes    int
 	// peersWithOutput have a nonempty outbox.
 	peersWithOutput []*peer
+	// hasUrgentOutput is set if the output must not wait for the next round.
+	hasUrgentOutput bool
 	isDraining      bool
 	slownessState
+	failoverState
 
 	logWrites            []logWrite
 	pendingLogWriteCount int
@@ -59,6 +62,7 @@ func newLoopState() loopState {
 		// A proposal ID must not match an entry that an earlier run proposed.
 		lastRequestID: newRandomID() >> 1,
 		slownessState: slownessState{startTime: time.Now()},
+		failoverState: failoverState{pingTimer: time.NewTimer(pingTickInterval)},
 	}
 }
 
@@ -76,22 +80,25 @@ func (h *Host) runEventLoop() {
 	defer ticker.Stop()
 	batchTimer := time.NewTimer(h.config.BatchInterval)
 	defer batchTimer.Stop()
+	defer h.pingTimer.Stop()
 	// While isBatchOpen, requests accumulate in the inbox; they share one entry per group, one
 	// envelope per peer and one sync.
 	isBatchOpen, isHoldingOutput := true, false
 	h.sweepReplicas()
 	h.sendLivenessHeartbeats()
 	for {
-		if !isHoldingOutput {
+		if !isHoldingOutput || h.hasUrgentOutput {
 			h.flushOutput()
 		}
-		isTick := false
+		var isTick, isPingTick bool
 		select {
 		case <-h.inbox.wakeup:
 		case <-batchTimer.C:
 			isBatchOpen = false
 		case <-ticker.C:
 			isTick = true
+		case <-h.pingTimer.C:
+			isPingTick = true
 		case <-h.Failed():
 			return
 		case <-h.ctx.Done():
@@ -108,6 +115,10 @@ func (h *Host) runEventLoop() {
 		if isTick {
 			h.processReplicas()
 			h.handleTick()
+		}
+		if isPingTick {
+			h.processReplicas()
+			h.handlePingTick()
 		}
 		h.processReplicas()
 		for !isBatchOpen || h.busyReplicaCount == 0 {
@@ -138,6 +149,7 @@ func (h *Host) processReplicas() {
 
 // flushOutput sends before it writes, so that the leader's sync overlaps the round trip.
 func (h *Host) flushOutput() {
+	h.hasUrgentOutput = false
 	h.sendEnvelopes()
 	h.attachEvidence()
 	if len(h.logWrites) > 0 {

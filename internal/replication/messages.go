@@ -42,6 +42,9 @@ func (r *replica) send(toReplicaID uint64, message *pb.Message) {
 	if nodeID := r.findNodeID(toReplicaID); nodeID != 0 {
 		message.GroupId, message.FromReplicaId, message.ToReplicaId = r.groupID, r.id, toReplicaID
 		r.host.queueMessage(nodeID, message)
+		if r.leaderID == 0 {
+			r.host.hasUrgentOutput = true
+		}
 	}
 }
 
@@ -195,6 +198,9 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 				return
 			}
 			r.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
+			if len(message.Entries) > 0 || len(message.Context) > 0 {
+				r.recordLeaderActivity(r.findNodeID(message.FromReplicaId))
+			}
 			if messageType == raftpb.MsgHeartbeat {
 				r.detectRegressedLog(message)
 			}

@@ -50,6 +50,9 @@ type peer struct {
 	payload     []byte
 	peerLatency
 	peerEvidence
+	peerResponsiveness
+	// isMonitored is set from the peer's activity as a leader until it has answered a ping.
+	isMonitored        bool
 	declinesLeadership bool
 	lastSequence       uint64
 	returnEndTick      uint64
@@ -109,6 +112,7 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 	}
 	p := h.findOrAddPeer(nodeID)
 	p.lastHeardTick = h.tickCount
+	p.recordResponse()
 	if p.isLive && p.incarnation != sender.Incarnation {
 		h.markPeerDead(p)
 	}
@@ -155,10 +159,10 @@ func (h *Host) expirePeers() {
 	}
 }
 
-// isPeerSilent reports whether nodeID has missed enough heartbeats to be suspected.
+// isPeerSilent reports whether nodeID has missed enough heartbeats, or a ping, to be suspected.
 func (h *Host) isPeerSilent(nodeID uint32) bool {
 	p := h.peers[nodeID]
-	return nodeID != h.nodeID && (p == nil || !p.isLive || h.hasPeerTimedOut(p, voteSilenceTicks))
+	return nodeID != h.nodeID && (p == nil || !p.isLive || p.isSuspected || h.hasPeerTimedOut(p, voteSilenceTicks))
 }
 
 // hasPeerTimedOut reports whether p has been silent for timeoutTicks, or for a fraction of that if it
@@ -184,7 +188,6 @@ func (h *Host) sendLivenessHeartbeats() {
 
 func (h *Host) queueLivenessHeartbeat(p *peer) {
 	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, DeclinesLeadership: h.declinesLeadership()}
-	h.writeLatencyFields(p, p.outbox.Liveness)
 	p.outbox.Liveness.Evidence = h.makeEvidenceMessage(p)
 	if payload := h.livenessPayload.Load(); payload != nil {
 		p.outbox.Liveness.Payload = *payload
@@ -196,6 +199,10 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	p := h.observePeer(nodeID, envelope.Sender)
 	if p == nil {
 		return
+	}
+	if envelope.IsPing {
+		h.markOutput(p)
+		h.hasUrgentOutput = true
 	}
 	if liveness := envelope.Liveness; liveness != nil {
 		p.declinesLeadership, p.payload = liveness.DeclinesLeadership, liveness.Payload
@@ -258,6 +265,9 @@ func (h *Host) sendEnvelopes() {
 }
 
 func (h *Host) sendEnvelope(p *peer) {
+	if p.outbox.Liveness != nil {
+		h.writeLatencyFields(p, p.outbox.Liveness)
+	}
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.evidence.syncCount.Load()
 	// An envelope that cannot be sent is lost like one that the network drops.
@@ -267,5 +277,6 @@ func (h *Host) sendEnvelope(p *peer) {
 		h.metrics.sentMessages.Add(float64(len(p.outbox.Messages)))
 	}
 	clear(p.outbox.Messages)
+	p.outbox.IsPing = false
 	p.outbox.Messages, p.outbox.Liveness, p.outboxBytes = p.outbox.Messages[:0], nil, 0
 }

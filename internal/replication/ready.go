@@ -90,6 +90,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	r.role, r.leaderID, r.leaderNodeID = role, leaderID, r.findNodeID(leaderID)
 	r.leader = nil
 	r.suspicionTicks = 0
+	r.host.hasUrgentOutput = true
 	r.election.EndCandidacy()
 	switch {
 	case role == raft.StateLeader:
@@ -103,6 +104,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	}
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
+		r.isCampaignUrgent = false
 	}
 	if wasLeader {
 		r.broadcastStepDown()

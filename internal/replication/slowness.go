@@ -35,7 +35,9 @@ type slownessState struct {
 
 // peerLatency holds the measurements of one peer. Times are offsets from the start of their host.
 type peerLatency struct {
-	roundTrip       time.Duration
+	roundTrip time.Duration
+	// peakRoundTrip is the decaying maximum of the round trips of heartbeats and pings.
+	peakRoundTrip   time.Duration
 	reportedLatency time.Duration
 	// The peer sent its last heartbeat at remoteSendTime, and it arrived at localReceiveTime.
 	remoteSendTime, localReceiveTime time.Duration
@@ -64,6 +66,8 @@ func (h *Host) readLatencyFields(p *peer, liveness *pb.Liveness) {
 	p.remoteSendTime, p.localReceiveTime = time.Duration(liveness.SendTimeNanoseconds), now
 	if liveness.EchoTimeNanoseconds != 0 {
 		p.roundTrip = now - time.Duration(liveness.EchoTimeNanoseconds)
+		p.peakRoundTrip -= p.peakRoundTrip / peakDecayDivisor
+		p.recordRoundTrip(p.roundTrip)
 	}
 }
 

@@ -278,7 +278,10 @@ type Envelope struct {
 	// Consecutive for one recipient, so that it notices a loss.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The durable sync count of the sender's run; see SyncCounter.
-	SyncCount     uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	SyncCount uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	// The recipient sends an envelope at once. One that ignores the field answers with its next
+	// heartbeat, which only lengthens the round trip that the sender measures.
+	IsPing        bool `protobuf:"varint,6,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +349,13 @@ func (x *Envelope) GetSyncCount() uint64 {
 		return x.SyncCount
 	}
 	return 0
+}
+
+func (x *Envelope) GetIsPing() bool {
+	if x != nil {
+		return x.IsPing
+	}
+	return false
 }
 
 type Liveness struct {
@@ -941,14 +951,15 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\xf2\x01\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\x8b\x02\n" +
 	"\bEnvelope\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.tristore.replication.SenderR\x06sender\x129\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1d.tristore.replication.MessageR\bmessages\x12:\n" +
 	"\bliveness\x18\x03 \x01(\v2\x1e.tristore.replication.LivenessR\bliveness\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x05 \x01(\x04R\tsyncCount\"\xcf\x02\n" +
+	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x17\n" +
+	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xcf\x02\n" +
 	"\bLiveness\x12#\n" +
 	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
 	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +

@@ -49,6 +49,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Liveness = m.Liveness.CloneVT()
 	r.Sequence = m.Sequence
 	r.SyncCount = m.SyncCount
+	r.IsPing = m.IsPing
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -294,6 +295,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.SyncCount != that.SyncCount {
+		return false
+	}
+	if this.IsPing != that.IsPing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -637,6 +641,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPing {
+		i--
+		if m.IsPing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.SyncCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncCount))
@@ -1266,6 +1280,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.SyncCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncCount))
 	}
+	if m.IsPing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1748,6 +1765,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
