@@ -33,11 +33,15 @@ type DriveHealth struct {
 
 	mutex          sync.Mutex
 	drives         map[uint64]*driveActivity
+	sites          siteMonitor
 	averageLatency time.Duration
 	stragglerBytes int
 }
 
 type driveActivity struct {
+	// site and nodeID are known once the drive has been assessed as online.
+	site           int
+	nodeID         uint32
 	requestCount   int       // Outstanding.
 	progressTime   time.Time // Of the last answer, or of the request that ended an idle period.
 	retryTime      time.Time // The drive is avoided until then, after an error.
@@ -60,6 +64,9 @@ func (h *DriveHealth) StartRequest(driveID uint64) time.Time {
 		activity.progressTime = now
 	}
 	activity.requestCount++
+	if activity.nodeID != 0 {
+		h.sites.recordRequest(activity.site, activity.nodeID)
+	}
 	return now
 }
 
@@ -69,6 +76,9 @@ func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err err
 	defer h.mutex.Unlock()
 	activity := h.drives[driveID]
 	activity.requestCount--
+	if activity.nodeID != 0 {
+		h.sites.recordResult(activity.site, now)
+	}
 	switch {
 	case err == nil:
 		activity.progressTime, activity.backoff = now, 0
@@ -119,14 +129,13 @@ func (h *DriveHealth) AssessSlots(clusterMap *cluster.Map, driveIDs []uint64, sl
 	defer h.mutex.Unlock()
 	stallTimeout := minStallTimeout + stallLatencyFactor*h.averageLatency
 	for slot := range slots.Subtract(unavailable).All() {
-		activity := h.drives[driveIDs[slot]]
-		if activity == nil {
-			continue
-		}
+		activity := h.findActivityLocked(driveIDs[slot])
+		activity.site = erasure.SlotSite(slot)
+		activity.nodeID = clusterMap.Drives[driveIDs[slot]].NodeId
 		hasFailed := now.Before(activity.retryTime)
 		isStalled := activity.requestCount > 0 && now.Sub(activity.progressTime) > stallTimeout
 		isLagging := activity.stragglerBytes > maxDriveStragglerBytes || activity.stragglerBytes > 0 && h.stragglerBytes > maxTotalStragglerBytes
-		if hasFailed || isStalled || isLagging {
+		if hasFailed || isStalled || isLagging || h.sites.isSilent(activity.site, now, h.averageLatency) {
 			unavailable = unavailable.With(slot)
 		}
 		if hasFailed && activity.isFull {

@@ -48,6 +48,7 @@ type Client struct {
 	routes           routeCache
 	directory        directory
 	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
+	monitors         sync.Map // The *storeMonitor by node ID.
 	limiters         sync.Map // The *rangeLimiter by rangeVersion.
 	sequences        sequenceWindow
 	retries          *prometheus.CounterVec

@@ -20,6 +20,8 @@ const (
 	// Every allCellsInterval-th lookup of an operation asks all cells, in case the range has left
 	// the stores of the cached route.
 	allCellsInterval = 8
+	// lookupsPerBackoffLevel keeps the delay between lookups short for as long as an election takes.
+	lookupsPerBackoffLevel = 4
 )
 
 // directory holds the operations that wait for a route. The index stores are the range directory:
@@ -130,12 +132,18 @@ func (c *Client) finishLookup(operations []*operation, isComplete bool) {
 	operations = slices.DeleteFunc(operations, c.sendToLeader)
 	for _, op := range operations {
 		op.needsAllCells = op.needsAllCells || !isComplete
+		op.lookupCount++
 	}
-	c.retryAfterBackoff(operations)
+	c.retryAfterBackoff(operations, func(op *operation) int { return op.lookupCount / lookupsPerBackoffLevel })
 	// All gateways look up at the same moments, and keep doing so while a range has no leader.
-	pause := c.config.Flow.IndexBatches.ComputeFairInterval(c.countGateways()) / 8
-	if len(operations) > 0 {
-		pause *= 4
+	pause := c.computeLeaderlessPause()
+	if len(operations) == 0 {
+		pause /= 4
 	}
 	time.AfterFunc(flow.AddJitter(pause), c.startLookup)
+}
+
+// computeLeaderlessPause returns the least time between this client's lookups of a missing leader.
+func (c *Client) computeLeaderlessPause() time.Duration {
+	return c.config.Flow.IndexBatches.ComputeFairInterval(c.countGateways()) / 2
 }

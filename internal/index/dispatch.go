@@ -120,7 +120,12 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			destinationID, relayToID = relayID, nodeID
 		}
 	}
+	monitor := c.findMonitor(nodeID)
+	sent := &batch{operations: operations, finish: finish, sendTime: time.Now()}
 	handleResponse := func(response *indexpb.Response, _ rpc.Payload, err error) {
+		if !monitor.removeBatch(sent, err == nil) {
+			return
+		}
 		if err == nil && relayToID == 0 {
 			c.unreachableSince.Delete(nodeID)
 		}
@@ -129,6 +134,10 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			c.recordCongestion()
 		}
 	}
+	monitor.addBatch(sent, func() { c.callStore(destinationID, relayToID, operations, timeout, handleResponse) })
+}
+
+func (c *Client) callStore(destinationID, relayToID uint32, operations []*operation, timeout time.Duration, handleResponse func(*indexpb.Response, rpc.Payload, error)) {
 	if operations[0].mutation == nil {
 		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), RelayToNodeId: relayToID}
 		for i, op := range operations {
@@ -162,6 +171,9 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 	var delayed []*operation
 	now := time.Now()
 	for i, op := range operations {
+		if op == nil {
+			continue
+		}
 		result := failure
 		if result == nil {
 			result = response.Results[i]
@@ -174,21 +186,29 @@ func (c *Client) handleResponse(nodeID uint32, operations []*operation, response
 		default:
 			c.recordQueueDelay(op, response, now)
 		}
-		if !op.endAttempt(result, isExpired) {
+		if !c.endAttempt(op, result, isExpired) {
 			continue
 		}
-		c.retries.WithLabelValues(result.Status.String()).Inc()
 		if result.Status == indexpb.Status_UNKNOWN && (err == nil || errors.Is(err, context.DeadlineExceeded)) {
 			op.timeoutCount++
-		}
-		if op.mutation != nil && result.Status != indexpb.Status_WRONG_OWNER {
-			op.mutation.Retry = true
 		}
 		if result.Status == indexpb.Status_OVERLOADED || !c.followRedirect(op, nodeID, result.Status, response) {
 			delayed = append(delayed, op)
 		}
 	}
-	c.retryAfterBackoff(delayed)
+	c.retryAfterBackoff(delayed, func(op *operation) int { return op.backoffCount - op.lookupCount })
+}
+
+// endAttempt records result, and reports whether op needs another attempt.
+func (c *Client) endAttempt(op *operation, result *indexpb.Result, isExpired bool) (needsRetry bool) {
+	if !op.endAttempt(result, isExpired) {
+		return false
+	}
+	c.retries.WithLabelValues(result.Status.String()).Inc()
+	if op.mutation != nil && result.Status != indexpb.Status_WRONG_OWNER {
+		op.mutation.Retry = true
+	}
+	return true
 }
 
 // followRedirect learns from an attempt that nodeID did not serve, and starts the next one if there
@@ -207,10 +227,10 @@ func (c *Client) followRedirect(op *operation, nodeID uint32, status indexpb.Sta
 }
 
 // retryAfterBackoff uses one timer for the operations that have the same delay.
-func (c *Client) retryAfterBackoff(operations []*operation) {
+func (c *Client) retryAfterBackoff(operations []*operation, computeLevel func(*operation) int) {
 	var levels [backoffLevelCount][]*operation
 	for _, op := range operations {
-		level := min(op.backoffCount, backoffLevelCount-1)
+		level := min(computeLevel(op), backoffLevelCount-1)
 		levels[level] = append(levels[level], op)
 		op.backoffCount, op.redirectCount = op.backoffCount+1, 0
 		if op.mutation != nil && level > 0 {

@@ -21,6 +21,7 @@ type operation struct {
 	// The next fields belong to the queue, call or timer that holds the operation.
 	redirectCount    int // Since the last backoff.
 	backoffCount     int
+	lookupCount      int // Of lookups that found no leader.
 	timeoutCount     int
 	routeUpdateCount uint64    // Of the route cache, when the destination was chosen.
 	firstRefusalTime time.Time // Of the first OVERLOADED result of a mutation.

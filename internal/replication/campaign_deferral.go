@@ -22,8 +22,10 @@ func (l *raftLog) lastPosition() logPosition {
 	return logPosition{l.lastIndex(), l.findTerm(l.lastIndex())}
 }
 
-func (p logPosition) isAheadOf(other logPosition) bool {
-	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index)) > 0
+func (p logPosition) isAheadOf(other logPosition) bool { return p.compare(other) > 0 }
+
+func (p logPosition) compare(other logPosition) int {
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
 }
 
 func (r *replica) recordLongerLog(response *pb.Message) {

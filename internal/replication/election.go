@@ -56,18 +56,23 @@ func (r *replica) scheduleFirstCampaign(delayTicks int) {
 	r.wake()
 }
 
-// computeCampaignDelay staggers the live voters, so that votes are not split. The order depends on
-// the group, so that the groups of a failed leader spread over the survivors.
+// computeCampaignDelay staggers the live voters, so that votes are not split. Longer logs come first.
+// Otherwise the order depends on the group, so that the groups of a failed leader spread over the survivors.
 func (r *replica) computeCampaignDelay(delayTicks int) int {
 	members := r.descriptor.Replicas
 	if r.host.declinesLeadership() {
 		return delayTicks + len(members)*campaignStaggerTicks/2
 	}
 	first := int(r.groupID % uint64(len(members)))
+	hasPassedSelf := false
 	for i := range members {
 		member := members[(first+i)%len(members)]
 		if member.ReplicaId == r.id {
-			break
+			hasPassedSelf = true
+			continue
+		}
+		if order := r.compareReportedPosition(member.ReplicaId); order < 0 || order == 0 && hasPassedSelf {
+			continue
 		}
 		if election.IsIncomingVoter(member) && r.host.isMemberLive(member) && !r.host.isPeerSilent(member.NodeId) && !r.host.peers[member.NodeId].declinesLeadership {
 			delayTicks += campaignStaggerTicks
@@ -79,7 +84,6 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 // postponeCampaign leaves time for an election that is in progress.
 func (r *replica) postponeCampaign() {
 	r.campaignTicks = retryTicks + 1 + rand.IntN(livenessTimeoutTicks)
-	r.isCampaignUrgent = false
 	r.wake()
 }
 
@@ -92,6 +96,9 @@ func (r *replica) campaign() {
 		r.drainReady()
 	}
 	r.postponeCampaign()
+	if r.isCampaignUrgent && r.role == raft.StatePreCandidate {
+		r.campaignTicks = campaignStaggerTicks // voters ignore a request until they suspect the leader too
+	}
 	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
 		r.campaignTicks += requestTimeoutTicks // handlePeerReturn shortens it
 	}

@@ -1,8 +1,9 @@
 package replication
 
 import (
-	"slices"
 	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 const (
@@ -30,7 +31,8 @@ const (
 //  1. A follower pings the store of a leader that has had requests and has become silent, or that a
 //     client or a candidate doubts. Any envelope from that store answers the ping.
 //  2. After half of the timeout the store is suspected, and its followers grant votes to others. All
-//     other peers are pinged then, so that those that have failed with it are not ranked as candidates.
+//     other peers are pinged then, so that those that have failed with it are not ranked as candidates,
+//     and the followers report their log positions, so that the first candidate has the longest log.
 //  3. After the whole timeout the store is unresponsive. The followers of its active groups forget
 //     their leader, and campaign in the order of their ranks, some round trips apart.
 //
@@ -42,9 +44,21 @@ type failoverState struct {
 	pingTimer          *time.Timer
 	isPingTimerRunning bool
 	// urgentReplicas count their campaignTicks in round trips.
-	urgentReplicas []*replica
+	urgentReplicas map[*replica]struct{}
 	// sinceUrgentTick is the time that has passed towards their next tick.
 	sinceUrgentTick time.Duration
+}
+
+// replicaFailoverState is a replica's part of failoverState.
+type replicaFailoverState struct {
+	// activeEndTick is when the group counts as idle, unless its leader sends more entries or reads.
+	activeEndTick uint64
+	// isCampaignUrgent makes campaignTicks count round trips, until there is a leader or the group is idle.
+	isCampaignUrgent bool
+	// reportedPositions holds, by replica ID, the log positions of followers that suspect the leader.
+	// They are valid until reportEndTick.
+	reportedPositions map[uint64]logPosition
+	reportEndTick     uint64
 }
 
 // peerResponsiveness is reset by every envelope of the peer.
@@ -55,6 +69,8 @@ type peerResponsiveness struct {
 	pingAge        time.Duration
 	isSuspected    bool
 	isUnresponsive bool
+	// hasSharedSuspicion is set once the other peers were pinged because of this one.
+	hasSharedSuspicion bool
 }
 
 func (p *peer) recordRoundTrip(roundTrip time.Duration) {
@@ -145,40 +161,83 @@ func (h *Host) checkResponsiveness(p *peer) {
 	switch {
 	case p.pingAge >= p.computePingTimeout():
 		p.isUnresponsive = true
-		for _, r := range h.directory.ordered {
-			if r.leaderNodeID == p.nodeID && (h.tickCount < r.activeEndTick || r.suspicionTicks > 0) {
-				r.failOver()
-			}
-		}
-	case p.isMonitored && p.isSuspected:
+		h.visitActiveFollowers(p, (*replica).failOver)
+	case p.isMonitored && p.isSuspected && !p.hasSharedSuspicion:
+		p.hasSharedSuspicion = true
 		for _, other := range h.peers {
 			h.sendPing(other)
 		}
+		h.visitActiveFollowers(p, (*replica).reportPosition)
 	case p.isMonitored && p.silentPingTicks >= pingDelayTicks:
 		h.sendPing(p)
 	}
+}
+
+// visitActiveFollowers visits the replicas that leader's store leads, and that are active or doubt it.
+func (h *Host) visitActiveFollowers(leader *peer, visit func(*replica)) {
+	for _, r := range h.directory.ordered {
+		if r.leaderNodeID == leader.nodeID && (r.isActive() || r.suspicionTicks > 0) {
+			visit(r)
+		}
+	}
+}
+
+func (r *replica) isActive() bool { return r.host.tickCount < r.activeEndTick }
+
+func (r *replica) reportPosition() {
+	last := r.log.lastPosition()
+	for _, member := range r.descriptor.Replicas {
+		r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE, Index: last.index, LogTerm: last.term})
+	}
+}
+
+func (r *replica) recordReportedPosition(probe *pb.Message) {
+	if probe.LogTerm == 0 {
+		return
+	}
+	if r.host.tickCount >= r.reportEndTick {
+		r.reportedPositions = map[uint64]logPosition{}
+	}
+	r.reportEndTick = r.host.tickCount + retryTicks
+	r.reportedPositions[probe.FromReplicaId] = logPosition{probe.Index, probe.LogTerm}
+}
+
+// compareReportedPosition returns 1 if replicaID has reported a longer log than this one, -1 if a
+// shorter one, and otherwise 0.
+func (r *replica) compareReportedPosition(replicaID uint64) int {
+	reported, found := r.reportedPositions[replicaID]
+	if !found || r.host.tickCount >= r.reportEndTick {
+		return 0
+	}
+	return reported.compare(r.log.lastPosition())
 }
 
 // failOver abandons a leader whose store is unresponsive.
 func (r *replica) failOver() {
 	r.forgetLeader()
 	r.expediteCampaign()
-	if r.isCampaignUrgent && r.campaignTicks == 0 {
+	if r.election.IsConfirmed() && r.campaignTicks == 0 {
 		r.campaign()
 	}
 }
 
 func (r *replica) expediteCampaign() {
-	if !r.election.IsConfirmed() {
-		return // deferCampaign counts ordinary ticks
+	// The deferral of an unconfirmed replica's campaign counts ordinary ticks.
+	if !r.isActive() || !r.election.IsConfirmed() {
+		return
 	}
 	r.isCampaignUrgent = true
-	r.host.urgentReplicas = append(r.host.urgentReplicas, r)
+	r.host.urgentReplicas[r] = struct{}{}
 	r.host.startPingTimer()
 }
 
 func (h *Host) tickUrgentCampaigns() {
-	h.urgentReplicas = slices.DeleteFunc(h.urgentReplicas, func(r *replica) bool { return !r.isCampaignUrgent || r.node == nil })
+	for r := range h.urgentReplicas {
+		if !r.isCampaignUrgent || !r.isActive() || r.node == nil {
+			r.isCampaignUrgent = false
+			delete(h.urgentReplicas, r)
+		}
+	}
 	if len(h.urgentReplicas) == 0 {
 		h.sinceUrgentTick = 0
 		return
@@ -190,7 +249,7 @@ func (h *Host) tickUrgentCampaigns() {
 		return
 	}
 	h.sinceUrgentTick -= interval
-	for _, r := range h.urgentReplicas {
+	for r := range h.urgentReplicas {
 		r.campaignTicks--
 		if r.campaignTicks <= 0 {
 			r.campaign()

@@ -62,7 +62,7 @@ func newLoopState() loopState {
 		// A proposal ID must not match an entry that an earlier run proposed.
 		lastRequestID: newRandomID() >> 1,
 		slownessState: slownessState{startTime: time.Now()},
-		failoverState: failoverState{pingTimer: time.NewTimer(pingTickInterval)},
+		failoverState: failoverState{pingTimer: time.NewTimer(pingTickInterval), urgentReplicas: map[*replica]struct{}{}},
 	}
 }
 

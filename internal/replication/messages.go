@@ -148,6 +148,7 @@ func (r *replica) handleMessage(message *pb.Message) {
 			r.handleRaftMessage(message)
 		}
 	case pb.MessageKind_KIND_PROBE:
+		r.recordReportedPosition(message)
 		r.resynchronizeFollower(message.FromReplicaId)
 	case pb.MessageKind_KIND_TERM_REQUEST:
 		r.handleTermRequest(message)

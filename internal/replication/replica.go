@@ -64,11 +64,8 @@ type replica struct {
 
 	// campaignTicks counts down to the next campaign while there is no leader.
 	campaignTicks int
-	// isCampaignUrgent makes campaignTicks count round trips. See failoverState.
-	isCampaignUrgent bool
-	// activeEndTick is when the group counts as idle, unless its leader sends more entries or reads.
-	activeEndTick uint64
-	longerLog     longerLog
+	replicaFailoverState
+	longerLog longerLog
 	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
 	suspicionTicks int
 	// nextRetryTick is when to repeat a term, confirmation or snapshot request.

@@ -29,7 +29,8 @@ const (
 	// A vote request carries the nonce of the candidate's run, and the response repeats it.
 	// An append or a heartbeat has in nonce the proposal ID of the entry at index, if it is known.
 	MessageKind_KIND_RAFT MessageKind = 0
-	// Asks the leader, if the recipient is the leader, for a heartbeat.
+	// Asks the leader, if the recipient is the leader, for a heartbeat. A follower that suspects
+	// the leader adds its last position in index and log_term.
 	MessageKind_KIND_PROBE MessageKind = 1
 	// From a recovering replica: nonce, proof_level, and its descriptor's generation in index.
 	MessageKind_KIND_TERM_REQUEST MessageKind = 2

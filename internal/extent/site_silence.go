@@ -1,0 +1,73 @@
+package extent
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const (
+	// A site is silent when it lags behind the others by minSiteLag plus siteLagFactor times the larger
+	// of its peak lag and the average latency of all drives.
+	minSiteLag    = 100 * time.Millisecond
+	siteLagFactor = 2
+	// The peak lag loses 1/peakLagDecayDivisor whenever the site answers last.
+	peakLagDecayDivisor = 128
+	// maxSiteSilence ends the verdict. By then the site's drives are stalled or unreachable one by one.
+	maxSiteSilence = 3 * minStallTimeout
+)
+
+// siteMonitor notices the loss of a whole site much earlier than the stall of each of its drives.
+//
+// A site lags from the moment at which it has unanswered requests on two nodes, and both other sites
+// have answered a request since. A pause of this process or an overload of all drives therefore
+// causes no lag. Any result of a request to the site ends its lag, and raises its timeout if it was long.
+type siteMonitor [erasure.SiteCount]siteActivity
+
+type siteActivity struct {
+	// firstNodeID is the node of the first request since the site's last result, or zero.
+	firstNodeID     uint32
+	hasSeveralNodes bool
+	// hasAnswered marks the other sites that have answered since hasSeveralNodes was set.
+	hasAnswered   [erasure.SiteCount]bool
+	answeredCount int
+	lagStartTime  time.Time
+	peakLag       time.Duration
+}
+
+func (m *siteMonitor) recordRequest(site int, nodeID uint32) {
+	activity := &m[site]
+	if activity.firstNodeID == 0 {
+		activity.firstNodeID = nodeID
+	}
+	activity.hasSeveralNodes = activity.hasSeveralNodes || nodeID != activity.firstNodeID
+}
+
+func (m *siteMonitor) recordResult(site int, now time.Time) {
+	peakLag := m[site].peakLag
+	// A longer lag was an outage, and says nothing about the site's latency.
+	if startTime := m[site].lagStartTime; !startTime.IsZero() && now.Sub(startTime) < minStallTimeout {
+		peakLag = max(peakLag-peakLag/peakLagDecayDivisor, now.Sub(startTime))
+	}
+	m[site] = siteActivity{peakLag: peakLag}
+	for i := range m {
+		other := &m[i]
+		if !other.hasSeveralNodes || other.hasAnswered[site] {
+			continue
+		}
+		other.hasAnswered[site] = true
+		other.answeredCount++
+		if other.answeredCount == erasure.SiteCount-1 {
+			other.lagStartTime = now
+		}
+	}
+}
+
+func (m *siteMonitor) isSilent(site int, now time.Time, averageLatency time.Duration) bool {
+	activity := &m[site]
+	if activity.lagStartTime.IsZero() {
+		return false
+	}
+	lag := now.Sub(activity.lagStartTime)
+	return lag > minSiteLag+siteLagFactor*max(activity.peakLag, averageLatency) && lag < maxSiteSilence
+}

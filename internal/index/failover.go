@@ -1,0 +1,165 @@
+package index
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// A store is silent when it has answered none of its batches for silenceLatencyFactor times their
+	// average latency, and at least for minSilence.
+	minSilence           = 100 * time.Millisecond
+	silenceLatencyFactor = 2
+	// The interval between lookups is 1/lookupsPerSilence of the silence so far, and at least minLookupInterval.
+	minLookupInterval = 20 * time.Millisecond
+	lookupsPerSilence = 8
+)
+
+// batch is one request in flight.
+type batch struct {
+	// operations has nil in place of each one that was redirected.
+	operations []*operation
+	finish     flow.Finish
+	sendTime   time.Time
+}
+
+// storeMonitor holds the batches in flight to one store, so that they need not wait for their
+// timeout if the store fails.
+//
+// While the store is silent, the monitor asks other replicas who leads the ranges of those batches.
+// The question also makes them check on their leader. An operation whose range has another leader
+// leaves its batch with an unknown outcome, as after a timeout, and is sent to that leader at once.
+// A store that is only slow remains the leader, and receives no second attempt.
+type storeMonitor struct {
+	client *Client
+	nodeID uint32
+
+	mutex   sync.Mutex
+	batches map[*batch]struct{}
+	// progressTime is that of the last answer, or of the batch that ended an idle period.
+	progressTime   time.Time
+	averageLatency time.Duration
+	isTimerRunning bool
+}
+
+func (c *Client) findMonitor(nodeID uint32) *storeMonitor {
+	monitor, found := c.monitors.Load(nodeID)
+	if !found {
+		monitor, _ = c.monitors.LoadOrStore(nodeID, &storeMonitor{client: c, nodeID: nodeID, batches: map[*batch]struct{}{}})
+	}
+	return monitor.(*storeMonitor)
+}
+
+// addBatch calls send, which encodes the operations, before any of them can be redirected.
+func (m *storeMonitor) addBatch(added *batch, send func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	send()
+	if len(m.batches) == 0 {
+		m.progressTime = added.sendTime
+	}
+	m.batches[added] = struct{}{}
+	if !m.isTimerRunning {
+		m.isTimerRunning = true
+		time.AfterFunc(minSilence, m.checkSilence)
+	}
+}
+
+// removeBatch returns false if all operations of ended were redirected, which has finished it.
+func (m *storeMonitor) removeBatch(ended *batch, isAnswered bool) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_, found := m.batches[ended]
+	delete(m.batches, ended)
+	if found && isAnswered {
+		m.progressTime = time.Now()
+		m.averageLatency = flow.UpdateAverage(m.averageLatency, m.progressTime.Sub(ended.sendTime))
+	}
+	return found
+}
+
+func (m *storeMonitor) checkSilence() {
+	c := m.client
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.batches) == 0 || c.ctx.Err() != nil {
+		m.isTimerRunning = false
+		return
+	}
+	silence := time.Since(m.progressTime)
+	delay := max(minSilence, silenceLatencyFactor*m.averageLatency) - silence
+	if delay <= 0 {
+		m.lookUpLeadersLocked()
+		delay = flow.AddJitter(max(minLookupInterval, silence/lookupsPerSilence, c.computeLeaderlessPause()))
+	}
+	time.AfterFunc(delay, m.checkSilence)
+}
+
+func (m *storeMonitor) lookUpLeadersLocked() {
+	c := m.client
+	request := new(indexpb.LookupRequest)
+	var nodeIDs []uint32
+	isIncluded := map[uint64]bool{}
+	for pending := range m.batches {
+		for _, op := range pending.operations {
+			if op == nil {
+				continue
+			}
+			route := c.routes.find(op.key)
+			if isIncluded[route.RangeId] || len(request.Keys) == maxLookupKeys {
+				continue
+			}
+			isIncluded[route.RangeId] = true
+			request.Keys = append(request.Keys, op.key)
+			otherIDs := slices.DeleteFunc(slices.Clone(route.NodeIds), func(nodeID uint32) bool { return nodeID == m.nodeID })
+			nodeIDs = c.addLookupNodes(nodeIDs, otherIDs)
+		}
+	}
+	for _, nodeID := range nodeIDs {
+		indexpb.LookupMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, lookupTimeout, m.handleLookupResponse)
+	}
+}
+
+func (m *storeMonitor) handleLookupResponse(response *indexpb.Response, _ rpc.Payload, _ error) {
+	c := m.client
+	c.routes.update(response.GetRoutes())
+	redirected, emptied := m.takeRedirectedOperations()
+	for _, op := range redirected {
+		if c.endAttempt(op, &indexpb.Result{Status: indexpb.Status_UNKNOWN}, false) {
+			c.dispatch(op)
+		}
+	}
+	for _, ended := range emptied {
+		ended.finish(false)
+	}
+}
+
+// takeRedirectedOperations removes the operations whose ranges have other leaders, and the batches that this empties.
+func (m *storeMonitor) takeRedirectedOperations() (redirected []*operation, emptied []*batch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for pending := range m.batches {
+		remainingCount := 0
+		for i, op := range pending.operations {
+			if op == nil {
+				continue
+			}
+			if leaderID := m.client.routes.find(op.key).LeaderNodeId; leaderID == 0 || leaderID == m.nodeID {
+				remainingCount++
+				continue
+			}
+			redirected = append(redirected, op)
+			pending.operations[i] = nil
+		}
+		if remainingCount == 0 {
+			delete(m.batches, pending)
+			emptied = append(emptied, pending)
+		}
+	}
+	return redirected, emptied
+}

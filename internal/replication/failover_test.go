@@ -1,0 +1,108 @@
+package replication_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/replication/replicationtest"
+)
+
+// startProposals offers the root group 100 commands a second until the test ends.
+func (c *testCluster) startProposals() {
+	c.runUntilEnd(func() {
+		hosts, _ := c.findOwners("load")
+		for _, host := range hosts {
+			host.ProposeAsync(rootGroupID, []byte("load=value"), func(any, error) {})
+		}
+		time.Sleep(10 * time.Millisecond)
+	})
+}
+
+func (c *testCluster) runUntilEnd(step func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() {
+		for ctx.Err() == nil {
+			step()
+		}
+	})
+	c.t.Cleanup(goroutine.Wait)
+	c.t.Cleanup(cancel)
+}
+
+func computeOneWayLatency(roundTrip time.Duration, from, to uint32) time.Duration {
+	if replicationtest.GetSite(from) == replicationtest.GetSite(to) {
+		return 0
+	}
+	return roundTrip / 2
+}
+
+// The leader's last entries reach only some survivors, so the first candidate may be refused.
+func TestActiveGroupFailsOverInFewRoundTrips(t *testing.T) {
+	for _, laggingIDs := range [][]uint32{nil, {2, 3}, {2, 3, 5, 6}, {8, 9}} {
+		t.Run(fmt.Sprint("lagging=", laggingIDs), func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+				c.moveLeader(rootGroupID, 1)
+				c.startProposals()
+				time.Sleep(time.Second)
+				c.Network.Partition([]uint32{1}, laggingIDs)
+				time.Sleep(25 * time.Millisecond)
+				c.Network.Isolate(listSiteNodes(0)...)
+				requireWithin(t, 330*time.Millisecond, func() {
+					for c.FindLeader(rootGroupID) <= 1 {
+						time.Sleep(time.Millisecond)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestAdverseConditionsCauseNoElectionStorm(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		roundTrip        time.Duration
+		start            func(c *testCluster, random *rand.Rand)
+		maxElectionCount int
+	}{
+		"distant sites": {roundTrip: 70 * time.Millisecond, start: func(*testCluster, *rand.Rand) {}},
+		"packet loss": {start: func(c *testCluster, random *rand.Rand) {
+			var mutex sync.Mutex
+			c.Network.SetLatency(func(from, to uint32) time.Duration {
+				const retransmissionTimeout = 220 * time.Millisecond
+				mutex.Lock()
+				defer mutex.Unlock()
+				if random.IntN(100) == 0 {
+					return retransmissionTimeout
+				}
+				return computeOneWayLatency(siteRoundTrip, from, to)
+			}, time.Millisecond)
+		}},
+		"stalling processes": {maxElectionCount: 3, start: func(c *testCluster, random *rand.Rand) {
+			c.runUntilEnd(func() {
+				nodeID := 1 + random.Uint32N(replicationtest.VoterCount)
+				c.Network.Pause(nodeID)
+				time.Sleep(time.Duration(50+random.IntN(300)) * time.Millisecond)
+				c.Network.Resume(nodeID)
+			})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{siteRoundTrip: scenario.roundTrip}, func(t *testing.T, c *testCluster) {
+				c.startProposals()
+				time.Sleep(time.Second)
+				initialCount := c.sumMetric("leaderships_total")
+				scenario.start(c, rand.New(rand.NewPCG(1, 1)))
+				time.Sleep(20 * time.Second)
+				electionCount := c.sumMetric("leaderships_total") - initialCount
+				t.Logf("%d elections", electionCount)
+				if electionCount > scenario.maxElectionCount {
+					t.Fatalf("expected at most %d", scenario.maxElectionCount)
+				}
+			})
+		})
+	}
+}
