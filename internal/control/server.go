@@ -142,7 +142,9 @@ func (s *Server) openHost() error {
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
 		DriveWitness:     s.config.DriveWitness,
-		Logger:           s.logger, Registerer: s.config.Registerer, FaultHook: s.config.FaultHook,
+		// No object request waits for control, and every node must register with a new leader.
+		DisablesEarlyFailover: true,
+		Logger:                s.logger, Registerer: s.config.Registerer, FaultHook: s.config.FaultHook,
 	})
 	if err != nil {
 		return fmt.Errorf("open the control store in %s: %w", s.config.Directory, err)

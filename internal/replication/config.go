@@ -50,6 +50,9 @@ type Config struct {
 	// it is longer while commits are slow. A request never waits while no round is in flight. The
 	// default is 2 ms; see journal/raft-batching.md.
 	BatchInterval time.Duration
+	// DisablesEarlyFailover keeps a silent leader until its store is dead. It suits a group for which
+	// an unnecessary election costs more than a second without a leader.
+	DisablesEarlyFailover bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

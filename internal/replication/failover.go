@@ -96,6 +96,9 @@ func (p *peer) recordResponse() {
 // recordLeaderActivity notes that the leader on nodeID has sent entries or a read round.
 func (r *replica) recordLeaderActivity(nodeID uint32) {
 	h := r.host
+	if h.config.DisablesEarlyFailover {
+		return
+	}
 	r.activeEndTick = h.tickCount + activeGroupTicks
 	if p := h.peers[nodeID]; p != nil {
 		p.isMonitored = true
@@ -106,7 +109,7 @@ func (r *replica) recordLeaderActivity(nodeID uint32) {
 // pingLeader makes the replica fail over as soon as the store of its leader is unresponsive.
 func (r *replica) pingLeader() {
 	switch p := r.host.peers[r.leaderNodeID]; {
-	case p == nil || !p.isLive:
+	case p == nil || !p.isLive || r.host.config.DisablesEarlyFailover:
 	case p.isUnresponsive:
 		r.failOver()
 	default:

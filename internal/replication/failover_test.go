@@ -52,7 +52,7 @@ func TestActiveGroupFailsOverInFewRoundTrips(t *testing.T) {
 				c.Network.Partition([]uint32{1}, laggingIDs)
 				time.Sleep(25 * time.Millisecond)
 				c.Network.Isolate(listSiteNodes(0)...)
-				requireWithin(t, 330*time.Millisecond, func() {
+				requireWithin(t, 260*time.Millisecond, func() {
 					for c.FindLeader(rootGroupID) <= 1 {
 						time.Sleep(time.Millisecond)
 					}

@@ -22,7 +22,7 @@ import (
 type options struct {
 	devcluster.Options
 	gatewaysPerSite, indexNodesPerSite int
-	putRatePerGateway                  float64
+	putRatePerGateway, sizeScale       float64
 	workload                           string
 	idleWindow, warmUp, window         time.Duration
 }
@@ -36,6 +36,7 @@ func main() {
 	flag.IntVar(&o.gatewaysPerSite, "gateways-per-site", 1, "gateway processes per site")
 	flag.IntVar(&o.indexNodesPerSite, "index-nodes-per-site", 4, "processes per site with the index and control roles")
 	flag.Float64Var(&o.putRatePerGateway, "rate", 300, "PUT/s per gateway")
+	flag.Float64Var(&o.sizeScale, "size-scale", 1, "factor of the object sizes")
 	flag.StringVar(&o.workload, "workload", "main", "workload of tristore bench: main or put")
 	flag.DurationVar(&o.idleWindow, "idle-window", 0, "duration of a measurement without load, which precedes the warm-up")
 	flag.DurationVar(&o.warmUp, "warm-up", 4*time.Second, "duration of the load before the measurement")
@@ -92,7 +93,7 @@ func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
 			return err
 		}
 	}
-	load := harness.Load{Nodes: c.Describe().Nodes, Workload: o.workload, SizeScale: 1, HasZipfReads: true}
+	load := harness.Load{Nodes: c.Describe().Nodes, Workload: o.workload, SizeScale: o.sizeScale, HasZipfReads: true}
 	load.Step = bench.Step{Rate: o.putRatePerGateway * float64(o.gatewaysPerSite*placement.SiteCount), Duration: o.warmUp}
 	if _, err := c.RunLoad(ctx, load); err != nil {
 		return err

@@ -50,8 +50,11 @@ func measureUsage(ctx context.Context, c *harness.Cluster, unit string, action f
 		log.Printf("%s: %.0f µs of CPU and %.1f context switches per %s",
 			role, microseconds, float64(last[role].contextSwitchCount-first[role].contextSwitchCount)/unitCount, unit)
 	}
+	countPerUnit := func(name string) float64 { return (lastMetrics[name] - firstMetrics[name]) / unitCount }
+	log.Printf("replication: %.2f envelopes and %.2f log syncs per %s",
+		countPerUnit("tristore_replication_sent_envelopes_total"), countPerUnit("tristore_replication_log_sync_seconds_count"), unit)
 	log.Printf("total: %.0f µs of CPU and %.2f shard syncs per %s",
-		totalMicroseconds, (lastMetrics[syncCountMetric]-firstMetrics[syncCountMetric])/unitCount, unit)
+		totalMicroseconds, countPerUnit(syncCountMetric), unit)
 	return nil
 }
 
