@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/placement"
 )
 
@@ -35,6 +36,7 @@ type planReport struct {
 	CellCount              int     `json:"index_cell_count"`
 	RawBytes               uint64  `json:"raw_bytes"`
 	UsableBytes            uint64  `json:"usable_bytes"`
+	Margin                 int     `json:"drive_losses"`
 	OutageMargin           int     `json:"drive_losses_after_a_site"`
 	FailedDriveCount       int     `json:"failed_drive_count"`
 	TrialCount             int     `json:"trial_count"`
@@ -103,14 +105,17 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 		return planReport{}, fmt.Errorf("expected a positive --drive-size and --repair-rate, non-negative --failed-drives, and --trials from 1 to %d", maxPlannedTrials)
 	}
 	estimate, err := topology.ComputeEstimate(scenario, rand.New(rand.NewPCG(f.seed, 0)))
-	dataShards := estimate.GroupWidth / 2
+	if err != nil {
+		return planReport{}, err
+	}
+	geometry := erasure.DefaultGeometry(estimate.GroupWidth)
 	return planReport{
-		Code: fmt.Sprintf("%d+%d", dataShards, dataShards), GroupCount: estimate.GroupCount, CellCount: estimate.CellCount,
-		RawBytes: estimate.RawBytes, UsableBytes: estimate.UsableBytes, OutageMargin: placement.OutageMargin(estimate.GroupWidth, dataShards),
+		Code: geometry.String(), Margin: geometry.Margin(geometry.Slots()), GroupCount: estimate.GroupCount, CellCount: estimate.CellCount,
+		RawBytes: estimate.RawBytes, UsableBytes: estimate.UsableBytes, OutageMargin: geometry.OutageMargin(),
 		FailedDriveCount: scenario.FailedDriveCount, TrialCount: scenario.TrialCount, SimulatedProbability: estimate.SimulatedRisk.AnyUnreadable,
 		FormulaProbability: estimate.FormulaRisk.AnyUnreadable, UnreadableFraction: estimate.FormulaRisk.UnreadableFraction,
 		DriveRebuildSeconds: estimate.DriveRebuildTime.Seconds(), ScenarioRebuildSeconds: estimate.ScenarioRebuildTime.Seconds(),
-	}, err
+	}, nil
 }
 
 // buildTopology also takes the group width from the cluster file, unless the flag sets it.
@@ -142,7 +147,7 @@ func printPlan(output io.Writer, report planReport) {
 	fields.addField("Code", "%s in %d placement groups", report.Code, report.GroupCount)
 	fields.addField("Index cells", "%d", report.CellCount)
 	fields.addField("Capacity", "%s usable of %s raw, before reserves", formatBytes(report.UsableBytes), formatBytes(report.RawBytes))
-	fields.addField("Tolerates", "any site and any %d more drives, once fully written", report.OutageMargin)
+	fields.addField("Tolerates", "any %d drives, or any site and any %d more drives, once fully written", report.Margin, report.OutageMargin)
 	fields.addField("Scenario", "one site is down and %d random drives of the others fail at once", report.FailedDriveCount)
 	fields.addField("  Any object unreadable", "%.3g%% in %d trials; %.3g%% by formula", 100*report.SimulatedProbability, report.TrialCount, 100*report.FormulaProbability)
 	fields.addField("  Expected share of objects", "%.2g", report.UnreadableFraction)

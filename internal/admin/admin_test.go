@@ -100,7 +100,7 @@ func (f *fixture) verifyObjects() {
 	f.t.Helper()
 	for index := range objectCount {
 		location := call(f, adminapi.LocateObject, adminapi.ObjectRequest{Bucket: testcluster.Bucket, Key: fmt.Sprint("key-", index), Verify: true})
-		if !location.Readable || len(location.Problems) > 0 || location.Extents[0].Margin != 6 {
+		if !location.Readable || len(location.Problems) > 0 || location.Extents[0].Margin != 4 {
 			f.t.Fatalf("object %d: %+v", index, location)
 		}
 	}
@@ -109,7 +109,7 @@ func (f *fixture) verifyObjects() {
 func TestStatusFollowsFailuresDownToUnreadableData(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		status, site := call(f, adminapi.GetStatus, adminapi.Empty{}), f.Config.Nodes[0].Site
-		if status.Redundancy.MinimumMargin != 6 || status.Redundancy.MinimumSiteMargin != 2 || status.Index.VotersUp != 9 || status.Capacity.ParityBytes != status.Capacity.LiveBytes {
+		if status.Redundancy.MinimumMargin != 4 || status.Redundancy.MinimumSiteMargin != 2 || status.Index.VotersUp != 9 || status.Capacity.ParityBytes != status.Capacity.LiveBytes {
 			f.t.Errorf("the healthy status is %+v", status)
 		}
 		siteVerdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{site}})
@@ -168,7 +168,7 @@ func TestDrainKeepsFullRedundancyUntilRemoval(t *testing.T) {
 		}
 		call(f, adminapi.Drain, adminapi.DrainRequest{Targets: targets})
 		f.waitForStatus("the drain", func(status adminapi.Status) bool {
-			if status.Redundancy.MinimumMargin != 6 || status.Redundancy.WritableGroups < 12 || status.Index.VotersUp != 9 {
+			if status.Redundancy.MinimumMargin != 4 || status.Redundancy.WritableGroups < 12 || status.Index.VotersUp != 9 {
 				f.t.Fatalf("during the drain, the status is %+v", status)
 			}
 			return call(f, adminapi.CheckRemove, adminapi.TargetRequest{Targets: targets}).Safe

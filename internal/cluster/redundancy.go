@@ -3,6 +3,7 @@ package cluster
 import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // SelectSlots returns the slots of group whose drives satisfy isSelected.
@@ -19,6 +20,15 @@ func SelectSlots(group *clusterpb.Group, isSelected func(driveID uint64) bool) e
 // FindOnlineSlots returns the slots of group whose drives are online.
 func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
+}
+
+// ListWriteGeometries returns the geometries that the cluster version allows for a new extent in a group
+// of width slots, in order of preference. The first uses all sites.
+func (m *Map) ListWriteGeometries(width int) []erasure.Geometry {
+	if m.Supports(release.LocalParity) {
+		return erasure.GroupGeometries(width)
+	}
+	return erasure.ReedSolomonGeometries(width)
 }
 
 // FindUnavailableSites reports, for each site, whether more than half of its nodes are down.

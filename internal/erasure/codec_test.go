@@ -40,7 +40,7 @@ func TestSelfTest(t *testing.T) {
 
 func TestParityEqualsLibraryVandermondeCode(t *testing.T) {
 	for width := 3; width <= MaxWidth; width += 3 {
-		shards := encodeShards(t, DefaultGeometry(width), makeRandomShards(width, 32<<10+13))
+		shards := encodeShards(t, DefaultGeometry(width).WithoutLocalParity(), makeRandomShards(width, 32<<10+13))
 		dataShards := DefaultGeometry(width).DataShards()
 		reference, err := reedsolomon.New(dataShards, width-dataShards)
 		if err != nil {
@@ -56,14 +56,16 @@ func TestAnySourcesReconstructEverySlotAndReplicatedColumns(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, width := range []int{3, 6, 9, 12, 24, 36, 63} {
 		for _, geometry := range GroupGeometries(width) {
-			expected := encodeShards(t, geometry, makeRandomShards(width, decodeChunkBytes+77))
+			expected := encodeShards(t, geometry, makeRandomShards(width, decodeChunkBytes+78))
 			for _, shard := range expected {
-				copy(shard, "replicated header")
+				copy(shard, "replicated headers")
 			}
 			for range 3 {
 				sources := geometry.Slots()
 				for sources.Count() > geometry.DataShards() {
-					sources = sources.Without(random.IntN(width))
+					if remaining := sources.Without(random.IntN(width)); geometry.IsDecodable(remaining) {
+						sources = remaining
+					}
 				}
 				actual := makeRandomShards(width, len(expected[0]))
 				for slot := range sources.All() {
@@ -86,7 +88,7 @@ func TestSitePartialSumsAddUpToShard(t *testing.T) {
 	geometry := DefaultGeometry(36)
 	shards := encodeShards(t, geometry, makeRandomShards(36, 4096))
 	for target := range 36 {
-		sources := geometry.Slots().Without(target).Lowest(18)
+		sources := geometry.SelectSources(SlotSet{}, geometry.Slots().Without(target).All(), 0)
 		total, sum := make([]byte, 4096), make([]byte, 4096)
 		for site := range SiteCount {
 			if err := geometry.ComputePartialSum(sum, target, shards, sources, sources.InSite(site)); err != nil {
@@ -101,21 +103,21 @@ func TestSitePartialSumsAddUpToShard(t *testing.T) {
 }
 
 func TestReconstructRejectsTooFewShards(t *testing.T) {
-	err := DefaultGeometry(12).Reconstruct(makeRandomShards(12, 64), AllSlots(6), SlotSetOf(0))
+	err := DefaultGeometry(12).Reconstruct(makeRandomShards(12, 64), AllSlots(7).Without(1), SlotSetOf(0))
 	if !errors.Is(err, ErrTooFewShards) {
 		t.Fatalf("error %v, expected ErrTooFewShards", err)
 	}
 }
 
 func BenchmarkEncode(b *testing.B) {
-	for _, width := range []int{12, 24, 36} {
+	for _, width := range []int{12, 24, 36, 63, 96, 144} {
 		for _, shardBytes := range []int{4 << 10, 64 << 10, 228 << 10} {
 			geometry, shards := DefaultGeometry(width), makeRandomShards(width, shardBytes)
-			tiled, _ := NewEncoder(geometry)
-			library, _ := reedsolomon.New(width/2, width/2, reedsolomon.WithMaxGoroutines(1))
-			for name, encode := range map[string]func([][]byte) error{"tiled": tiled.Encode, "library": library.Encode} {
+			local, _ := NewEncoder(geometry)
+			reedSolomon, _ := NewEncoder(geometry.WithoutLocalParity())
+			for name, encode := range map[string]func([][]byte) error{"local": local.Encode, "reedsolomon": reedSolomon.Encode} {
 				b.Run(fmt.Sprintf("%v/%dKiB/%s", geometry, shardBytes>>10, name), func(b *testing.B) {
-					b.SetBytes(int64(shardBytes * width / 2))
+					b.SetBytes(int64(shardBytes * geometry.DataShards()))
 					for b.Loop() {
 						if err := encode(shards); err != nil {
 							b.Fatal(err)
@@ -132,8 +134,9 @@ func BenchmarkReconstructOneShard(b *testing.B) {
 		geometry, shards := DefaultGeometry(36), makeRandomShards(36, shardBytes)
 		library, _ := reedsolomon.New(18, 18, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 		for name, reconstruct := range map[string]func() error{
-			"lagrange": func() error { return geometry.Reconstruct(shards, geometry.Slots(), SlotSetOf(0)) },
-			"library":  func() error { shards[0] = shards[0][:0]; return library.ReconstructData(shards) },
+			"global":  func() error { return geometry.Reconstruct(shards, geometry.Slots().Without(1), SlotSetOf(0)) },
+			"local":   func() error { return geometry.Reconstruct(shards, geometry.Slots(), SlotSetOf(0)) },
+			"library": func() error { shards[0] = shards[0][:0]; return library.ReconstructData(shards) },
 		} {
 			b.Run(fmt.Sprintf("%dKiB/%s", shardBytes>>10, name), func(b *testing.B) {
 				b.SetBytes(int64(shardBytes))

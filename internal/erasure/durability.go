@@ -3,7 +3,8 @@ package erasure
 import "slices"
 
 // IsDurable is the durability rule: a stripe may be acknowledged only if, for every site, at least k+1
-// of the synced slots are outside that site. The slots of a group are on distinct drives.
+// of the synced slots are outside that site. The slots of a group are on distinct drives. No triple is
+// complete without a site, so this count is the rank of every code.
 func (g Geometry) IsDurable(synced SlotSet) bool {
 	return g.countAfterSiteLoss(synced) >= g.DataShards()+1
 }
@@ -26,12 +27,6 @@ func (g Geometry) CanAcknowledge(synced SlotSet) bool {
 // CanGroupAcknowledge reports whether CanAcknowledge holds for any geometry of a group of width slots.
 func CanGroupAcknowledge(width int, available SlotSet) bool {
 	return slices.ContainsFunc(GroupGeometries(width), func(geometry Geometry) bool { return geometry.CanAcknowledge(available) })
-}
-
-// Margin returns how many more of the available shards can be lost before the stripe is unreadable.
-// It is negative if the stripe is unreadable already.
-func (g Geometry) Margin(available SlotSet) int {
-	return available.Intersect(g.Slots()).Count() - g.DataShards()
 }
 
 func (g Geometry) countAfterSiteLoss(slots SlotSet) int {

@@ -3,8 +3,9 @@
 // Invariants:
 //  1. Geometry.IsDurable is the only implementation of the durability rule: for every site, at least
 //     k+1 shards are synced outside that site.
-//  2. The byte in slot i of a code word is P(i), where P is the polynomial over GF(2^8) of degree
-//     below k through the data slots. Any k slots therefore determine all others.
+//  2. With local parity, slots 3t to 3t+2 form a triple, one slot per site, in which each shard is
+//     determined by the others. Any k slots that include no complete triple determine the stripe.
+//     With Reed-Solomon, any k slots do.
 //  3. A column that holds the same byte in every slot is a code word (a constant polynomial), so
 //     reconstruction also reproduces replicated fields such as unit headers.
 package erasure
@@ -21,12 +22,14 @@ import (
 var ErrInvalidGeometry = errors.New("invalid erasure geometry")
 
 // Geometry is the erasure code of one extent, in the form that locators, extent rows and unit headers
-// store: bits 0-7 hold the data shard count k, bits 8-15 the width of the placement group, and bits
-// 16-17 the excluded site plus one (0 if all sites are used). Other bits are reserved for other codes.
+// store: bits 0-7 hold the data shard count k, bits 8-15 the width of the placement group, bits 16-17
+// the excluded site plus one (0 if all sites are used), and bit 18 selects local parity over Reed-Solomon.
 // Call Validate on a value that was read from a disk or the network. The zero value is invalid.
 type Geometry uint32
 
-// NewGeometry returns the three-site geometry with dataShards data shards on a group of width slots.
+const localParityFlag Geometry = 1 << 18
+
+// NewGeometry returns the three-site Reed-Solomon geometry with dataShards data shards on a group of width slots.
 func NewGeometry(dataShards, width int) (Geometry, error) {
 	if dataShards < 1 || dataShards > MaxWidth || width < 1 || width > MaxWidth {
 		return 0, fmt.Errorf("%w: data shard count %d and width %d must be in 1..%d", ErrInvalidGeometry, dataShards, width, MaxWidth)
@@ -35,10 +38,10 @@ func NewGeometry(dataShards, width int) (Geometry, error) {
 	return geometry, geometry.Validate()
 }
 
-// DefaultGeometry returns the three-site geometry of a group of width slots: half of them hold data,
+// DefaultGeometry returns the three-site local-parity geometry of a group of width slots: half of them hold data,
 // and more in one of WideWidths. The result is valid if width is a positive multiple of SiteCount, at most MaxWidth.
 func DefaultGeometry(width int) Geometry {
-	return Geometry(cmp.Or(wideDataShards[width], width/2) | width<<8)
+	return Geometry(cmp.Or(wideDataShards[width], width/2)|width<<8) | localParityFlag
 }
 
 // wideDataShards holds k by width, for the groups of repacked extents.
@@ -48,14 +51,18 @@ var wideDataShards = map[int]int{63: 34, 96: 54, 144: 84}
 func WideWidths() []int { return slices.Sorted(maps.Keys(wideDataShards)) }
 
 // TwoSiteGeometry returns the geometry for writes to a group of width slots while excludedSite is
-// unreachable: k is 9 for width 36, 6 for width 24 and 2 for width 12, which leaves room to skip
-// drives. It fails for width 3, where two sites cannot satisfy the durability rule.
+// unreachable. Both other sites hold the same shards, of which two are parity. It fails for width 3, where
+// two sites cannot satisfy the durability rule.
 func TwoSiteGeometry(width, excludedSite int) (Geometry, error) {
+	geometry, err := newTwoSiteGeometry(width/SiteCount-2, width, excludedSite)
+	return geometry | localParityFlag, err
+}
+
+func newTwoSiteGeometry(dataShards, width, excludedSite int) (Geometry, error) {
 	if excludedSite < 0 || excludedSite >= SiteCount {
 		return 0, fmt.Errorf("%w: excluded site %d must be in 0..%d", ErrInvalidGeometry, excludedSite, SiteCount-1)
 	}
-	slotsPerSite := width / SiteCount
-	geometry, err := NewGeometry(max(1, min(slotsPerSite*3/4, slotsPerSite-2)), width)
+	geometry, err := NewGeometry(max(1, dataShards), width)
 	if err != nil {
 		return 0, err
 	}
@@ -63,7 +70,8 @@ func TwoSiteGeometry(width, excludedSite int) (Geometry, error) {
 	return geometry, geometry.Validate()
 }
 
-// GroupGeometries returns every geometry that writers use on a group of width slots.
+// GroupGeometries returns every geometry that writers use on a group of width slots, in their order of
+// preference. It ends with ReedSolomonGeometries.
 func GroupGeometries(width int) []Geometry {
 	geometries := []Geometry{DefaultGeometry(width)}
 	for site := range SiteCount {
@@ -71,13 +79,32 @@ func GroupGeometries(width int) []Geometry {
 			geometries = append(geometries, geometry)
 		}
 	}
+	return append(geometries, ReedSolomonGeometries(width)...)
+}
+
+// ReedSolomonGeometries returns the geometries without local parity, the three-site one first. Writers use
+// them until the cluster version allows local parity, and 9+15 also where 10+14 would skip too many slots.
+func ReedSolomonGeometries(width int) []Geometry {
+	geometries := []Geometry{DefaultGeometry(width).WithoutLocalParity()}
+	slotsPerSite := width / SiteCount
+	for site := range SiteCount {
+		if geometry, err := newTwoSiteGeometry(min(slotsPerSite*3/4, slotsPerSite-2), width, site); err == nil {
+			geometries = append(geometries, geometry)
+		}
+	}
 	return geometries
 }
+
+// HasLocalParity reports whether each shard is determined by the others of its triple.
+func (g Geometry) HasLocalParity() bool { return g&localParityFlag != 0 }
+
+// WithoutLocalParity returns the Reed-Solomon geometry with the same slots and data shard count.
+func (g Geometry) WithoutLocalParity() Geometry { return g &^ localParityFlag }
 
 // Validate returns ErrInvalidGeometry unless g is well formed and a fully written stripe is durable.
 func (g Geometry) Validate() error {
 	switch {
-	case g>>18 != 0 || g.DataShards() == 0:
+	case g>>19 != 0 || g.DataShards() == 0:
 		return fmt.Errorf("%w: unknown encoding %#x", ErrInvalidGeometry, uint32(g))
 	case g.Width() == 0 || g.Width() > MaxWidth || g.Width()%SiteCount != 0:
 		return fmt.Errorf("%w: width %d must be a multiple of %d in %d..%d", ErrInvalidGeometry, g.Width(), SiteCount, SiteCount, MaxWidth)
@@ -87,7 +114,7 @@ func (g Geometry) Validate() error {
 	return nil
 }
 
-// DataShards returns k, the number of shards that suffice to decode a stripe.
+// DataShards returns k, the number of independent shards that decode a stripe.
 func (g Geometry) DataShards() int { return int(g & 0xff) }
 
 // Width returns the number of slots in the placement group, including those of an excluded site.
@@ -107,28 +134,44 @@ func (g Geometry) Slots() SlotSet {
 	return AllSlots(g.Width())
 }
 
-// DataSlots returns the slots that hold data shards: the k lowest of Slots.
-func (g Geometry) DataSlots() SlotSet { return g.Slots().Lowest(g.DataShards()) }
+func (g Geometry) countSites() int {
+	if _, excluded := g.ExcludedSite(); excluded {
+		return SiteCount - 1
+	}
+	return SiteCount
+}
+
+// DataSlots returns the slots that hold data shards.
+func (g Geometry) DataSlots() (slots SlotSet) {
+	for index := range g.DataShards() {
+		slots = slots.With(g.DataSlot(index))
+	}
+	return slots
+}
 
 // ParitySlots returns the slots that hold parity shards.
 func (g Geometry) ParitySlots() SlotSet { return g.Slots().Subtract(g.DataSlots()) }
 
 // DataSlot returns the slot of the data shard with the given index, which is in 0..k-1.
+// Data shards rotate over the sites, and leave one slot of each triple to local parity.
 func (g Geometry) DataSlot(index int) int {
-	site, excluded := g.ExcludedSite()
-	if !excluded {
-		return index
+	shardsPerTriple := g.countSites()
+	if g.HasLocalParity() {
+		shardsPerTriple--
 	}
-	slot := index/2*SiteCount + index%2
-	if index%2 >= site {
-		slot++
+	site := index % g.countSites()
+	if excludedSite, excluded := g.ExcludedSite(); excluded && site >= excludedSite {
+		site++
 	}
-	return slot
+	return index/shardsPerTriple*SiteCount + site
 }
 
-// String formats the geometry as "18+18" or "9+15 without site 2".
+// String formats the geometry as "18+18" or "9+15 Reed-Solomon without site 2".
 func (g Geometry) String() string {
 	name := fmt.Sprintf("%d+%d", g.DataShards(), g.Slots().Count()-g.DataShards())
+	if !g.HasLocalParity() {
+		name += " Reed-Solomon"
+	}
 	if site, excluded := g.ExcludedSite(); excluded {
 		name += fmt.Sprintf(" without site %d", site)
 	}

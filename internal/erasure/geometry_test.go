@@ -3,7 +3,6 @@ package erasure
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 )
 
@@ -12,22 +11,20 @@ func TestDefaultGeometries(t *testing.T) {
 		width    int
 		expected string // the three-site geometry and the one without site 0
 	}{
-		{3, "[1+2]"},
+		{3, "[1+2 1+2 Reed-Solomon]"},
 		{6, "[3+3 1+3 without site 0]"},
 		{9, "[4+5 1+5 without site 0]"},
 		{12, "[6+6 2+6 without site 0]"},
 		{24, "[12+12 6+10 without site 0]"},
-		{36, "[18+18 9+15 without site 0]"},
+		{36, "[18+18 10+14 without site 0]"},
 	} {
 		geometries := GroupGeometries(test.width)
 		if actual := fmt.Sprint(geometries[:min(2, len(geometries))]); actual != test.expected {
 			t.Errorf("width %d: %s, expected %s", test.width, actual, test.expected)
 		}
 		for _, geometry := range geometries {
-			for index, slot := range slices.Collect(geometry.DataSlots().All()) {
-				if geometry.DataSlot(index) != slot {
-					t.Errorf("geometry %v: DataSlot(%d) = %d, expected %d", geometry, index, geometry.DataSlot(index), slot)
-				}
+			if slots := geometry.DataSlots(); slots.Count() != geometry.DataShards() || !geometry.IsDecodable(slots) {
+				t.Errorf("geometry %v: the data slots %v are not k independent slots", geometry, slots)
 			}
 		}
 	}

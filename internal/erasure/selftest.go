@@ -1,45 +1,54 @@
 package erasure
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 )
 
-// selfTestChecksum is the CRC32 of the parity that SelfTest computes. It pins the disk format.
-const selfTestChecksum = 0x76d42df1
+// The CRC32 of the parity that SelfTest computes. They pin the disk format.
+const (
+	reedSolomonChecksum = 0x76d42df1
+	localParityChecksum = 0x018c8408
+)
 
 // SelfTest encodes and decodes fixed data with the default geometries on this processor's kernels. A
 // node must not start if it fails, because it would write parity that other nodes cannot decode.
 func SelfTest() error {
-	var checksum uint32
+	var reedSolomon []Geometry
+	localParity := []Geometry{DefaultGeometry(63)}
 	for _, width := range []int{12, 24, 36} {
-		for _, geometry := range GroupGeometries(width)[:2] {
-			shards, err := encodeTestPattern(geometry)
-			if err != nil {
-				return fmt.Errorf("erasure self-test: %w", err)
-			}
-			for slot := range geometry.ParitySlots().All() {
-				checksum = crc32.Update(checksum, crc32.IEEETable, shards[slot])
-			}
-			target := geometry.DataSlot(0)
-			expected := bytes.Clone(shards[target])
-			if err := geometry.Reconstruct(shards, geometry.ParitySlots(), SlotSetOf(target)); err != nil {
-				return fmt.Errorf("erasure self-test: %w", err)
-			}
-			if !bytes.Equal(shards[target], expected) {
-				return fmt.Errorf("erasure self-test: geometry %v decoded slot %d incorrectly", geometry, target)
-			}
+		reedSolomon = append(reedSolomon, ReedSolomonGeometries(width)[:2]...)
+		localParity = append(localParity, GroupGeometries(width)[:2]...)
+	}
+	if err := errors.Join(checkGeometries(reedSolomon, reedSolomonChecksum), checkGeometries(localParity, localParityChecksum)); err != nil {
+		return fmt.Errorf("erasure self-test: %w", err)
+	}
+	return nil
+}
+
+func checkGeometries(geometries []Geometry, expectedChecksum uint32) error {
+	var checksum uint32
+	for _, geometry := range geometries {
+		shards, err := encodeTestPattern(geometry)
+		if err != nil {
+			return err
+		}
+		for slot := range geometry.ParitySlots().All() {
+			checksum = crc32.Update(checksum, crc32.IEEETable, shards[slot])
+		}
+		if !geometry.IsCodeWord(shards, geometry.Slots()) {
+			return fmt.Errorf("the decoder of geometry %v disagrees with the encoder", geometry)
 		}
 	}
-	if checksum != selfTestChecksum {
-		return fmt.Errorf("erasure self-test: parity checksum %08x, expected %08x", checksum, uint32(selfTestChecksum))
+	if checksum != expectedChecksum {
+		return fmt.Errorf("parity checksum %08x, expected %08x", checksum, expectedChecksum)
 	}
 	return nil
 }
 
 func encodeTestPattern(geometry Geometry) ([][]byte, error) {
-	const shardBytes = 1024 + 7 // The remainder exercises the scalar kernels.
+	shardBytes := 1024 + 7*geometry.symbolBytes() // The remainder exercises the scalar kernels.
 	encoder, err := NewEncoder(geometry)
 	if err != nil {
 		return nil, err

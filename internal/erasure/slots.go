@@ -112,6 +112,11 @@ func (s SlotSet) InSite(site int) SlotSet { return s.Intersect(makeSiteSlots(sit
 // OutsideSite returns the slots of the set that are not in site.
 func (s SlotSet) OutsideSite(site int) SlotSet { return s.Subtract(makeSiteSlots(site)) }
 
+// shiftDown returns the set in which each slot is lower by distance, which is below 64.
+func (s SlotSet) shiftDown(distance uint) SlotSet {
+	return SlotSet{s.low>>distance | s.middle<<(wordBits-distance), s.middle>>distance | s.high<<(wordBits-distance), s.high >> distance}
+}
+
 // Lowest returns the count lowest slots of the set, or the whole set if it has fewer.
 func (s SlotSet) Lowest(count int) SlotSet {
 	for slot := range s.All() {

@@ -55,9 +55,9 @@ func TestDownloadedRangesAreExact(t *testing.T) {
 func TestDownloadRecoversWrongBytesAfterItsFirstWrite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(900_000)[0]
-		f.forgeBlock(record.Locator.ExtentId, 4, 3, 500)
+		f.forgeBlock(record.Locator.ExtentId, 7, 3, 500)
 		f.requireDownloadable(f.startReader(readerConfig{}), reader.CacheNever, record)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(4))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(7))
 	})
 }
 
@@ -93,7 +93,7 @@ func TestFailedWriteEndsTheDownloadWithoutRecovery(t *testing.T) {
 func TestDegradedDownloadKeepsNoSources(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(900_000)[0]
-		f.Nodes[2].Stop()
+		f.Nodes[5].Stop()
 		download, err := f.startReader(readerConfig{}).Fetch(t.Context(), record.Locator, 0, len(record.data), reader.CacheNever)
 		extenttest.RequireNoError(t, err)
 		defer download.Release()

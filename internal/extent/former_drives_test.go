@@ -60,7 +60,7 @@ func TestStripeThatNeedsFormerDrivesIsNotLost(t *testing.T) {
 		f.requireReadable(reader, record)
 		f.requireNoLostStripe(row)
 		recoverUnit := func() error {
-			_, _, err := reader.RecoverUnit(t.Context(), drive.ClassRepair, row, 0, record.Locator.StripeBlock)
+			_, _, err := reader.RecoverUnit(t.Context(), drive.ClassRepair, row, 3, record.Locator.StripeBlock)
 			return err
 		}
 		extenttest.RequireNoError(t, recoverUnit())

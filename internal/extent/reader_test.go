@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // countDriveReads counts the read operations of each node from now on.
@@ -58,7 +59,7 @@ func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		records := f.writeSealedRecords(5, 3*format.ChunkSize, 500_000, 77)
 		reader, random := f.startReader(readerConfig{}), rand.New(rand.NewPCG(1, 2))
-		for _, stoppedSlot := range []int{11, 0, 2, 3, 5, 1} {
+		for _, stoppedSlot := range []int{11, 0, 2, 3, 8, 1} {
 			f.Nodes[stoppedSlot].Stop()
 			for range 40 {
 				record := records[random.IntN(len(records))]
@@ -101,7 +102,7 @@ func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 		record := f.writeSealedRecords(minBulkRecordSize - 1)[0]
 		reader, counts := f.startReader(readerConfig{}), f.countDriveReads()
 		f.requireReadable(reader, record)
-		extenttest.RequireEqual(t, "slots of the whole record", findReadSlots(counts), erasure.AllSlots(6))
+		extenttest.RequireEqual(t, "slots of the whole record", findReadSlots(counts), getGeometry(record).DataSlots())
 		readSlotOne := func() erasure.SlotSet {
 			data, err := reader.Read(t.Context(), record.Locator, 3*format.ChunkSize+5, 10)
 			extenttest.RequireNoError(t, err)
@@ -110,6 +111,8 @@ func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 		}
 		extenttest.RequireEqual(t, "slots of one chunk", readSlotOne(), erasure.SlotSetOf(1))
 		f.Nodes[1].Stop()
+		extenttest.RequireEqual(t, "local sources", readSlotOne(), erasure.SlotSetOf(0, 2))
+		f.Nodes[2].Stop()
 		sources := readSlotOne()
 		extenttest.RequireEqual(t, "source count", sources.Count(), 6)
 		extenttest.RequireEqual(t, "sources in the reader's site", sources.InSite(0).Count(), 4)
@@ -119,19 +122,19 @@ func TestReadUsesOnlyNeededSlotsAndPrefersOwnSite(t *testing.T) {
 func TestCorruptBlockIsDecodedAndReported(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
-		f.flipBit(record.Locator.ExtentId, 2, 1)
+		f.flipBit(record.Locator.ExtentId, 5, 1)
 		f.requireReadable(f.startReader(readerConfig{}), record)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(2))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(5))
 	})
 }
 
 func TestMissingShardFileIsDecodedAndReported(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]
-		extenttest.RequireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 4)))
+		extenttest.RequireNoError(t, f.Client.Delete(t.Context(), f.locateShard(record.Locator.ExtentId, 7)))
 		f.requireReadable(f.startReader(readerConfig{}), record)
 		time.Sleep(absenceConfirmationDelay + time.Second)
-		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(4))
+		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(7))
 	})
 }
 
@@ -220,6 +223,7 @@ func TestSlowDriveIsHedged(t *testing.T) {
 
 func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		f.setClusterVersion(release.Baseline)
 		record := f.writeSealedRecords(100)[0]
 		reader := f.startReader(readerConfig{})
 		for _, node := range []int{0, 3} { // Both are in the reader's site, whose slots a hedge asks first.

@@ -79,7 +79,7 @@ func TestInspectionFindsWronglyEncodedStripeAndLosesNoRecord(t *testing.T) {
 
 func TestRecoverUnitExcludesWrongParity(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		entry, units := f.writeWronglyEncodedStripe(6)
+		entry, units := f.writeWronglyEncodedStripe(2)
 		f.flipBit(entry.Locator.ExtentId, 0, 0)
 		unit, _, err := f.startReader(readerConfig{Background: true}).RecoverUnit(t.Context(), drive.ClassRepair, f.getRow(entry.Locator.ExtentId), 0, 0)
 		extenttest.RequireNoError(t, err)

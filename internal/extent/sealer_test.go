@@ -46,6 +46,7 @@ func (f *fixture) abandonExtent(geometry erasure.Geometry, stripeSlots ...erasur
 func TestRecoverySealDecisions(t *testing.T) {
 	threeSites, all, set := erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.SlotSetOf
 	twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+	reedSolomon, independent := threeSites.WithoutLocalParity(), set(0, 1, 3, 4, 6, 7)
 	const undecided = -1
 	for name, test := range map[string]struct {
 		geometry           erasure.Geometry
@@ -57,7 +58,9 @@ func TestRecoverySealDecisions(t *testing.T) {
 		"no stripe":                             {threeSites, nil, erasure.SlotSet{}, erasure.SlotSet{}, 0, erasure.SlotSet{}},
 		"no stripe, one site down":              {threeSites, nil, all.InSite(1), erasure.SlotSet{}, 0, erasure.SlotSet{}},
 		"complete stripes":                      {threeSites, []erasure.SlotSet{all, all}, erasure.SlotSet{}, erasure.SlotSet{}, 2, erasure.SlotSet{}},
-		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, erasure.AllSlots(6)}, erasure.SlotSet{}, erasure.SlotSet{}, 2, all.Subtract(erasure.AllSlots(6))},
+		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, independent}, set(), set(), 2, all.Subtract(independent)},
+		"tail in dependent slots is dropped":    {threeSites, []erasure.SlotSet{all, erasure.AllSlots(7)}, set(), set(), 1, set()},
+		"Reed-Solomon tail is kept":             {reedSolomon, []erasure.SlotSet{all, erasure.AllSlots(6)}, erasure.SlotSet{}, erasure.SlotSet{}, 2, all.Subtract(erasure.AllSlots(6))},
 		"undecodable tail is dropped":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
 		"stripe after a dropped one":            {threeSites, []erasure.SlotSet{all, set(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 1, erasure.SlotSet{}},
 		"gaps in different slots":               {threeSites, []erasure.SlotSet{all.Without(0), all.Without(1), all}, erasure.SlotSet{}, erasure.SlotSet{}, 3, set(0, 1)},
@@ -67,7 +70,7 @@ func TestRecoverySealDecisions(t *testing.T) {
 		"replaced slots do not block":           {threeSites, []erasure.SlotSet{all, erasure.AllSlots(5)}, erasure.SlotSet{}, set(10, 11), 1, set(10, 11)},
 		"lost stripe keeps its successors":      {threeSites, []erasure.SlotSet{all.Without(0), all}, erasure.SlotSet{}, all.Subtract(erasure.AllSlots(6)), 2, all.Subtract(erasure.AllSlots(6)).Union(set(0))},
 		"no stripe, half of the slots replaced": {threeSites, nil, erasure.SlotSet{}, all.InSite(2).Union(set(7, 10)), 0, all.InSite(2).Union(set(7, 10))},
-		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 2), set(4)}, all.InSite(0), erasure.SlotSet{}, 2, twoSites.Slots().Subtract(set(1, 2))},
+		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 5), set(4, 5)}, all.InSite(0), erasure.SlotSet{}, 2, twoSites.Slots().Subtract(set(1, 5))},
 		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), erasure.SlotSet{}, 1, all.InSite(1).Union(set(2, 5))},
 		"two sites, header only on dark site":   {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, erasure.SlotSet{}},
 	} {
@@ -154,7 +157,7 @@ func TestRecoverySealWaitsForFailedDrivesThatHoldTheOnlyHeaders(t *testing.T) {
 
 func TestUnacknowledgedTailIsCompletedBeforeItEntersSeal(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.AllSlots(6))
+		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12), erasure.AllSlots(12), erasure.DefaultGeometry(12).DataSlots())
 		_, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
 		extenttest.RequireNoError(t, err)
 		f.Network.Isolate(append(f.listSiteNodes(1), f.Nodes[0].ID)...)

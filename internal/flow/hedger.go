@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 )
 
-// Hedger decides when a read stops relying on a slow drive. A hedge reads k slots in place of one, which
+// Hedger decides when a read stops relying on a slow drive. A hedge reads two to k slots in place of one, which
 // would deepen an overload, so hedges have a budget. Its updates may race; it is a heuristic.
 type Hedger struct {
 	config        HedgingConfig
@@ -33,11 +33,16 @@ func (h *Hedger) RecordLatency(slot int, latency time.Duration) {
 
 // StartRead returns how long a read of blockCount blocks in slots waits before it hedges.
 func (h *Hedger) StartRead(slots erasure.SlotSet, blockCount uint32, isBackground bool) time.Duration {
+	if !isBackground && h.usedTokens.Load() > 0 {
+		h.usedTokens.Add(-1)
+	}
+	return h.ComputeDelay(slots, blockCount, isBackground)
+}
+
+// ComputeDelay returns the time after which a request for blockCount blocks in slots is late.
+func (h *Hedger) ComputeDelay(slots erasure.SlotSet, blockCount uint32, isBackground bool) time.Duration {
 	if isBackground {
 		return h.config.MaxDelay
-	}
-	if h.usedTokens.Load() > 0 {
-		h.usedTokens.Add(-1)
 	}
 	transferTime := time.Duration(blockCount) * h.config.DelayPerBlock
 	return min(h.config.MinDelay+time.Duration(h.config.LatencyFactor)*h.estimateLatency(slots)+transferTime, h.config.MaxDelay)

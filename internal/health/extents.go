@@ -48,8 +48,9 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 	for _, group := range s.Groups {
 		summary := s.summaries[group.Id]
 		layout := NewGroupLayout(s.Map, group)
-		if code := erasure.DefaultGeometry(len(group.DriveIds)).String(); !slices.Contains(redundancy.Codes, code) {
-			redundancy.Codes = append(redundancy.Codes, code)
+		if geometry := erasure.DefaultGeometry(len(group.DriveIds)); !slices.Contains(redundancy.Codes, geometry.String()) {
+			redundancy.Codes = append(redundancy.Codes, geometry.String())
+			redundancy.FullMargins = append(redundancy.FullMargins, geometry.Margin(geometry.Slots()))
 		}
 		if schedule.IsGroupWritable(s.Map, group) {
 			redundancy.WritableGroups++

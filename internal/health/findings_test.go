@@ -15,26 +15,26 @@ func TestFindings(t *testing.T) {
 		expectedIDs    string
 		expectedMargin int
 	}{
-		{func(*model) {}, "", 6},
-		{func(m *model) { m.indexStores[2].StoreId = 99 }, "VOTER_DOWN", 6},
-		{func(m *model) { m.indexStores[2].IsSpaceLow = true }, "INDEX_FULL", 6},
-		{func(m *model) { m.ranges = slices.Delete(m.ranges, 1, 2) }, "INDEX_UNAVAILABLE INDEX_LOST", 6},
-		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_CONTRADICTED, 1, 2) }, "REPLICA_CONTRADICTED VOTER_DOWN", 6},
-		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_DIVERGED, 1, 2) }, "VOTER_DOWN REPLICA_DIVERGED", 6},
-		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_UNCONFIRMED, 1, 2, 3, 4, 5) }, "QUORUM_AT_RISK REPLICA_UNVERIFIED", 6},
-		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 6},
-		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 6},
-		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 6},
-		{func(m *model) { m.Status.ClusterTimeMs = 0 }, "CLUSTER_TIME_UNKNOWN", 6},
+		{func(*model) {}, "", 4},
+		{func(m *model) { m.indexStores[2].StoreId = 99 }, "VOTER_DOWN", 4},
+		{func(m *model) { m.indexStores[2].IsSpaceLow = true }, "INDEX_FULL", 4},
+		{func(m *model) { m.ranges = slices.Delete(m.ranges, 1, 2) }, "INDEX_UNAVAILABLE INDEX_LOST", 4},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_CONTRADICTED, 1, 2) }, "REPLICA_CONTRADICTED VOTER_DOWN", 4},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_DIVERGED, 1, 2) }, "VOTER_DOWN REPLICA_DIVERGED", 4},
+		{func(m *model) { m.markUnready(replicationpb.UnreadyReplicas_UNCONFIRMED, 1, 2, 3, 4, 5) }, "QUORUM_AT_RISK REPLICA_UNVERIFIED", 4},
+		{func(m *model) { m.Header.DeletionsSuspendedReason = "node2" }, "DELETIONS_SUSPENDED", 4},
+		{func(m *model) { m.Status.Nodes[14].LastHeartbeat.ControlFailure = "another cluster's store" }, "STORE_FAILED", 4},
+		{func(m *model) { m.Status.Nodes[0].ClockOffsetMs = -6000 }, "CLOCK_WRONG", 4},
+		{func(m *model) { m.Status.ClusterTimeMs = 0 }, "CLUSTER_TIME_UNKNOWN", 4},
 		{func(m *model) {
 			m.markDown(15)
 			m.Nodes[15].MaintenanceUntilMs = m.Now.UnixMilli() + 1
-		}, "NODE_IN_MAINTENANCE", 6},
-		{func(m *model) { m.shareDevice(1, 4, 7) }, "DRIVES_SHARE_DEVICE", 4},
+		}, "NODE_IN_MAINTENANCE", 4},
+		{func(m *model) { m.shareDevice(1, 4, 7) }, "DRIVES_SHARE_DEVICE", 2},
 		{func(m *model) {
 			m.Drives[1].DeviceId = 7
 			m.Drives[4].DeviceId = 7 // on another machine
-		}, "", 6},
+		}, "", 4},
 		{func(m *model) {
 			m.replaceLastSlots()
 			m.markDown(2, 3, 5, 6)
@@ -43,7 +43,7 @@ func TestFindings(t *testing.T) {
 			m.replaceLastSlots()
 			m.markDown(2, 3, 5, 6)
 			m.group.FormerDrives = nil
-		}, "QUORUM_AT_RISK DATA_UNREADABLE NODE_DOWN REPAIR_PENDING", -1},
+		}, "QUORUM_AT_RISK DATA_UNREADABLE NODE_DOWN REPAIR_PENDING", -2},
 	} {
 		m := newModel()
 		test.modify(m)

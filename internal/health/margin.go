@@ -136,12 +136,24 @@ func (l GroupLayout) computeProvedMargin(class *clusterpb.ExtentClass, available
 
 // computeWorstStripeMargin returns the lowest shard margin, in the available slots, of any durable stripe.
 func computeWorstStripeMargin(geometry erasure.Geometry, available erasure.SlotSet) int {
+	margin := boundStripeMargin(geometry, available)
+	for site := 0; geometry.HasLocalParity() && site < cluster.SiteCount; site++ {
+		margin = max(margin, boundStripeMargin(geometry, available.OutsideSite(site)))
+	}
+	return margin
+}
+
+// boundStripeMargin assumes that every skipped slot lowers the margin. That is exact if no triple of
+// local parity is complete, and otherwise gives a lower bound.
+func boundStripeMargin(geometry erasure.Geometry, available erasure.SlotSet) int {
+	available = available.Intersect(geometry.Slots())
+	fullMargin := geometry.Margin(available)
 	// Durability depends only on the number of shards in each site, and the worst stripe skips only
 	// available slots, so it suffices to try each number of skipped slots in each site.
 	var search func(site int, synced erasure.SlotSet) int
 	search = func(site int, synced erasure.SlotSet) int {
 		if site == cluster.SiteCount {
-			return geometry.Margin(synced.Intersect(available))
+			return fullMargin - available.Subtract(synced).Count()
 		}
 		margin := erasure.MaxWidth
 		skippable := synced.Intersect(available).InSite(site)

@@ -3,6 +3,8 @@ package placement
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Scenario holds the assumptions of an Estimate.
@@ -62,7 +64,9 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 		maxDriveSize = max(maxDriveSize, drive.totalSize)
 	}
 	// slotBytes is the content of a slot of size 1 when the first drive is full.
-	dataShards, slotBytes := width/2, float64(scenario.DriveBytes)/maxDriveSize
+	slotBytes := float64(scenario.DriveBytes) / maxDriveSize
+	geometry := erasure.DefaultGeometry(width)
+	dataShards := geometry.DataShards()
 	liveDriveCount := len(drives) * (SiteCount - 1) / SiteCount
 	failedDriveCount := min(scenario.FailedDriveCount, liveDriveCount)
 	// Each slot goes to its own drive, and costs reads of dataShards slots spread over the survivors.
@@ -73,7 +77,7 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	return Estimate{
 		GroupWidth: width, GroupCount: len(groups), CellCount: len(FormCells(indexNodes, 0)),
 		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * totalSize * float64(dataShards)),
-		FormulaRisk:         ComputeRisk(width, dataShards, len(groups), liveDriveCount, failedDriveCount),
+		FormulaRisk:         ComputeRisk(geometry, len(groups), liveDriveCount, failedDriveCount),
 		SimulatedRisk:       layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
 		DriveRebuildTime:    computeRebuildTime(1, len(drives)-1),
 		ScenarioRebuildTime: computeRebuildTime(failedDriveCount, liveDriveCount-failedDriveCount),

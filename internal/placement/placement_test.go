@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 const terabyte = 1e12
@@ -246,8 +248,8 @@ func TestComputeRiskMatchesTheDesignTable(t *testing.T) {
 	for _, test := range []struct {
 		width    int
 		expected float64
-	}{{12, 0.99}, {24, 0.09}, {36, 0.0026}} {
-		actual := ComputeRisk(test.width, test.width/2, 9000*GroupsPerDrive/test.width, 6000, 150).AnyUnreadable
+	}{{12, 0.99}, {24, 0.09}, {36, 0.0026}, {63, 0.00076}, {96, 0.00029}, {144, 0.0003}} {
+		actual := ComputeRisk(erasure.DefaultGeometry(test.width), 9000*GroupsPerDrive/test.width, 6000, 150).AnyUnreadable
 		if math.Abs(actual/test.expected-1) > 0.05 {
 			t.Errorf("width %d: probability is %g, expected %g", test.width, actual, test.expected)
 		}
@@ -257,7 +259,7 @@ func TestComputeRiskMatchesTheDesignTable(t *testing.T) {
 func TestSimulatedRiskAgreesWithTheFormula(t *testing.T) {
 	layout := createGroups(t, buildDrives(buildTopology(50, 4, 1), getEqualCapacity), NarrowWidth)
 	actual := layout.SimulateRisk(10, 5000, newRandom())
-	expected := ComputeRisk(NarrowWidth, NarrowWidth/2, len(layout.groups), 400, 10)
+	expected := ComputeRisk(erasure.DefaultGeometry(NarrowWidth), len(layout.groups), 400, 10)
 	if math.Abs(actual.UnreadableFraction/expected.UnreadableFraction-1) > 0.15 || math.Abs(actual.AnyUnreadable/expected.AnyUnreadable-1) > 0.15 {
 		t.Errorf("simulated risk is %+v, expected %+v", actual, expected)
 	}

@@ -3,6 +3,8 @@ package placement
 import (
 	"math"
 	"math/rand/v2"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Risk is the result of an outage of one site together with simultaneous failures of random
@@ -14,16 +16,12 @@ type Risk struct {
 	UnreadableFraction float64
 }
 
-// OutageMargin returns how many more shards a fully written stripe can lose after one site.
-func OutageMargin(width, dataShards int) int {
-	return width - width/SiteCount - dataShards
-}
-
 // ComputeRisk returns the Risk for groupCount independent random groups when failedDriveCount of
-// the liveDriveCount drives outside the unavailable site fail.
-func ComputeRisk(width, dataShards, groupCount, liveDriveCount, failedDriveCount int) Risk {
-	liveShards := width - width/SiteCount
-	groupRisk := computeHypergeometricTail(liveDriveCount, failedDriveCount, liveShards, OutageMargin(width, dataShards)+1)
+// the liveDriveCount drives outside the unavailable site fail. Counting them is exact for every code,
+// because any k slots in two sites are independent.
+func ComputeRisk(geometry erasure.Geometry, groupCount, liveDriveCount, failedDriveCount int) Risk {
+	liveShards := geometry.Slots().OutsideSite(0).Count()
+	groupRisk := computeHypergeometricTail(liveDriveCount, failedDriveCount, liveShards, geometry.OutageMargin()+1)
 	return Risk{
 		AnyUnreadable:      -math.Expm1(float64(groupCount) * math.Log1p(-groupRisk)),
 		UnreadableFraction: groupRisk,
@@ -49,15 +47,15 @@ func computeLogBinomial(n, k int) float64 {
 	return computeLogFactorial(n) - computeLogFactorial(k) - computeLogFactorial(n-k)
 }
 
-// SimulateRisk estimates the Risk of the layout's groups, each with half of its slots as data
-// shards, from trialCount random choices of the unavailable site and of failedDriveCount eligible
+// SimulateRisk estimates the Risk of the layout's groups, each in its default
+// geometry, from trialCount random choices of the unavailable site and of failedDriveCount eligible
 // drives in the other sites.
 func (l *Layout) SimulateRisk(failedDriveCount, trialCount int, random *rand.Rand) Risk {
 	groupIndexes := make(map[*Group]int, len(l.groups))
 	var margins []int
 	for _, group := range l.groups {
 		groupIndexes[group] = len(margins)
-		margins = append(margins, OutageMargin(len(group.Drives), len(group.Drives)/2))
+		margins = append(margins, erasure.DefaultGeometry(len(group.Drives)).OutageMargin())
 	}
 	// liveDrives[site] lists, for each drive outside site, the indexes of its groups.
 	var liveDrives [SiteCount][][]int

@@ -17,14 +17,17 @@ const Name = "0.3.0"
 // Version identifies a set of commands, methods and formats. It has one byte in the handshake.
 type Version uint32
 
-// Baseline is the first cluster version, that of release 0.3.0. Nothing in it needs a gate.
+// Baseline is the first cluster version. Nothing in it needs a gate.
 const Baseline Version = 3
+
+// LocalParity adds the geometries with local parity, and groups of more than 63 slots.
+const LocalParity Version = 4
 
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 
 // SupportedVersions returns the versions at which this binary can run.
-func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Baseline} }
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: LocalParity} }
 
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }

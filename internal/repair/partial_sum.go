@@ -46,9 +46,9 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
 }
 
-// selectSources returns k of candidates, from the site of slot and as few other sites as possible,
+// selectSources returns k independent candidates, from the site of slot and as few other sites as possible,
 // because each of those costs one inter-site transfer. Among those sites the choice is uniform, which
-// spreads the reads over all of their drives.
+// spreads the reads over all of their drives. It returns the rest of the triple if that needs no more transfers.
 func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) erasure.SlotSet {
 	local := erasure.SlotSite(slot)
 	first, second := (local+1)%erasure.SiteCount, (local+2)%erasure.SiteCount
@@ -56,14 +56,18 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 		first, second = second, first
 	}
 	for _, pool := range []erasure.SlotSet{candidates.InSite(local), candidates.OutsideSite(first), candidates.OutsideSite(second)} {
-		if geometry.Margin(pool) >= 0 {
+		if geometry.IsDecodable(pool) {
 			candidates = pool
 			break
 		}
 	}
+	transferCount := min(candidates.InSite(first).Count(), 1) + min(candidates.InSite(second).Count(), 1)
+	if geometry.CanDecodeLocally(slot, candidates) && geometry.LocalSources(slot).Count() <= transferCount {
+		return geometry.LocalSources(slot)
+	}
 	slots := slices.Collect(candidates.All())
 	rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-	return erasure.SlotSetOf(slots[:geometry.DataShards()]...)
+	return geometry.SelectSources(erasure.SlotSet{}, slices.Values(slots), 0)
 }
 
 // decodeWindow fills blocks from partial sums. It avoids the slots that are marked missing if it can,
@@ -72,11 +76,11 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 	for ctx.Err() == nil {
 		candidates := r.findReachableSlots().Without(r.slot).Subtract(r.failedSources)
 		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources} {
-			if r.geometry.Margin(candidates.Subtract(avoided)) >= 0 {
+			if r.geometry.CanDecode(r.slot, candidates.Subtract(avoided)) {
 				candidates = candidates.Subtract(avoided)
 			}
 		}
-		if r.geometry.Margin(candidates) < 0 {
+		if !r.geometry.CanDecode(r.slot, candidates) {
 			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
 		}
 		// Keeping the sources keeps their reads sequential.

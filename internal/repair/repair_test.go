@@ -18,7 +18,7 @@ import (
 )
 
 func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
-	for _, width := range []int{6, 12, 36} {
+	for _, width := range []int{6, 12, 36, 144} {
 		t.Run(fmt.Sprint(erasure.DefaultGeometry(width)), func(t *testing.T) {
 			runWithCluster(t, width, 1, func(f *fixture) {
 				stored := f.writeExtent(1, true, 1_100_000, 3_000_000, 4_000_000, 2_000_000, 2_500_000)
@@ -158,7 +158,7 @@ func TestDamageInEverySlotAtDifferentBlocksIsRepaired(t *testing.T) {
 }
 
 func TestUnrepairableStripeDoesNotBlockOtherStripesOrExtents(t *testing.T) {
-	for name, corruptSlotCount := range map[string]int{"header survives": 7, "header is lost": 12} {
+	for name, corruptSlotCount := range map[string]int{"header survives": 10, "header is lost": 12} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(f *fixture) {
 				damaged, intact := f.writeExtent(1, true, 50_000, 1_000_000, 50_000), f.writeExtent(1, true, 50_000)
@@ -326,10 +326,11 @@ func TestShardOfFormerDriveIsRestoredWhileItsSlotMovesBackThere(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 100_000)
 		former := f.FindNode(stored.Id, 0)
-		for slot := 1; slot <= 6; slot++ {
+		lostSlots := []int{1, 2, 3, 4, 6, 9}
+		for _, slot := range lostSlots {
 			f.requireNoError(f.Client.Delete(f.Context(), drive.LocateShard(f.Source.Map(), stored.Id, slot)))
 		}
-		f.replaceSlots(1, 0, 1, 2, 3, 4, 5, 6)
+		f.replaceSlots(1, append(lostSlots, 0)...)
 		f.modifyGroup(1, func(group *clusterpb.Group) {
 			group.Generation++
 			group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 0, DestinationDriveId: former.Address().DriveID}

@@ -68,7 +68,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive.Class) {
 	geometry, available := erasure.Geometry(row.Geometry), online.Subtract(row.MissingSlots())
 	switch margin := int32(geometry.Margin(available)); {
-	case int(margin) <= max(geometry.DataShards()/6, 1):
+	case int(margin) <= max(geometry.OutageMargin()/2, 1):
 		return margin, drive.ClassRepairCritical
 	case !geometry.IsDurable(available):
 		return margin, drive.ClassRepairUrgent

@@ -98,6 +98,7 @@ type Cell struct {
 // fully written on the drives that are online.
 type Redundancy struct {
 	Codes          []string `json:"codes"`
+	FullMargins    []int    `json:"full_margins"` // Of a complete extent in each of Codes.
 	GroupCount     int      `json:"group_count"`
 	WritableGroups int      `json:"writable_groups"`
 	FencingGroups  int      `json:"fencing_groups"`

@@ -90,10 +90,10 @@ func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterp
 }
 
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed
-// drives, which count if the online slots can rebuild them.
+// drives, which count if the online slots can rebuild them in either three-site code.
 func (o *Observation) canFenceGroup(group *clusterpb.Group, online erasure.SlotSet) bool {
 	answering := online
-	if erasure.DefaultGeometry(len(group.DriveIds)).Margin(online) >= 0 {
+	if erasure.DefaultGeometry(len(group.DriveIds)).WithoutLocalParity().IsDecodable(online) {
 		answering = cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
 	}
 	return erasure.IsGroupFenced(len(group.DriveIds), answering)

@@ -256,7 +256,7 @@ func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
 	group := m.Map.Groups[1]
 	m.addExtent(group.Id, 1e9)
-	m.Summaries[group.Id].Classes[0].SetMissingSlots(erasure.SlotSetOf(7, 8, 9, 10, 11))
+	m.Summaries[group.Id].Classes[0].SetMissingSlots(erasure.SlotSetOf(2, 5, 8, 10, 11))
 	m.failDrives(group.DriveIds[:2]...)
 	isPlanned := func() bool {
 		return slices.ContainsFunc(m.planSlotChanges(), func(planned *clusterpb.Group) bool { return planned.Id == group.Id })

@@ -12,8 +12,8 @@ const UNKNOWN_TEXT = "Unknown while control is unreachable.";
 const createMuted = (text) => createElement("span", "muted", text);
 const createTile = (label, value, detail, color = "") => createElement("div", `tile ${color}`, createMuted(label), createElement("strong", "", value), createMuted(detail));
 
-/** Returns the margin of a complete extent of each code, such as 6 for "6+6". */
-const listFullMargins = ({ codes }) => codes.map((code) => Number(code.split("+")[1]));
+/** Returns the margin of a complete extent of each code, such as 4 for "6+6". */
+const listFullMargins = (redundancy) => redundancy.full_margins ?? [];
 
 function chooseMarginColor(margin, redundancy) {
   if (margin <= 0) return "critical";

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
 )
@@ -44,7 +45,7 @@ type Node struct {
 func NewCluster(t testing.TB, seed uint64, width, groupCount int) *Cluster {
 	c := &Cluster{Network: simnet.New(seed), Source: NewSource()}
 	c.Source.Update(&clusterpb.MapUpdate{
-		Header: &clusterpb.Header{ClusterId: seed + 1, Epoch: 1, Settings: cluster.DefaultSettings(), Sites: []*clusterpb.Site{{}, {}, {}}},
+		Header: &clusterpb.Header{ClusterId: seed + 1, ClusterVersion: uint32(release.SupportedVersions().Newest), Epoch: 1, Settings: cluster.DefaultSettings(), Sites: []*clusterpb.Site{{}, {}, {}}},
 		Nodes:  []*clusterpb.Node{{Id: ClientNodeID, Name: "client"}},
 	})
 	c.Transport = c.Network.NewTransport(t, ClientNodeID)

@@ -53,8 +53,10 @@ func encodeSampleStripe(t testing.TB, geometry erasure.Geometry, sizes ...int) (
 
 // Stored data must stay readable: a change of this value needs a new format version.
 func TestStripeBytesAreStable(t *testing.T) {
-	units, _, _ := encodeSampleStripe(t, erasure.DefaultGeometry(12), 10, 70_000)
-	extenttest.RequireEqual(t, "CRC-32 of all units", crc32.ChecksumIEEE(slices.Concat(units...)), 1942302388)
+	for geometry, expected := range map[erasure.Geometry]uint32{erasure.DefaultGeometry(12).WithoutLocalParity(): 1942302388, erasure.DefaultGeometry(12): 1965247922} {
+		units, _, _ := encodeSampleStripe(t, geometry, 10, 70_000)
+		extenttest.RequireEqual(t, "CRC-32 of all units", crc32.ChecksumIEEE(slices.Concat(units...)), expected)
+	}
 }
 
 func TestRebuiltUnitEqualsOriginal(t *testing.T) {

@@ -30,7 +30,7 @@ type slotContents struct {
 }
 
 // readAllSlots reads blocks from the medium of every reachable slot, whatever their state. If fewer
-// than k slots have all of them, it also reads the former drives of the others.
+// than k independent slots have all of them, it also reads the former drives of the others.
 func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID uint64, geometry erasure.Geometry, blocks format.BlockRange) *slotContents {
 	timeout := backgroundReadTimeout
 	if class == drive.ClassClient {
@@ -51,7 +51,7 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 			complete = complete.With(slot)
 		}
 	}
-	if geometry.Margin(complete) < 0 {
+	if !geometry.IsDecodable(complete) {
 		contents.addFormerDrives(ctx, r.config.Drives, class, clusterMap, geometry.Slots().Subtract(complete))
 	}
 	return contents
@@ -129,13 +129,14 @@ func (c *slotContents) release() {
 	}
 }
 
-// explainShortage returns the error for a block that is valid in too few slots.
-func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, neededCount int) error {
+// explainShortage returns the error for a block that is valid in too few slots. isSufficient tells whether
+// the unreachable slots could make up for that.
+func (c *slotContents) explainShortage(block uint32, valid erasure.SlotSet, isSufficient func(erasure.SlotSet) bool) error {
 	cause, unreachable := format.ErrCorrupt, c.unreachable.Union(c.awaited)
-	if valid.Union(unreachable).Count() >= neededCount {
+	if isSufficient(valid.Union(unreachable)) {
 		cause = extent.ErrUnavailable
 	}
-	return fmt.Errorf("%w: block %d is valid in slots %v, slots %v are unreachable, and %d are needed", cause, block, valid, unreachable, neededCount)
+	return fmt.Errorf("%w: block %d of geometry %v is valid only in slots %v, and slots %v are unreachable", cause, block, c.geometry, valid, unreachable)
 }
 
 // electHeader returns the unit header that most slots have in block.
@@ -153,7 +154,7 @@ func (c *slotContents) electHeader(block uint32) (format.UnitHeader, error) {
 		}
 	}
 	if mostVotes == 0 {
-		return elected, c.explainShortage(block, erasure.SlotSet{}, 1)
+		return elected, c.explainShortage(block, erasure.SlotSet{}, func(slots erasure.SlotSet) bool { return !slots.IsEmpty() })
 	}
 	return elected, nil
 }
@@ -220,9 +221,12 @@ func (c *slotContents) tryDecodings(classes unitClasses, decodeAndVerify func(un
 func (c *slotContents) decodeSegment(needed format.Segment, classes unitClasses) (format.BlockWindow, error) {
 	decoded := format.BlockWindow{Start: needed.Blocks.Start, Bytes: make([]byte, int(needed.Blocks.Count())*drive.BlockSize)}
 	codeWord := make([][]byte, c.geometry.Width())
+	canObtain := func(slots erasure.SlotSet) bool {
+		return slots.Contains(needed.Slot) || c.geometry.CanDecode(needed.Slot, slots)
+	}
 	for block := needed.Blocks.Start; block < needed.Blocks.End; block++ {
 		sources := classes.correct
-		if c.geometry.Margin(sources) < 0 {
+		if !c.geometry.IsDecodable(sources) {
 			sources = c.findValidSlots(block).Subtract(classes.wrong)
 		}
 		codeWord[needed.Slot] = decoded.Slice(format.BlockRange{Start: block, End: block + 1})
@@ -230,8 +234,8 @@ func (c *slotContents) decodeSegment(needed format.Segment, classes unitClasses)
 			copy(codeWord[needed.Slot], c.getBlock(needed.Slot, block))
 			continue
 		}
-		if c.geometry.Margin(sources) < 0 {
-			return decoded, c.explainShortage(block, sources, c.geometry.DataShards())
+		if !canObtain(sources) {
+			return decoded, c.explainShortage(block, sources, canObtain)
 		}
 		for slot := range sources.All() {
 			codeWord[slot] = c.getBlock(slot, block)

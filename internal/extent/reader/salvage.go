@@ -20,7 +20,7 @@ const headerSearchBlocks = 32
 // repair, and it reports other slots whose units have wrong contents.
 //
 // nextBlock is the start of the next stripe that has a header, also after ErrCorrupt (the unit is lost)
-// and ErrUnavailable (unreachable slots may have it). It is zero if fewer than k drives answer.
+// and ErrUnavailable (unreachable slots may have it). It is zero if too few drives answer.
 func (r *Reader) RecoverUnit(ctx context.Context, class drive.Class, row *clusterpb.Extent, slot int, block uint32) (unit []byte, nextBlock uint32, err error) {
 	header, contents, nextBlock, err := r.readStripeFromAllSlots(ctx, class, row, block)
 	if err != nil {
@@ -47,7 +47,7 @@ func (r *Reader) readStripeFromAllSlots(ctx context.Context, class drive.Class, 
 	geometry := erasure.Geometry(row.Geometry)
 	read := func(blocks format.BlockRange) (*slotContents, error) {
 		contents := r.readAllSlots(ctx, class, row.Id, geometry, blocks)
-		if answered := geometry.Slots().Subtract(contents.unreachable); geometry.Margin(answered) < 0 {
+		if answered := geometry.Slots().Subtract(contents.unreachable); !geometry.IsDecodable(answered) {
 			contents.release()
 			return nil, fmt.Errorf("%w: only slots %v of extent %#x answered", extent.ErrUnavailable, answered, row.Id)
 		}
@@ -119,7 +119,7 @@ func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, heade
 	inspection.DamagedSlots = inspection.DamagedSlots.Union(classes.wrong.Union(classes.incomplete))
 	if !contents.isCodeWord(classes.correct) {
 		inspection.InconsistentStripeCount++
-	} else if header.Geometry.Margin(classes.correct) >= 0 {
+	} else if header.Geometry.IsDecodable(classes.correct) {
 		return nil
 	}
 

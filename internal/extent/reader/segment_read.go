@@ -19,7 +19,7 @@ import (
 // readTimeout ends a request to a drive that never answers. Hedging does not wait for it.
 const readTimeout = 10 * time.Second
 
-// A hedge asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
+// A hedge that cannot use local parity asks one more slot for every sourcesPerSpareSource that it needs. Otherwise it would wait for
 // the slowest of k drives, which is rarely faster than the late one.
 const sourcesPerSpareSource = 5
 
@@ -33,7 +33,8 @@ type fetch struct {
 }
 
 // segmentRead obtains segments of one extent. It asks their own slots first. Segments whose slot is
-// unavailable, fails or is late are decoded from the same blocks of k other slots, whichever is first.
+// unavailable, fails or is late are decoded from the same blocks of the rest of their triple. If those
+// are unavailable, fail or are late too, or without local parity, k other slots are asked. The first way wins.
 type segmentRead struct {
 	reader     *Reader
 	clusterMap *cluster.Map
@@ -98,6 +99,8 @@ func (s *segmentRead) run(ctx context.Context) error {
 	for _, needed := range s.unresolved {
 		if !unavailable.Union(s.rebuilding).Contains(needed.Slot) {
 			s.startFetch(needed)
+		} else {
+			slots = slots.Union(s.geometry.LocalSources(needed.Slot))
 		}
 	}
 
@@ -111,12 +114,11 @@ func (s *segmentRead) run(ctx context.Context) error {
 			return err
 		}
 		if len(s.unresolved) == 0 {
+			if len(s.decoded) > 0 {
+				r.metrics.degradedReads.Inc()
+			}
 			if hasHedgeToken && len(s.decoded) > 0 {
 				r.hedger.ReturnToken()
-			}
-			if !r.config.Background {
-				now := time.Now()
-				r.limiter.RecordDelay(now, now.Sub(startTime))
 			}
 			return nil
 		}
@@ -134,7 +136,8 @@ func (s *segmentRead) run(ctx context.Context) error {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
 			s.hedgeSlots(outstanding)
-			delay = min(2*delay, r.config.Flow.Hedging.MaxDelay)
+			// The new sources may be in more distant sites than the late ones.
+			delay = min(max(2*delay, r.hedger.ComputeDelay(s.geometry.Slots(), blockCount, r.config.Background)), r.config.Flow.Hedging.MaxDelay)
 			timer.Reset(delay)
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
@@ -202,7 +205,6 @@ func (s *segmentRead) findFetches(blocks format.BlockRange, windows []format.Blo
 // resolveSegments uses the answers so far, and starts the fetches that the remaining segments need.
 func (s *segmentRead) resolveSegments() error {
 	var toDecode []format.Segment
-	var columns format.BlockRange
 	s.unresolved = slices.DeleteFunc(s.unresolved, func(needed format.Segment) bool {
 		isExpected := false
 		for _, candidate := range s.fetches {
@@ -216,23 +218,55 @@ func (s *segmentRead) resolveSegments() error {
 			isExpected = isExpected || !candidate.isFinished && !candidate.isLate
 		}
 		if !isExpected {
-			toDecode, columns = append(toDecode, needed), columns.Extend(needed.Blocks)
+			toDecode = append(toDecode, needed)
 		}
 		return false
 	})
-	if len(toDecode) == 0 {
+	var columns format.BlockRange // Of the segments that need k sources.
+	for _, needed := range toDecode {
+		s.isDegraded = true
+		succeeded, timely, late := s.findFetches(needed.Blocks, nil)
+		if s.geometry.CanDecode(needed.Slot, succeeded) {
+			if err := s.decodeSegment(needed); err != nil {
+				return err
+			}
+		} else if !s.requestLocalSources(needed, succeeded.Union(timely), late) {
+			columns = columns.Extend(needed.Blocks)
+		}
+	}
+	if columns.Count() == 0 {
 		return nil
 	}
+	return s.requestGlobalSources(columns)
+}
 
-	s.isDegraded = true
-	sources := make([]format.BlockWindow, s.geometry.Width())
-	succeeded, timely, late := s.findFetches(columns, sources)
-	if s.geometry.Margin(succeeded) >= 0 {
-		s.reader.metrics.degradedReads.Inc()
-		return s.decodeSegments(toDecode, sources, succeeded)
+// requestLocalSources fetches the blocks of needed from those slots of its triple that are not expected
+// already. It fetches nothing and returns false if one of them is unlikely to answer in time.
+func (s *segmentRead) requestLocalSources(needed format.Segment, expected, late erasure.SlotSet) bool {
+	if !s.geometry.HasLocalParity() {
+		return false
 	}
-	if shortage := s.countSpareSources() - s.geometry.Margin(succeeded.Union(timely)); shortage > 0 {
-		for _, slot := range s.chooseSources(s.geometry.Slots().Subtract(succeeded.Union(timely).Union(late).Union(s.failed)), shortage) {
+	lacking := s.geometry.LocalSources(needed.Slot).Subtract(expected)
+	if lacking.IsEmpty() {
+		return true
+	}
+	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, lacking)
+	if !lacking.Intersect(unavailable.Union(s.rebuilding).Union(s.failed).Union(late)).IsEmpty() {
+		return false
+	}
+	for slot := range lacking.All() {
+		s.startFetch(format.Segment{Slot: slot, Blocks: needed.Blocks})
+	}
+	return true
+}
+
+// requestGlobalSources fetches columns from further slots until k independent ones are expected.
+func (s *segmentRead) requestGlobalSources(columns format.BlockRange) error {
+	succeeded, timely, late := s.findFetches(columns, nil)
+	expected, spareCount := succeeded.Union(timely), s.countSpareSources()
+	if s.geometry.Surplus(expected) < spareCount {
+		candidates := s.sortCandidates(s.geometry.Slots().Subtract(expected.Union(late).Union(s.failed)))
+		for slot := range s.geometry.SelectSources(expected, slices.Values(candidates), spareCount).All() {
 			s.startFetch(format.Segment{Slot: slot, Blocks: columns})
 		}
 	}
@@ -242,41 +276,41 @@ func (s *segmentRead) resolveSegments() error {
 	return nil
 }
 
-// chooseSources returns up to count of candidates: first available ones in this node's site, then other
+// sortCandidates orders the possible sources: first available ones in this node's site, then other
 // available ones, rebuilding ones, and the rest. Equals are chosen at random, which spreads the load of an outage.
-func (s *segmentRead) chooseSources(candidates erasure.SlotSet, count int) []int {
+func (s *segmentRead) sortCandidates(candidates erasure.SlotSet) []int {
 	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, candidates)
 	available, site := candidates.Subtract(unavailable.Union(s.rebuilding)), s.reader.config.Site
-	var chosen []int
+	var sorted []int
 	for _, tier := range []erasure.SlotSet{available.InSite(site), available.OutsideSite(site), candidates.Intersect(s.rebuilding).Subtract(unavailable), unavailable} {
 		slots := slices.Collect(tier.All())
 		rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-		chosen = append(chosen, slots...)
+		sorted = append(sorted, slots...)
 	}
-	return chosen[:min(count, len(chosen))]
+	return sorted
 }
 
-func (s *segmentRead) decodeSegments(segments []format.Segment, sources []format.BlockWindow, available erasure.SlotSet) error {
-	shards := make([][]byte, s.geometry.Width())
-	for _, needed := range segments {
-		for slot := range available.All() {
-			shards[slot] = sources[slot].Slice(needed.Blocks)
-		}
-		output := buffer.Get(int(needed.Blocks.Count()) * drive.BlockSize)
-		s.decoded, shards[needed.Slot] = append(s.decoded, output), output.Bytes
-		if err := s.geometry.Reconstruct(shards, available, erasure.SlotSetOf(needed.Slot)); err != nil {
-			return err
-		}
-		s.windows[needed.Slot] = format.BlockWindow{Start: needed.Blocks.Start, Bytes: output.Bytes}
+// decodeSegment resolves needed from the fetches that have succeeded.
+func (s *segmentRead) decodeSegment(needed format.Segment) error {
+	sources, shards := make([]format.BlockWindow, s.geometry.Width()), make([][]byte, s.geometry.Width())
+	available, _, _ := s.findFetches(needed.Blocks, sources)
+	for slot := range available.All() {
+		shards[slot] = sources[slot].Slice(needed.Blocks)
 	}
-	s.unresolved = slices.DeleteFunc(s.unresolved, func(needed format.Segment) bool { return slices.Contains(segments, needed) })
-	return nil
+	output := buffer.Get(int(needed.Blocks.Count()) * drive.BlockSize)
+	s.decoded = append(s.decoded, output)
+	shards[needed.Slot] = output.Bytes
+	s.windows[needed.Slot] = format.BlockWindow{Start: needed.Blocks.Start, Bytes: output.Bytes}
+	s.unresolved = slices.DeleteFunc(s.unresolved, func(other format.Segment) bool { return other == needed })
+	return s.geometry.Reconstruct(shards, available, erasure.SlotSetOf(needed.Slot))
 }
 
 func (s *segmentRead) startFetch(requested format.Segment) {
 	r, started := s.reader, &fetch{Segment: requested}
 	s.fetches = append(s.fetches, started)
 	shard := drive.Shard{Address: drive.LocateDrive(s.clusterMap, s.driveIDs[requested.Slot]), ExtentID: s.extentID, Slot: requested.Slot}
+	r.metrics.shardReads.Inc()
+	r.metrics.shardReadBytes.Add(float64(requested.Blocks.Count() * drive.BlockSize))
 	// The request outlives the read, so that a stalled drive is noticed.
 	startTime := r.health.StartRequest(shard.DriveID)
 	r.config.Drives.ReadAsync(r.class, shard, requested.Blocks.Start, requested.Blocks.Count(), readTimeout, func(result *buffer.Buffer, err error) {

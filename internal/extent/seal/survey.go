@@ -63,13 +63,12 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 
 // decideVerdict decides the fate of the stripe that contains the block.
 func (e blockEvidence) decideVerdict(geometry erasure.Geometry) verdict {
-	isDecodable := func(slots erasure.SlotSet) bool { return geometry.Margin(slots) >= 0 }
 	possible := e.valid.Union(e.unreachable).Union(e.lost)
-	mayBecomeDecodable := isDecodable(e.valid.Union(e.unreachable))
+	mayBecomeDecodable := geometry.IsDecodable(e.valid.Union(e.unreachable))
 	switch {
-	case isDecodable(e.valid):
+	case geometry.IsDecodable(e.valid):
 		return verdictKeep
-	case !isDecodable(possible):
+	case !geometry.IsDecodable(possible):
 		return verdictDrop
 	case mayBecomeDecodable && !e.valid.IsEmpty():
 		return verdictWait

@@ -51,12 +51,13 @@ func (s geometrySelector) selectGeometry(clusterMap *cluster.Map, driveIDs []uin
 	if isFull {
 		return 0, noSpacePenalty
 	}
-	best := erasure.DefaultGeometry(len(driveIDs))
+	geometries := clusterMap.ListWriteGeometries(len(driveIDs))
+	best := geometries[0]
 	bestPenalty := computePenalty(best, unavailable)
 	if bestPenalty < twoSitePenalty || s.requireAllSites {
 		return best, bestPenalty
 	}
-	for _, geometry := range erasure.GroupGeometries(len(driveIDs)) {
+	for _, geometry := range geometries[1:] {
 		if penalty := computePenalty(geometry, unavailable); penalty < bestPenalty {
 			best, bestPenalty = geometry, penalty
 		}

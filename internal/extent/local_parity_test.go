@@ -1,0 +1,125 @@
+package extent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/release"
+)
+
+func (f *fixture) setClusterVersion(version release.Version) {
+	f.updateHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(version) })
+}
+
+func TestLocalParityWaitsForTheClusterVersion(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		f.setClusterVersion(release.Baseline)
+		before := f.writeSealedRecords(300_000)[0]
+		f.setClusterVersion(release.LocalParity)
+		after := f.writeSealedRecords(300_000)[0]
+		extenttest.RequireEqual(t, "geometry before the upgrade", getGeometry(before).String(), "6+6 Reed-Solomon")
+		extenttest.RequireEqual(t, "geometry after the upgrade", getGeometry(after).String(), "6+6")
+		f.Network.Isolate(append(f.listSiteNodes(1), f.Nodes[0].ID, f.Nodes[2].ID)...)
+		f.requireReadable(f.startReader(readerConfig{}), before, after)
+	})
+}
+
+func TestOutageCodeHasFewerDataShardsIfTwoSlotsOfASiteAreSkipped(t *testing.T) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		for slot := range erasure.AllSlots(36).InSite(1).All() {
+			f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
+		}
+		for index, expected := range []string{"10+14 without site 1", "9+15 Reed-Solomon without site 1"} {
+			f.markDrivesFailed([]drive.Address{f.Nodes[3*index].Address()})
+			extenttest.RequireEqual(t, "geometry", getGeometry(f.writeSealedRecords(1000)[0]).String(), expected)
+		}
+	})
+}
+
+func TestHedgeReadsTwoUnitsAndThenOtherSlots(t *testing.T) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(100)[0]
+		reader, counts := f.startReader(readerConfig{}), f.countDriveReads()
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
+		f.requireReadableWithin(reader, record, 60*time.Millisecond)
+		extenttest.RequireEqual(t, "sources of the hedge", findReadSlots(counts).Without(0), erasure.SlotSetOf(1, 2))
+		f.Nodes[1].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
+		f.requireReadableWithin(reader, record, 120*time.Millisecond)
+	})
+}
+
+func TestDegradedScanReadsTwoSlots(t *testing.T) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(300_000)[0]
+		f.Nodes[0].Stop()
+		counts := f.countDriveReads()
+		entries, err := f.scanExtent(f.startReader(readerConfig{Background: true}), record.Locator.ExtentId)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(1, 2))
+	})
+}
+
+// choosePhotoSize draws from the photo mix, without its objects above 1 MB.
+func choosePhotoSize(random *rand.Rand) int {
+	switch percentile := random.IntN(98); {
+	case percentile < 50:
+		return 4000 + random.IntN(24_000)
+	case percentile < 85:
+		return 40_000 + random.IntN(120_000)
+	default:
+		return 200_000 + random.IntN(400_000)
+	}
+}
+
+// measureReads returns the drive requests per record, and the bytes requested per byte returned.
+func (f *fixture) measureReads(reader *reader.Reader, records []storedRecord) (requestCount, amplification float64) {
+	const requests, requestedBytes = "tristore_extent_shard_reads_total", "tristore_extent_shard_read_bytes_total"
+	initialCount, initialBytes := f.getCounter(requests), f.getCounter(requestedBytes)
+	byteCount := 0
+	for _, record := range records {
+		f.requireReadable(reader, record)
+		byteCount += len(record.data)
+	}
+	return (f.getCounter(requests) - initialCount) / float64(len(records)), (f.getCounter(requestedBytes) - initialBytes) / float64(byteCount)
+}
+
+func TestReadAmplificationWithoutASite(t *testing.T) {
+	for _, test := range []struct {
+		version                 release.Version
+		width, recordsPerStripe int
+	}{{release.Baseline, 36, 1}, {release.Baseline, 36, 20}, {release.LocalParity, 36, 1}, {release.LocalParity, 36, 20}, {release.LocalParity, 96, 20}} {
+		runWithCluster(t, test.width, 1, func(t *testing.T, f *fixture) {
+			f.setClusterVersion(test.version)
+			writer, random := f.startWriter(writerConfig{}), rand.New(rand.NewPCG(1, 2))
+			var records []storedRecord
+			for len(records) < 300 {
+				sizes := make([]int, test.recordsPerStripe)
+				for index := range sizes {
+					sizes[index] = choosePhotoSize(random)
+				}
+				records = append(records, f.writeRecords(writer, sizes...)...)
+			}
+			extenttest.RequireNoError(t, writer.Close(t.Context()))
+			reader := f.startReader(readerConfig{})
+			healthyCount, healthyAmplification := f.measureReads(reader, records)
+			for slot := range erasure.AllSlots(test.width).InSite(1).All() {
+				f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
+				f.Nodes[slot].Stop()
+			}
+			requestCount, amplification := f.measureReads(reader, records)
+			t.Logf("%v, %d records at once: %.2f requests and %.2f bytes per byte; without a site %.2f and %.2f",
+				getGeometry(records[0]), test.recordsPerStripe, healthyCount, healthyAmplification, requestCount, amplification)
+			if test.version == release.LocalParity && amplification > 1.5 {
+				t.Errorf("%.2f bytes read per byte, expected at most 1.5", amplification)
+			}
+		})
+	}
+}
