@@ -163,7 +163,7 @@ func (n *Node) startGateway() error {
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal,
-		MaxConnections: int(n.cluster.S3.MaxConnections), Flow: dependencies.Flow,
+		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: dependencies.Flow,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {

@@ -69,6 +69,7 @@ func (s *Store) PutPart(ctx context.Context, address Address, uploadID string, n
 		return Part{}, ErrNoSuchUpload
 	}
 	var row *indexpb.Part
+	content.isPart = true
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {

@@ -48,7 +48,9 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 // runPrefetch ignores errors: the read that needs the bytes meets and reports them.
 func (s *Store) runPrefetch(ctx context.Context, p *prefetch) {
 	defer close(p.done)
-	if memory, ok := s.downloadMemory.tryReserveLookahead(int(p.locator.Length)); ok {
-		s.readSegment(ctx, segment{p.locator, 0, int(p.locator.Length), reader.CacheAlways}, memory).release()
+	if memory := s.downloadMemory.TryReserveLookahead(int(p.locator.Length)); memory != nil {
+		download, _ := s.fetchSegment(ctx, segment{p.locator, 0, int(p.locator.Length), reader.CacheAlways})
+		download.Release()
+		memory.Release()
 	}
 }

@@ -5,7 +5,7 @@
 //  2. This package never deletes data. After a failure, the collector reclaims what is unreferenced.
 //  3. A mutation whose outcome is unknown is never issued again.
 //  4. Locators never cross keys: a copy writes new bytes.
-//  5. Object bytes in memory are bounded by Config.BufferBytes, whatever the object sizes.
+//  5. Object bytes in memory are bounded by twice Config.BufferBytes and 16 KiB per request, whatever the object sizes.
 package object
 
 import (
@@ -51,7 +51,8 @@ type Config struct {
 	Index   *index.Client
 	Writer  *writer.Writer
 	Reader  *reader.Reader
-	// BufferBytes bounds the object bytes that requests hold; zero selects DefaultBufferBytes.
+	// BufferBytes bounds the object bytes that requests hold while the cluster works. Those that wait for
+	// slow clients take up to as much again. Zero selects DefaultBufferBytes.
 	BufferBytes int64
 	// WaitForTime returns the cluster time, and blocks while that is unknown.
 	WaitForTime func(context.Context) (time.Time, error)
@@ -61,8 +62,10 @@ type Config struct {
 // Store is a gateway's view of all objects. It is safe for concurrent use.
 type Store struct {
 	config         Config
-	uploadMemory   *memoryBudget
-	downloadMemory *memoryBudget
+	uploadMemory   *flow.Memory
+	downloadMemory *flow.Memory
+	// writeMemory bounds the large buffers of writes to clients.
+	writeMemory *flow.MemoryPool
 }
 
 // NewStore returns a Store, which has no background work.
@@ -70,12 +73,14 @@ func NewStore(config Config) *Store {
 	if config.BufferBytes == 0 {
 		config.BufferBytes = DefaultBufferBytes
 	}
-	uploadMemory := newMemoryBudget(config.BufferBytes/2, max(config.BufferBytes/16, format.MaxRecordSize))
+	quarter := config.BufferBytes / 4
+	largeBytes := max(quarter/4, format.MaxRecordSize)
 	return &Store{
 		config:       config,
-		uploadMemory: uploadMemory,
+		uploadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Large: largeBytes, Lookahead: quarter - largeBytes, Slow: quarter * 3 / 2}),
 		// Downloads never wait for a large reservation: they read a shorter segment.
-		downloadMemory: newMemoryBudget(config.BufferBytes/2, 0),
+		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
+		writeMemory:    flow.NewMemoryPool(quarter / 4),
 	}
 }
 

@@ -78,6 +78,8 @@ type Content struct {
 	Size int64
 	// MD5 is the expected digest, or nil.
 	MD5 []byte
+	// isPart means that the locators will share a row with those of other parts.
+	isPart bool
 }
 
 // Info describes one version of an object.

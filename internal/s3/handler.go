@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
@@ -38,23 +36,23 @@ type handler struct {
 	checkAuthority func() error
 	verifier       sigv4.Verifier
 	corsCache      corsCache
-	xmlBudget      *semaphore.Weighted
+	memory         documentMemory
 	lastRequestID  atomic.Uint64
 }
 
 func newHandler(options Options) *handler {
 	h := &handler{
-		store:     options.Store,
-		source:    options.Source,
-		buckets:   options.Buckets,
-		region:    cmp.Or(options.Region, defaultRegion),
-		domains:   options.Domains,
-		now:       options.Now,
-		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		metrics:   newMetrics(options.Registerer),
-		cpu:       options.Flow.OrDefault().NewCPULimiter(),
-		recorder:  options.Recorder,
-		xmlBudget: semaphore.NewWeighted(xmlBudgetBytes),
+		store:    options.Store,
+		source:   options.Source,
+		buckets:  options.Buckets,
+		region:   cmp.Or(options.Region, defaultRegion),
+		domains:  options.Domains,
+		now:      options.Now,
+		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		metrics:  newMetrics(options.Registerer),
+		cpu:      options.Flow.OrDefault().NewCPULimiter(),
+		recorder: options.Recorder,
+		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
 	h.checkAuthority = options.CheckAuthority
 	if h.now == nil {
@@ -69,6 +67,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Reques
 	r := newRequest(h, writer, httpRequest)
 	h.metrics.activeRequests.Inc()
 	defer h.metrics.activeRequests.Dec()
+	defer func() { r.responseMemory.Release() }()
 	err := r.execute()
 	isAborted := err != nil && r.status != 0 && (!r.hasSentKeepalive() || errors.Is(err, errClientWrite))
 	if err != nil && !isAborted {

@@ -17,12 +17,13 @@ const (
 	maxXMLBytes           = 4 << 20
 	maxXMLDepth           = 32
 	maxConfigurationBytes = 64 << 10
-	// XML bodies above unmeteredXMLBytes share xmlBudgetBytes, and wait for it for at most xmlBudgetTimeout.
-	unmeteredXMLBytes = 16 << 10
-	xmlBudgetBytes    = 64 << 20
-	xmlBudgetTimeout  = 5 * time.Second
 
-	defaultMaxConnections     = 16384
+	defaultMemoryLimit = 1 << 30
+	// By default there is a connection for each memoryPerConnection of the memory limit, and at least
+	// minDefaultConnections. About half of it is the connection's own: its stack, and its TLS and transfer buffers.
+	memoryPerConnection   = 200 << 10
+	minDefaultConnections = 1024
+
 	requestHeadTimeout        = 20 * time.Second
 	idleConnectionTimeout     = 2 * time.Minute
 	transferStallTimeout      = 30 * time.Second

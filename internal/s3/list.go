@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
-
-// listEntryBytes estimates the size of a listing entry without its key.
-const listEntryBytes = 384
 
 // listing is one page of any of the four key listings, and its response in progress.
 type listing struct {
@@ -29,16 +27,19 @@ func (r *request) startListing(root, limitParameter string, query object.ListQue
 	if query.Limit, err = parsePageLimit(limitParameter, r.query.Get(limitParameter)); err != nil {
 		return l, err
 	}
-	if l.query = query; query.Limit > 0 {
+	l.query = query
+	if query.Limit > 0 {
+		var memory *flow.Reservation
+		memory, err = r.memory.listReads.Reserve(r.ctx, query.Limit*listReadBytesPerEntry, true)
+		if err != nil {
+			return l, err
+		}
+		defer memory.Release()
 		if l.ListPage, err = list(r.ctx, query); err != nil {
 			return l, err
 		}
 	}
-	estimatedBytes := len(l.Entries) * listEntryBytes
-	for index := range l.Entries {
-		estimatedBytes += len(l.Entries[index].Key)
-	}
-	l.xmlDocument = newXMLDocument(root, estimatedBytes)
+	l.xmlDocument = newXMLDocument(root, r.reserveListResponse(&l.ListPage))
 	l.encodesKeys = encoding != ""
 	l.addOptionalText("EncodingType", encoding)
 	if query.Delimiter != "" {

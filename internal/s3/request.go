@@ -12,6 +12,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
@@ -54,6 +55,8 @@ type request struct {
 	// headerValues backs the one-element slices of the response headers.
 	headerValues     [10]string
 	headerValueCount int
+	// responseMemory, if not nil, is released when the request ends.
+	responseMemory *flow.Reservation
 }
 
 func newRequest(h *handler, writer http.ResponseWriter, httpRequest *http.Request) *request {

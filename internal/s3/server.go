@@ -40,8 +40,10 @@ type Options struct {
 	// TLS enables HTTPS.
 	TLS *tls.Config
 	// MaxConnections is the number of open client connections above which new ones are refused.
-	// The default is 16,384.
+	// The default follows MemoryLimit.
 	MaxConnections int
+	// MemoryLimit is the memory of the node, in bytes. The default is 1 GiB.
+	MemoryLimit int64
 	// Recorder, if set, receives the completed requests while it is active.
 	Recorder *trace.Recorder
 	// Now is the cluster time, for signature expiry and the Date header. The default is time.Now.
@@ -58,6 +60,7 @@ type Server = http1.Server
 // NewServer returns a server that does nothing until Serve is called.
 func NewServer(options Options) *Server {
 	h := newHandler(options)
+	defaultMaxConnections := max(int(cmp.Or(options.MemoryLimit, defaultMemoryLimit)/memoryPerConnection), minDefaultConnections)
 	server := http1.NewServer(http1.Options{
 		Handler:           h,
 		WriteRefusal:      h.writeRefusal,

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/flow"
 )
 
 // readXML reads and verifies a body of at most maxBytes, and calls parse with it. expected is the
@@ -26,19 +24,9 @@ func (r *request) readXML(maxBytes int64, expected checksumRequest, parse func(d
 	if content.Size > maxBytes {
 		return r.payload.errTooLarge
 	}
-	reservedBytes := content.Size
-	if reservedBytes < 0 {
-		reservedBytes = maxBytes
-	}
-	if reservedBytes > unmeteredXMLBytes {
-		ctx, cancel := context.WithTimeout(r.ctx, xmlBudgetTimeout)
-		defer cancel()
-		if r.xmlBudget.Acquire(ctx, reservedBytes) != nil {
-			return flow.ErrMemoryExhausted
-		}
-		defer r.xmlBudget.Release(reservedBytes)
-	}
-	document, err := io.ReadAll(content.Body)
+	body := meteredReader{source: content.Body, pool: r.memory.requestBodies}
+	defer body.release()
+	document, err := io.ReadAll(&body)
 	if err != nil {
 		return err
 	}

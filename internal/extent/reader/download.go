@@ -15,6 +15,9 @@ import (
 // stay in the processor's L2 cache through all three steps. See journal/read-path.md.
 const chunksPerWrite = 4
 
+// WriteSize is the most efficient size of the storage of CopyNext.
+const WriteSize = chunksPerWrite * format.ChunkSize
+
 // Download is a byte range of a record that is in memory, and is verified while it is written.
 type Download struct {
 	reader  *Reader
@@ -52,7 +55,7 @@ func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 	d.blocks, err = r.fetchSegments(ctx, locator.ExtentId, d.layout.Geometry, segments)
 	isAdmitted := length == int(locator.Length) && r.cache.admit(locator, policy)
 	// A slow client must not keep in memory the sources of a decoding, or a short range twice.
-	if err != nil || isAdmitted || d.blocks.isDegraded || length <= chunksPerWrite*format.ChunkSize {
+	if err != nil || isAdmitted || d.blocks.isDegraded || length <= WriteSize {
 		if err := d.verifyRemainder(ctx, err); err != nil {
 			return nil, err
 		}
@@ -89,48 +92,58 @@ func (d *Download) verifyRemainder(ctx context.Context, fetchErr error) error {
 	return nil
 }
 
-// Send writes the bytes to w, each after it is verified, and returns their number. It uses the drives
-// again, for up to readTimeout, only if a checksum fails. Call it once.
+// Send writes the remaining bytes to w, each after it is verified, and returns their number.
 func (d *Download) Send(ctx context.Context, w io.Writer) (int, error) {
-	start := d.offset
-	err := d.sendFromBlocks(w)
-	if err == nil && d.blocks != nil && d.offset < d.end {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		err = d.verifyRemainder(ctx, nil)
-		cancel()
+	storage := buffer.Get(min(WriteSize, d.end-d.offset))
+	defer storage.Release()
+	sentBytes := 0
+	for d.offset < d.end {
+		verified, err := d.CopyNext(ctx, storage.Bytes)
+		if err != nil {
+			return sentBytes, err
+		}
+		byteCount, err := w.Write(verified)
+		sentBytes += byteCount
+		if err != nil {
+			return sentBytes, err
+		}
 	}
-	if err == nil && d.offset < d.end {
-		err = d.write(w, d.verified.Bytes)
-	}
-	return d.offset - start, err
+	return sentBytes, nil
 }
 
-// sendFromBlocks stops without an error before the first write that would include a wrong chunk.
-func (d *Download) sendFromBlocks(w io.Writer) error {
-	if d.blocks == nil {
+// CopyNext consumes the next bytes, and returns them verified in a part of storage. It uses the drives
+// again, for up to readTimeout, only if a checksum fails.
+func (d *Download) CopyNext(ctx context.Context, storage []byte) ([]byte, error) {
+	if d.blocks != nil {
+		if verified := d.copyFromBlocks(storage); verified != nil {
+			d.offset += len(verified)
+			return verified, nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if err := d.verifyRemainder(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	byteCount := copy(storage, d.verified.Bytes)
+	d.verified.Bytes = d.verified.Bytes[byteCount:]
+	d.offset += byteCount
+	return storage[:byteCount], nil
+}
+
+// copyFromBlocks returns nil if storage is smaller than a chunk, or if a chunk is wrong.
+func (d *Download) copyFromBlocks(storage []byte) []byte {
+	firstChunk := d.offset / format.ChunkSize
+	endChunk := min(firstChunk+len(storage)/format.ChunkSize, format.CountChunks(d.end))
+	if endChunk == firstChunk {
 		return nil
 	}
-	storage := buffer.Get(chunksPerWrite * format.ChunkSize)
-	defer storage.Release()
-	for d.offset < d.end {
-		firstChunk := d.offset / format.ChunkSize
-		endChunk := min(firstChunk+chunksPerWrite, format.CountChunks(d.end))
-		chunks := storage.Bytes[:format.MeasureChunks(d.locator, firstChunk, endChunk)]
-		payloadOffset, _ := format.LocateChunks(d.locator, firstChunk, endChunk)
-		if format.CopyChunks(chunks, &format.PayloadCursor{Layout: d.layout, Windows: d.blocks.windows, Offset: payloadOffset}, d.locator, firstChunk, nil) != nil {
-			break
-		}
-		if err := d.write(w, chunks[d.offset-firstChunk*format.ChunkSize:min(len(chunks), d.end-firstChunk*format.ChunkSize)]); err != nil {
-			return err
-		}
+	chunks := storage[:format.MeasureChunks(d.locator, firstChunk, endChunk)]
+	payloadOffset, _ := format.LocateChunks(d.locator, firstChunk, endChunk)
+	if format.CopyChunks(chunks, &format.PayloadCursor{Layout: d.layout, Windows: d.blocks.windows, Offset: payloadOffset}, d.locator, firstChunk, nil) != nil {
+		return nil
 	}
-	return nil
-}
-
-func (d *Download) write(w io.Writer, verified []byte) error {
-	byteCount, err := w.Write(verified)
-	d.offset += byteCount
-	return err
+	return chunks[d.offset-firstChunk*format.ChunkSize : min(len(chunks), d.end-firstChunk*format.ChunkSize)]
 }
 
 // CountHeldBytes returns the length of the buffers that d keeps in memory.

@@ -19,7 +19,8 @@ type Upload struct {
 	// Guarded by writer.mutex.
 	stripes      []*stripe // Those that hold its acknowledged records.
 	epoch        uint64    // The minimum of their extents.
-	isStarted    bool      // It has appended a record.
+	isCounted    bool      // It is included in writer.uploads.
+	isSlow       bool      // MarkSlow was called.
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
 	isAwaited    bool      // Its last record was a short tail, or Wait was called since: no further piece is about to follow.
 	hasStripe    bool      // One of its records was sent to the drives.
@@ -62,8 +63,8 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 		pending.complete(nil, extent.ErrClosed)
 		return pending
 	}
-	if !u.isStarted {
-		u.isStarted = true
+	if !u.isCounted {
+		u.isCounted = true
 		w.uploads.Add(pending.appendTime)
 	}
 	if u.isBulk = u.isBulk || size >= MinBulkRecordSize; u.isBulk {
@@ -73,6 +74,22 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 		w.small.enqueueLocked(pending)
 	}
 	return pending
+}
+
+// MarkSlow reports that the upload's client is slow, so that no stripe should wait for its next record.
+// The upload then counts as concurrency only while it has a record queued or in flight.
+func (u *Upload) MarkSlow() {
+	u.writer.mutex.Lock()
+	defer u.writer.mutex.Unlock()
+	u.isSlow = true
+	u.updateCountLocked()
+}
+
+func (u *Upload) updateCountLocked() {
+	if u.isSlow && u.pendingCount == 0 && u.isCounted && !u.isReleased {
+		u.isCounted = false
+		u.writer.uploads.Remove()
+	}
 }
 
 // Wait returns the record's locator once its stripe satisfies the durability rule. The pieces of a large
@@ -94,6 +111,7 @@ func (p *PendingRecord) Wait(ctx context.Context) (*clusterpb.Locator, error) {
 
 func (p *PendingRecord) complete(locator *clusterpb.Locator, err error) {
 	p.upload.pendingCount--
+	p.upload.updateCountLocked()
 	p.record.Data.Release()
 	p.record, p.locator, p.err = format.Record{}, locator, err
 	close(p.done)
@@ -117,7 +135,7 @@ func (u *Upload) Release() {
 	u.writer.mutex.Lock()
 	defer u.writer.mutex.Unlock()
 	delete(u.writer.leaseHolders, u)
-	if u.isStarted && !u.isReleased {
+	if u.isCounted && !u.isReleased {
 		u.writer.uploads.Remove()
 	}
 	u.stripes, u.isReleased = nil, true

@@ -1,4 +1,4 @@
-package object
+package flow
 
 import (
 	"errors"
@@ -6,31 +6,29 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tristore/tristore/internal/flow"
 )
 
-// offerLoad sends requestsPerSecond for 10 s to a budget that holds 10 requests, each for the duration
+// offerMemoryLoad sends requestsPerSecond for 10 s to a budget that holds 10 requests, each for the duration
 // that computeHoldTime returns. It returns the number served and refused, and the longest wait of either.
-func offerLoad(t *testing.T, requestsPerSecond int, computeHoldTime func() time.Duration) (servedCount, refusedCount int, longestWait time.Duration) {
-	budget := newMemoryBudget(20*smallRecordSize, 0)
+func offerMemoryLoad(t *testing.T, requestsPerSecond int, computeHoldTime func() time.Duration) (servedCount, refusedCount int, longestWait time.Duration) {
+	budget := NewMemory(MemorySizes{Small: 10 * MaxSmallReservation})
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for range 10 * requestsPerSecond {
 		requests.Go(func() {
 			startTime := time.Now()
-			memory, err := budget.reserve(t.Context(), smallRecordSize, true)
+			memory, err := budget.Reserve(t.Context(), MaxSmallReservation, true)
 			mutex.Lock()
 			longestWait = max(longestWait, time.Since(startTime))
 			if err == nil {
 				servedCount++
-			} else if refusedCount++; !errors.Is(err, flow.ErrMemoryExhausted) {
+			} else if refusedCount++; !errors.Is(err, ErrMemoryExhausted) {
 				t.Errorf("error %v, expected ErrMemoryExhausted", err)
 			}
 			mutex.Unlock()
 			if err == nil {
 				time.Sleep(computeHoldTime())
-				memory.release()
+				memory.Release()
 			}
 		})
 		time.Sleep(time.Second / time.Duration(requestsPerSecond))
@@ -42,10 +40,10 @@ func offerLoad(t *testing.T, requestsPerSecond int, computeHoldTime func() time.
 func TestOverloadIsRefusedQuicklyAndKeepsGoodput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacityPerSecond = 100
-		servedCount, _, longestWait := offerLoad(t, 2*capacityPerSecond, func() time.Duration { return 100 * time.Millisecond })
-		if servedCount < 9*capacityPerSecond || longestWait > 3*overloadDelay {
+		servedCount, _, longestWait := offerMemoryLoad(t, 2*capacityPerSecond, func() time.Duration { return 100 * time.Millisecond })
+		if servedCount < 9*capacityPerSecond || longestWait > 3*maxMemoryDelay {
 			t.Fatalf("%d requests served in 10 s with a wait of up to %v, expected 90%% of %d per second and at most %v",
-				servedCount, longestWait, capacityPerSecond, 3*overloadDelay)
+				servedCount, longestWait, capacityPerSecond, 3*maxMemoryDelay)
 		}
 	})
 }
@@ -53,7 +51,7 @@ func TestOverloadIsRefusedQuicklyAndKeepsGoodput(t *testing.T) {
 func TestRequestsOutlastAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stallEnd := time.Now().Add(3*time.Second + time.Millisecond)
-		_, refusedCount, longestWait := offerLoad(t, 20, func() time.Duration { return max(time.Until(stallEnd), time.Millisecond) })
+		_, refusedCount, longestWait := offerMemoryLoad(t, 20, func() time.Duration { return max(time.Until(stallEnd), time.Millisecond) })
 		if refusedCount != 0 || longestWait < 2*time.Second {
 			t.Fatalf("%d requests refused and a wait of up to %v, expected none and over 2 s", refusedCount, longestWait)
 		}

@@ -1,0 +1,308 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/flow"
+)
+
+// The buffer of a record starts at initialRecordCapacity, and grows by a factor when it is full.
+const (
+	initialRecordCapacity = 2 * flow.ConnectionBufferBytes
+	fastGrowthFactor      = 4
+	slowGrowthFactor      = 2
+)
+
+// contentWriter streams one body into records.
+//
+// chooseRecordSize divides the body into spans, and a span normally becomes one record. Its buffer grows
+// as bytes arrive. If the client is slow and the buffer exceeds its share of memory, the bytes so far are
+// written as a short record, and the span continues in another. flow.Transfer describes when
+// reclaimMemory may use the fields.
+type contentWriter struct {
+	store    *Store
+	upload   *writer.Upload
+	transfer *flow.Transfer
+	owner    format.Owner
+	md5      hash.Hash
+	hashed   chan struct{} // Closed when the last record given to a goroutine is hashed; initially nil.
+	open     openRecord
+	// isFast means that the previous span arrived without a delay, so the next buffer starts at its full size.
+	isFast   bool
+	inFlight []recordInFlight
+	locators []*clusterpb.Locator
+}
+
+// openRecord is a record that is being received. The zero value has no buffer.
+type openRecord struct {
+	data   *buffer.Buffer
+	length int
+	memory *flow.Reservation
+	isSlow bool
+}
+
+type recordInFlight struct {
+	pending *writer.PendingRecord
+	memory  *flow.Reservation
+	hashed  chan struct{} // Nil if the record was hashed synchronously.
+	// isWatched means that a goroutine releases memory as soon as the record is written.
+	isWatched bool
+}
+
+func (w *contentWriter) write(ctx context.Context, content Content) (storedContent, error) {
+	w.transfer = w.store.uploadMemory.StartTransfer(func() { w.reclaimMemory(ctx) })
+	defer func() {
+		w.transfer.Close()
+		w.open.data.Release()
+		w.open.memory.Release()
+		for _, record := range w.inFlight {
+			record.release()
+		}
+	}()
+	size, err := w.receiveBody(ctx, content)
+	if err != nil {
+		return storedContent{}, err
+	}
+	stored := storedContent{versionID: w.owner.VersionID, size: size}
+	// Finish reads the trailer, which the client may delay.
+	_, err = w.transfer.WaitForClient(func() (_ int, err error) {
+		stored.checksum, err = content.Body.Finish()
+		return 0, err
+	})
+	if err != nil {
+		return storedContent{}, fmt.Errorf("verify body: %w", err)
+	}
+	if err := w.waitForRecords(ctx); err != nil {
+		return storedContent{}, err
+	}
+	stored.md5 = w.md5.Sum(nil)
+	stored.locators = w.locators
+	if content.MD5 != nil && !bytes.Equal(content.MD5, stored.md5) {
+		return storedContent{}, fmt.Errorf("%w: digest %x, expected %x", ErrBadDigest, stored.md5, content.MD5)
+	}
+	return stored, nil
+}
+
+// receiveBody reads the whole body, and returns its size.
+func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64, error) {
+	input := buffer.Get(flow.ConnectionBufferBytes)
+	defer input.Release()
+	var size int64
+	for isLast := content.Size == 0; !isLast; {
+		spanSize := chooseRecordSize(content.Size, size)
+		firstRecord := w.countRecords()
+		length, err := w.receiveSpan(ctx, content, input.Bytes, spanSize)
+		size += int64(length)
+		switch {
+		case err != nil:
+			return 0, fmt.Errorf("receive body at offset %d: %w", size, err)
+		case length < spanSize && content.Size >= 0:
+			return 0, fmt.Errorf("%w: received %d of %d bytes", ErrIncompleteBody, size, content.Size)
+		case size > MaxPutSize:
+			return 0, fmt.Errorf("%w: limit %d", ErrTooLarge, int64(MaxPutSize))
+		case length == 0:
+			return size, nil
+		}
+		isLast = size == content.Size || length < spanSize
+		w.isFast = w.open.length == length && !w.open.isSlow
+		w.closeRecord(isLast)
+		if firstRecord == 0 {
+			w.store.config.Hook.Reach(PointAfterFirstRecord)
+		}
+		isLarge := content.isPart || max(content.Size, size) >= largeContentSize
+		if isLarge && w.countRecords() > firstRecord+1 {
+			if err := w.mergeRecords(ctx, firstRecord, length); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return size, nil
+}
+
+func (w *contentWriter) countRecords() int { return len(w.locators) + len(w.inFlight) }
+
+// receiveSpan reads spanSize bytes through input, or fewer if the body ends.
+func (w *contentWriter) receiveSpan(ctx context.Context, content Content, input []byte, spanSize int) (int, error) {
+	length := 0
+	for length < spanSize {
+		input = input[:min(len(input), spanSize-length)]
+		count, err := w.transfer.WaitForClient(func() (int, error) { return fillBuffer(content.Body, input) })
+		if err != nil || count == 0 {
+			return length, err
+		}
+		if w.open.data == nil || w.open.length+count > len(w.open.data.Bytes) {
+			if err := w.ensureCapacity(ctx, count, spanSize-length); err != nil {
+				return length, err
+			}
+		}
+		w.open.length += copy(w.open.data.Bytes[w.open.length:], input[:count])
+		length += count
+		if count < len(input) {
+			break
+		}
+	}
+	return length, nil
+}
+
+// ensureCapacity grows the open record by at least count bytes, or starts another. The span has
+// remainingBytes left, including count.
+func (w *contentWriter) ensureCapacity(ctx context.Context, count, remainingBytes int) error {
+	if w.open.data != nil {
+		hasGrown, err := w.growRecord(ctx, w.open.length+count, w.open.length+remainingBytes)
+		if hasGrown || err != nil {
+			return err
+		}
+		w.closeRecord(false)
+	}
+	capacity := remainingBytes
+	if !w.isFast {
+		capacity = min(capacity, initialRecordCapacity)
+	}
+	memory, err := w.reserveMemory(ctx, capacity)
+	if err != nil {
+		return err
+	}
+	w.open = openRecord{data: buffer.Get(capacity), memory: memory}
+	w.transfer.StartBuffer()
+	return nil
+}
+
+func (w *contentWriter) growRecord(ctx context.Context, minCapacity, maxCapacity int) (hasGrown bool, err error) {
+	var memory *flow.Reservation
+	capacity := min(fastGrowthFactor*len(w.open.data.Bytes), maxCapacity)
+	if w.open.isSlow {
+		capacity = min(slowGrowthFactor*len(w.open.data.Bytes), maxCapacity, w.store.uploadMemory.SlowShare())
+		if capacity >= minCapacity {
+			memory = w.transfer.TryReserveSlow(capacity)
+		}
+	} else {
+		memory = w.store.uploadMemory.TryReserve(capacity)
+		// The request may queue only after its buffer has left the pools that have a queue.
+		if memory == nil && w.transfer.TryKeep(w.open.memory) {
+			memory, err = w.reserveMemory(ctx, capacity)
+		}
+	}
+	if memory == nil {
+		return false, err
+	}
+	data := buffer.Get(capacity)
+	copy(data.Bytes, w.open.data.Bytes[:w.open.length])
+	w.open.data.Release()
+	w.open.memory.Release()
+	w.open.data = data
+	w.open.memory = memory
+	return true, nil
+}
+
+// reclaimMemory runs while the request waits for a slow client.
+func (w *contentWriter) reclaimMemory(ctx context.Context) {
+	w.upload.MarkSlow()
+	w.isFast = false
+	if w.open.data != nil {
+		w.open.isSlow = true
+		if !w.transfer.TryKeep(w.open.memory) {
+			w.closeRecord(false)
+		}
+	}
+	for index, record := range w.inFlight {
+		if record.isWatched {
+			continue
+		}
+		w.inFlight[index].isWatched = true
+		go func() {
+			_, _ = record.pending.Wait(ctx) // waitForOldestRecord reports the error.
+			record.release()
+		}()
+	}
+}
+
+// closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and,
+// unless the record is the last, the read of the next record.
+func (w *contentWriter) closeRecord(isLast bool) {
+	data := w.open.data
+	if data == nil {
+		return
+	}
+	data.Bytes = data.Bytes[:w.open.length]
+	record := recordInFlight{pending: w.appendRecord(data), memory: w.open.memory}
+	w.open = openRecord{}
+	previous := w.hashed
+	if isLast {
+		hashRecord(w.md5, data, previous)
+	} else {
+		hashed := make(chan struct{})
+		w.hashed = hashed
+		record.hashed = hashed
+		go func() {
+			hashRecord(w.md5, data, previous)
+			close(hashed)
+		}()
+	}
+	w.inFlight = append(w.inFlight, record)
+	w.transfer.StartBuffer()
+}
+
+func (w *contentWriter) appendRecord(data *buffer.Buffer) *writer.PendingRecord {
+	return w.upload.Append(format.Record{Owner: w.owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
+}
+
+func hashRecord(digest hash.Hash, data *buffer.Buffer, previous chan struct{}) {
+	waitUntilHashed(previous)
+	digest.Write(data.Bytes)
+	data.Release()
+}
+
+func waitUntilHashed(hashed chan struct{}) {
+	if hashed != nil {
+		<-hashed
+	}
+}
+
+func (r recordInFlight) release() {
+	waitUntilHashed(r.hashed)
+	r.memory.Release()
+}
+
+func (w *contentWriter) reserveMemory(ctx context.Context, size int) (*flow.Reservation, error) {
+	for len(w.inFlight) > 0 {
+		if len(w.inFlight) < maxRecordsInFlight {
+			if memory := w.store.uploadMemory.TryReserveLookahead(size); memory != nil {
+				return memory, nil
+			}
+		}
+		if err := w.waitForOldestRecord(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return w.store.uploadMemory.Reserve(ctx, size, len(w.locators) == 0)
+}
+
+func (w *contentWriter) waitForRecords(ctx context.Context) error {
+	for len(w.inFlight) > 0 {
+		if err := w.waitForOldestRecord(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *contentWriter) waitForOldestRecord(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	record := w.inFlight[0]
+	locator, err := record.pending.Wait(ctx)
+	if err != nil {
+		return translateError(err)
+	}
+	record.release()
+	w.inFlight = w.inFlight[1:]
+	w.locators = append(w.locators, locator)
+	return nil
+}

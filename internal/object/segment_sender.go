@@ -1,0 +1,206 @@
+package object
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/flow"
+)
+
+// shortSegmentSize is what a large download reads at a time while the lookahead pool is exhausted.
+const shortSegmentSize = 256 << 10
+
+// segmentSender reads segments, the later ones ahead of their use, and writes them to a client in order.
+//
+// It reads no further ahead than its window: the share of a slow client, or the bytes that this client has
+// accepted since its last delay if those are more. flow.Transfer describes when reclaimMemory may use the fields.
+type segmentSender struct {
+	store    *Store
+	transfer *flow.Transfer
+	// The bytes that remain to be sent are those of reads, followed by those of unread.
+	reads  []*segmentRead
+	unread []segment
+	// promptBytes counts the bytes sent since the client's last delay.
+	promptBytes int
+	sentBytes   int64
+	discards    sync.WaitGroup
+}
+
+// segmentRead is a read, with the memory that it occupies.
+type segmentRead struct {
+	unsent segment
+	memory *flow.Reservation
+	// done guards download and err.
+	done     sync.WaitGroup
+	download *reader.Download
+	err      error
+}
+
+func (r *segmentRead) release() {
+	r.done.Wait()
+	r.download.Release()
+	r.download = nil
+	r.memory.Release()
+}
+
+func (s *Store) fetchSegment(ctx context.Context, segment segment) (*reader.Download, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return s.config.Reader.Fetch(ctx, segment.locator, segment.offset, segment.length, segment.cachePolicy)
+}
+
+// writeSegments returns the number of bytes that it wrote to w.
+func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segment) (int64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	// The initial window lets an object of one small record take one read.
+	sender := &segmentSender{store: s, unread: segments, promptBytes: smallRecordSize}
+	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
+	defer func() {
+		sender.transfer.Close()
+		cancel()
+		for _, read := range sender.reads {
+			read.release()
+		}
+		sender.discards.Wait()
+	}()
+	for len(sender.reads)+len(sender.unread) > 0 {
+		if err := sender.startReads(ctx); err != nil {
+			return sender.sentBytes, err
+		}
+		if err := sender.sendFirstRead(ctx, w); err != nil {
+			return sender.sentBytes, translateError(err)
+		}
+	}
+	return sender.sentBytes, nil
+}
+
+// startReads ensures that there is a read, and starts more while the window and free memory allow.
+func (s *segmentSender) startReads(ctx context.Context) error {
+	windowBytes := max(s.store.downloadMemory.SlowShare(), s.promptBytes, format.ChunkSize)
+	if len(s.reads) == 0 {
+		read, err := s.reserveFirstRead(ctx, windowBytes)
+		if err != nil {
+			return err
+		}
+		// The first read needs no goroutine, and runs after the others have started.
+		defer func() { read.download, read.err = s.store.fetchSegment(ctx, read.unsent) }()
+	}
+	for _, read := range s.reads {
+		windowBytes -= read.unsent.length
+	}
+	for len(s.unread) > 0 && len(s.reads) < maxRecordsInFlight && s.unread[0].length <= windowBytes {
+		next := s.unread[0]
+		memory := s.store.downloadMemory.TryReserveLookahead(next.length)
+		if memory == nil {
+			break
+		}
+		windowBytes -= next.length
+		read := s.addRead(next.length, memory)
+		read.done.Go(func() { read.download, read.err = s.store.fetchSegment(ctx, next) })
+	}
+	return nil
+}
+
+// reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short segment.
+func (s *segmentSender) reserveFirstRead(ctx context.Context, windowBytes int) (*segmentRead, error) {
+	length := s.unread[0].limitLength(windowBytes)
+	if length > shortSegmentSize && (length > smallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
+		if memory := s.store.downloadMemory.TryReserveLookahead(length); memory != nil {
+			return s.addRead(length, memory), nil
+		}
+		length = s.unread[0].limitLength(shortSegmentSize)
+	}
+	memory, err := s.store.downloadMemory.Reserve(ctx, length, s.sentBytes == 0)
+	if err != nil {
+		return nil, err
+	}
+	return s.addRead(length, memory), nil
+}
+
+// limitLength returns the length of s or, if that exceeds maxBytes, of a prefix that ends with a chunk.
+func (s segment) limitLength(maxBytes int) int {
+	if s.length <= maxBytes {
+		return s.length
+	}
+	return maxBytes - (s.offset+maxBytes)%format.ChunkSize
+}
+
+func (s *segment) skipBytes(byteCount int) {
+	s.offset += byteCount
+	s.length -= byteCount
+}
+
+// addRead moves the first length bytes of unread to a new read.
+func (s *segmentSender) addRead(length int, memory *flow.Reservation) *segmentRead {
+	read := &segmentRead{unsent: s.unread[0], memory: memory}
+	read.unsent.length = length
+	s.reads = append(s.reads, read)
+	s.unread[0].skipBytes(length)
+	if s.unread[0].length == 0 {
+		s.unread = s.unread[1:]
+	}
+	return read
+}
+
+// sendFirstRead writes the bytes of the first read, until they end or reclaimMemory discards them.
+func (s *segmentSender) sendFirstRead(ctx context.Context, w io.Writer) error {
+	read := s.reads[0]
+	read.done.Wait()
+	s.transfer.StartBuffer()
+	err := read.err
+	for err == nil && len(s.reads) > 0 && s.reads[0] == read {
+		err = s.sendBuffer(ctx, w, read)
+	}
+	return err
+}
+
+// sendBuffer performs one write. Its buffer cannot be reclaimed, so a large one needs a reservation.
+func (s *segmentSender) sendBuffer(ctx context.Context, w io.Writer, read *segmentRead) error {
+	size := min(read.unsent.length, flow.ConnectionBufferBytes)
+	if size < read.unsent.length && s.promptBytes >= smallRecordSize {
+		largeSize := min(read.unsent.length, reader.WriteSize)
+		if memory := s.store.writeMemory.TryReserve(largeSize); memory != nil {
+			defer memory.Release()
+			size = largeSize
+		}
+	}
+	storage := buffer.Get(size)
+	defer storage.Release()
+	verified, err := read.download.CopyNext(ctx, storage.Bytes)
+	if err != nil {
+		return err
+	}
+	read.unsent.skipBytes(len(verified))
+	if read.unsent.length == 0 {
+		read.release()
+		s.reads = s.reads[1:]
+	}
+	s.promptBytes += len(verified)
+	byteCount, err := s.transfer.WaitForClient(func() (int, error) { return w.Write(verified) })
+	s.sentBytes += int64(byteCount)
+	return err
+}
+
+// reclaimMemory runs while the request waits for a slow client. It discards the reads beyond the client's share.
+func (s *segmentSender) reclaimMemory() {
+	var reservations []*flow.Reservation
+	for _, read := range s.reads {
+		reservations = append(reservations, read.memory)
+	}
+	s.promptBytes = 0
+	for !s.transfer.TryKeep(reservations[:len(s.reads)]...) {
+		last := s.reads[len(s.reads)-1]
+		s.reads = s.reads[:len(s.reads)-1]
+		if len(s.unread) > 0 && s.unread[0].locator == last.unsent.locator {
+			s.unread[0].skipBytes(-last.unsent.length)
+		} else {
+			s.unread = slices.Insert(s.unread, 0, last.unsent)
+		}
+		s.discards.Go(last.release)
+	}
+}
