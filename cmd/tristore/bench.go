@@ -24,6 +24,7 @@ type benchFlags struct {
 	config    bench.Config
 	overrides workload.Specification
 	target    targetFlags
+	phones    phoneFlags
 
 	workloadName, mix, size, date, readDistribution string
 	rates                                           []string
@@ -56,6 +57,7 @@ not given takes its value from --workload. The exit status is 1 if any answer wa
 	flags.IntSliceVar(&options.target.fields.PIDs, "pid", nil, "server processes on this machine whose CPU time and memory are measured")
 	options.registerLoadFlags(flags)
 	options.registerWorkloadFlags(flags)
+	options.phones.register(flags)
 	flags.StringVar(&options.historyPath, "history", "", "record every operation in this `file`, for 'tristore check'")
 	flags.StringVar(&options.outputPath, "output", "", "write histograms and the timeline to this `file`, for 'tristore bench report'")
 	flags.BoolVar(&options.printJSON, "json", false, "print the summary as JSON")
@@ -194,6 +196,10 @@ func (f *benchFlags) parseConfig(command *cobra.Command) (err error) {
 	}
 	if config.MaximumBytes, err = workload.ParseByteCount(f.maximumBytes); err != nil {
 		return fmt.Errorf("--max-bytes: %w", err)
+	}
+	config.Phone, err = f.phones.parseConfig(command.Flags())
+	if err != nil {
+		return err
 	}
 	if f.startAt != "" {
 		if config.Start, err = parseTimestamp(f.startAt); err != nil {

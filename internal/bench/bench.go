@@ -78,6 +78,8 @@ type Config struct {
 	SignedPayload   bool
 	PartSize        int64
 	PartConcurrency int
+	// Phone, if not nil, applies to every request after the preload.
+	Phone *s3client.PhoneConfig
 	// Seed determines keys and content. 0 derives it from Start, or chooses one at random. A seed must not
 	// be used twice on one bucket.
 	Seed uint64
@@ -134,10 +136,12 @@ func (c *Config) normalize() error {
 
 // runner holds the state of one client during a run.
 type runner struct {
-	config    Config
-	client    *s3client.Client
-	clock     *history.Clock
-	generator *workload.Generator
+	config Config
+	client *s3client.Client
+	// phoneClient, if not nil, replaces client after the preload.
+	phoneClient *s3client.Client
+	clock       *history.Clock
+	generator   *workload.Generator
 	// writer is nil if no history is recorded.
 	writer    *history.Writer
 	collector *collector
@@ -170,6 +174,14 @@ func Run(ctx context.Context, config Config) (*result.Result, error) {
 		return nil, err
 	}
 	defer r.client.Close()
+	if config.Phone != nil {
+		clientConfig.Phone = config.Phone
+		r.phoneClient, err = s3client.New(clientConfig)
+		if err != nil {
+			return nil, err
+		}
+		defer r.phoneClient.Close()
+	}
 	if err := r.client.EnsureBucket(); err != nil {
 		return nil, err
 	}
@@ -199,6 +211,7 @@ func (r *runner) run(ctx context.Context) (*result.Result, error) {
 	if err := r.preload(ctx); err != nil {
 		return nil, err
 	}
+	r.client = cmp.Or(r.phoneClient, r.client)
 	now := time.Now()
 	start := cmp.Or(r.config.Start, now)
 	if lateness := now.Sub(start); lateness > startLatenessLimit {

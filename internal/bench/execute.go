@@ -30,6 +30,9 @@ func (r *runner) measure(request workload.Request, start, scheduled time.Time) {
 		return
 	}
 	operation, err := r.execute(request)
+	if errors.Is(err, s3client.ErrDisconnected) {
+		return // The history has it; it is no failure of the service.
+	}
 	sample := result.Sample{Class: result.Classify(request.Kind, max(request.Size, operation.Version.Size)), Outcome: operation.Outcome,
 		SendDelay: sendDelay, Latency: sendDelay + time.Duration(operation.End-operation.Start)}
 	if err != nil && operation.Outcome.IsSuccess() {

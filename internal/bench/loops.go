@@ -13,6 +13,9 @@ import (
 // scheduleQueueLength bounds the operations that wait for a worker when Config.MaximumConcurrency is reached.
 const scheduleQueueLength = 1 << 16
 
+// phoneArrivalInterval separates the first requests of the phones of a closed loop.
+const phoneArrivalInterval = 2 * time.Millisecond
+
 // recordStep stores a finished step with the resources used since the previous call of usage.collect.
 func (r *runner) recordStep(step Step, firstSecond int, elapsed time.Duration) {
 	elapsed = max(elapsed, 0)
@@ -40,8 +43,12 @@ func (r *runner) runClosedStep(ctx context.Context, start time.Time, firstSecond
 	r.sentByteCount.Store(0)
 	r.usage.collect()
 	var workers sync.WaitGroup
-	for range step.Concurrency {
+	r.client.SetDisconnectTime(end)
+	for index := range step.Concurrency {
 		workers.Go(func() {
+			if r.config.Phone != nil {
+				sleepUntil(ctx, stepStart.Add(min(time.Duration(index)*phoneArrivalInterval, step.Duration)))
+			}
 			random := r.newRandom()
 			for now := time.Now(); now.Before(end) && ctx.Err() == nil; now = time.Now() {
 				if request, found := r.generator.Next(random); found {

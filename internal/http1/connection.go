@@ -13,6 +13,8 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/tristore/tristore/internal/tcp"
 )
 
 const (
@@ -23,6 +25,10 @@ const (
 	// lingerTimeout is how long a closing connection discards input. Closing a socket with unread
 	// input resets the connection, which can destroy the response before the client reads it.
 	lingerTimeout = 2 * time.Second
+	// refusedHeadTimeout replaces Options.HeadTimeout above the connection limit, where other connections wait for their turn.
+	refusedHeadTimeout = 2 * time.Second
+	// maxUnsentBytes bounds the kernel memory of a connection with a slow reader.
+	maxUnsentBytes = 32 << 10
 )
 
 // connection serves the requests of one client socket in sequence.
@@ -67,8 +73,13 @@ func (c *connection) serve() {
 	c.emptyRequest = (&http.Request{URL: &c.url, Header: make(http.Header, 16), RemoteAddr: c.socket.RemoteAddr().String()}).WithContext(ctx)
 	c.response = response{connection: c, header: make(http.Header, 16)}
 	c.stream = stream{conn: c.socket, options: c.options}
-	c.stream.limitReadTime(c.options.HeadTimeout)
-	if c.options.TLS != nil && !c.startTLS() {
+	tcp.LimitUnsentBytes(c.socket, maxUnsentBytes)
+	headTimeout := c.options.HeadTimeout
+	if c.isRefused {
+		headTimeout = min(headTimeout, refusedHeadTimeout)
+	}
+	c.stream.limitReadTime(headTimeout)
+	if c.options.TLS != nil && !c.startTLS(headTimeout) {
 		return
 	}
 	c.reader = bufio.NewReaderSize(&c.stream, readBufferBytes)
@@ -90,10 +101,10 @@ func (c *connection) recoverHandlerPanic() {
 	}
 }
 
-func (c *connection) startTLS() bool {
+func (c *connection) startTLS(timeout time.Duration) bool {
 	c.stream.records = &recordBatcher{Conn: c.socket}
 	conn := tls.Server(c.stream.records, c.options.TLS)
-	if c.socket.SetDeadline(time.Now().Add(c.options.HeadTimeout)) != nil {
+	if c.socket.SetDeadline(time.Now().Add(timeout)) != nil {
 		return false
 	}
 	if err := conn.Handshake(); err != nil {
@@ -114,8 +125,20 @@ func (c *connection) waitForRequest() bool {
 	if c.isClosing.Load() {
 		return false
 	}
-	_, err := c.reader.Peek(1)
+	start, err := c.reader.Peek(1)
+	if err == nil && start[0] == '\r' {
+		err = c.skipEmptyLine()
+	}
 	return c.isIdle.CompareAndSwap(true, false) && err == nil
+}
+
+// skipEmptyLine waits for the byte after the empty line that a client may send after a body (RFC 9112, section 2.2).
+func (c *connection) skipEmptyLine() error {
+	start, err := c.reader.Peek(len("\r\n") + 1)
+	if err == nil && start[1] == '\n' {
+		_, err = c.reader.Discard(len("\r\n"))
+	}
+	return err
 }
 
 // serveRequest returns whether the connection can be reused.

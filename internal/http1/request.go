@@ -42,7 +42,8 @@ func (c *connection) readRequest() error {
 // readHead returns the lines before the first empty one, with header names in canonical case.
 // All strings of the request share this one allocation.
 func (c *connection) readHead() (string, error) {
-	head, lineStart, hasSkippedLine := c.head[:0], 0, false
+	head := c.head[:0]
+	lineStart := 0
 	for {
 		fragment, err := c.reader.ReadSlice('\n')
 		if len(head)+len(fragment) > c.options.MaxHeadBytes {
@@ -58,9 +59,6 @@ func (c *connection) readHead() (string, error) {
 		switch line := head[lineStart:]; {
 		case !bytes.HasSuffix(line, []byte("\r\n")):
 			return "", newRefusal(http.StatusBadRequest, "A line of the request does not end in CRLF.")
-		case len(line) == 2 && lineStart == 0 && !hasSkippedLine:
-			// RFC 9112, section 2.2: a client may send an empty line after a body.
-			head, hasSkippedLine = head[:0], true
 		case len(line) == 2:
 			if cap(head) <= retainedHeadBytes {
 				c.head = head
@@ -161,7 +159,8 @@ func (c *connection) parseFraming() error {
 		r.ContentLength = int64(length)
 	}
 	if codings != nil {
-		if len(codings) > 1 || !strings.EqualFold(codings[0], "chunked") || r.ProtoMinor == 0 {
+		// The length excludes non-ASCII letters that fold to ASCII, such as U+212A.
+		if len(codings) > 1 || len(codings[0]) != len("chunked") || !strings.EqualFold(codings[0], "chunked") || r.ProtoMinor == 0 {
 			return newRefusal(http.StatusNotImplemented, "Transfer-Encoding %.64q is not supported with %s.", strings.Join(codings, ","), r.Proto)
 		}
 		// RFC 9112, section 6.1: chunked coding overrides Content-Length, and the connection then closes.

@@ -27,7 +27,7 @@ import (
 
 const (
 	// maxRefusingConnections bounds the connections above MaxConnections that receive a 503.
-	// Further ones are closed without a response.
+	// Further ones wait in the listener's backlog.
 	maxRefusingConnections = 256
 	acceptRetryDelay       = 50 * time.Millisecond
 )
@@ -82,6 +82,8 @@ type Server struct {
 	listeners     []net.Listener
 	connections   map[*connection]struct{}
 	refusingCount int
+	// connectionRemoved wakes the listeners that wait in startConnection.
+	connectionRemoved sync.Cond
 }
 
 // NewServer returns a server that does nothing until Serve is called.
@@ -94,6 +96,7 @@ func NewServer(options Options) *Server {
 		options.TLS.NextProtos = []string{"http/1.1"}
 	}
 	s := &Server{options: options, drained: make(chan struct{}), connections: make(map[*connection]struct{})}
+	s.connectionRemoved.L = &s.mutex
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -137,8 +140,11 @@ func (s *Server) ConnectionCount() int {
 func (s *Server) startConnection(socket net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for s.refusingCount >= maxRefusingConnections && len(s.connections)-s.refusingCount >= s.options.MaxConnections {
+		s.connectionRemoved.Wait()
+	}
 	isRefused := len(s.connections)-s.refusingCount >= s.options.MaxConnections
-	if s.isStopping || isRefused && s.refusingCount >= maxRefusingConnections {
+	if s.isStopping {
 		socket.Close()
 		return
 	}
@@ -157,6 +163,7 @@ func (s *Server) removeConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
+	s.connectionRemoved.Broadcast()
 	if c.isRefused {
 		s.refusingCount--
 	}

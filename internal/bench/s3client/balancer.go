@@ -178,6 +178,9 @@ func (c *Client) acquireConnection(target *endpoint, now time.Time) (*connection
 		}
 		socket = tlsSocket
 	}
+	if c.config.Phone != nil {
+		socket = c.newPhoneSocket(socket)
+	}
 	return newConnection(socket, c.config.Timeout), nil
 }
 

@@ -8,6 +8,7 @@
 package s3client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
@@ -38,15 +40,18 @@ type Config struct {
 	PartSize int64
 	// PartConcurrency is the number of parts that one upload has in flight; 0 means 1.
 	PartConcurrency int
+	// Phone, if not nil, makes every request that of a phone.
+	Phone *PhoneConfig
 	// Dial opens connections. Nil means TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client sends requests to the endpoints of one bucket. It is safe for concurrent use.
 type Client struct {
-	config    Config
-	signer    *sigv4.Signer
-	endpoints []*endpoint
+	config         Config
+	signer         *sigv4.Signer
+	endpoints      []*endpoint
+	disconnectTime atomic.Pointer[time.Time]
 
 	// ctx ends when the client is closed, which stops the probes of ejected endpoints.
 	ctx    context.Context
@@ -74,6 +79,15 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return tcp.Dial(ctx, address) }
+	}
+	if config.Phone != nil {
+		if err := config.Phone.validate(); err != nil {
+			return nil, err
+		}
+		if config.Phone.ResumeSessions {
+			config.TLS = cmp.Or(config.TLS, &tls.Config{}).Clone()
+			config.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(0)
+		}
 	}
 	client := &Client{
 		config: config,

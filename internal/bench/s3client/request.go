@@ -62,14 +62,16 @@ func (c *Client) send(target *endpoint, request *request) reply {
 		}
 	} else {
 		result.classify(request)
-		if reusable {
+		if reusable && c.config.Phone == nil {
 			target.pushIdleConnection(connection)
 		} else {
 			connection.socket.Close()
 		}
 	}
 	result.Endpoint = target.index
-	c.updateHealth(target, request.method, &result)
+	if !errors.Is(result.Err, ErrDisconnected) {
+		c.updateHealth(target, request.method, &result)
+	}
 	return result
 }
 
@@ -115,23 +117,39 @@ func (r *reply) classify(request *request) {
 
 // writeRequest sends the header and the first body bytes in one write.
 func (c *Client) writeRequest(connection *connection, host string, request *request, now time.Time) error {
+	buffer := transferBuffers.Get().(*[transferSize]byte)
+	defer transferBuffers.Put(buffer)
+	if c.config.Phone != nil {
+		prefix, suffix, err := c.buildPresignedRequest(host, request, now)
+		if err != nil {
+			return err
+		}
+		if err := connection.writeBody(buffer[:], append(buffer[:0], prefix...), request); err != nil {
+			return err
+		}
+		_, err = connection.socket.Write(suffix)
+		return err
+	}
 	payloadHash := sigv4.UnsignedPayload
 	if c.config.SignedPayload {
 		digest := sha256.New()
 		digest.Write([]byte(request.document))
 		payloadHash = hashPayload(digest, request.seed, request.offset, request.size)
 	}
-	buffer := transferBuffers.Get().(*[transferSize]byte)
-	defer transferBuffers.Put(buffer)
-	output := append(c.appendHeader(buffer[:0], connection, host, request, payloadHash, now), request.document...)
+	return connection.writeBody(buffer[:], c.appendHeader(buffer[:0], connection, host, request, payloadHash, now), request)
+}
+
+// writeBody sends header, which is at the start of buffer, and then the body of request.
+func (c *connection) writeBody(buffer, header []byte, request *request) error {
+	output := appendStrings(header, request.document)
 	for sent := int64(0); ; output = buffer[:0] {
 		if length := int(min(request.size-sent, int64(cap(output)-len(output)))); length > 0 {
 			output = output[:len(output)+length]
 			payload.Fill(output[len(output)-length:], request.seed, request.offset+sent)
 			sent += int64(length)
 		}
-		connection.extendDeadline()
-		if _, err := connection.socket.Write(output); err != nil || sent == request.size {
+		c.extendDeadline()
+		if _, err := c.socket.Write(output); err != nil || sent == request.size {
 			return err
 		}
 	}
