@@ -1,5 +1,7 @@
 # Erasure codec
 
+This entry is about Reed-Solomon. [local-parity.md](local-parity.md) adds the present codes, and replaces the Lagrange formula.
+
 ## Problem
 
 Every PUT is encoded on a gateway that is busy with other requests, so the codec must be fast on one

@@ -33,6 +33,24 @@ func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
 	}
 }
 
+func TestTripleIsUsedOnlyIfItNeedsNoMoreTransfers(t *testing.T) {
+	geometry := erasure.DefaultGeometry(36)
+	if sources := selectSources(geometry, 0, geometry.Slots().OutsideSite(0)); sources != erasure.SlotSetOf(1, 2) {
+		t.Errorf("the first slot of a lost site has sources %v, expected its triple", sources)
+	}
+	if sources := selectSources(geometry, 0, geometry.Slots().Without(0)); sources.InSite(1).IsEmpty() == sources.InSite(2).IsEmpty() {
+		t.Errorf("a single slot has sources %v, expected exactly one other site", sources)
+	}
+}
+
+func TestWholeTriplesAreRebuilt(t *testing.T) {
+	runWithCluster(t, 36, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 500_000, 4000)
+		f.replaceSlots(1, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 17)
+		f.requireRestored(stored, erasure.SlotSet{})
+	})
+}
+
 func TestEndOfTimeSliceCostsNoFurtherRead(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, slices.Repeat([]int{290_000}, 100)...)
