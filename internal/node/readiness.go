@@ -32,8 +32,8 @@ var (
 	errMarkedDown = rpc.NewError(950, "the control leader is up, and has marked the gateway down")
 )
 
-// CheckReady returns nil if the node has joined a cluster that can serve, and is not stopping. A gateway
-// must also accept connections and reach the cluster, which can take 1.5 s to disprove.
+// CheckReady returns nil if the node has joined a cluster that can serve, has examined its drives, and is
+// not stopping. A gateway must also accept connections and reach the cluster, which can take 1.5 s to disprove.
 func (n *Node) CheckReady() error {
 	clusterMap := n.Control.Map()
 	refusal := n.Control.Refusal()
@@ -52,6 +52,10 @@ func (n *Node) CheckReady() error {
 		return errors.New("the index has not been created yet")
 	case len(clusterMap.Groups) == 0:
 		return errors.New("no placement group has been created yet")
+	case clusterMap.Nodes[n.self.ID()].GetAddress() != n.mapNode.Address:
+		return errors.New("the cluster map does not have the node's address yet")
+	case n.driveService != nil && len(n.driveService.Reports()) < len(n.self.Drives):
+		return errors.New("the node has not opened its drives yet")
 	case n.self.HasRole(config.RoleGateway):
 		return n.prober.checkConnectivity()
 	}

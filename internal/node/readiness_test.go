@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
@@ -115,4 +116,42 @@ func TestOnlyGatewaysThatAreCutOffBecomeUnready(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadyStorageNodeHasOpenDrivesAndItsAddressInTheMap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeIndex = 11
+		c := testcluster.New(t, testcluster.Options{
+			DrivesPerNode: 1, SiteRTT: 20 * time.Millisecond, LogLevel: slog.LevelError,
+			ModifyConfig: func(file *config.Cluster) {
+				file.Nodes[nodeIndex].Roles = []config.Role{config.RoleStorage}
+				file.Nodes[nodeIndex].S3Address = ""
+				file.Nodes[nodeIndex].IndexDirectory = ""
+			},
+		})
+		member := &c.Config.Nodes[nodeIndex]
+		for _, address := range []string{member.Address, "127.0.0.1:12000"} {
+			c.Shutdown(nodeIndex)
+			member.Address = address
+			c.Start(nodeIndex)
+			restarted := c.Node(nodeIndex)
+			for deadline := time.Now().Add(time.Minute); restarted.CheckReady() != nil; time.Sleep(50 * time.Microsecond) {
+				if time.Now().After(deadline) {
+					t.Fatal(restarted.CheckReady())
+				}
+			}
+			clusterMap := restarted.Control.Map()
+			if actual := clusterMap.Nodes[member.ID()].Address; actual != address {
+				t.Errorf("the map has address %s, expected %s", actual, address)
+			}
+			for _, entity := range clusterMap.Drives {
+				if entity.NodeId != member.ID() {
+					continue
+				}
+				if _, err := restarted.Drives.ListShardFiles(t.Context(), drive.LocateDrive(clusterMap, entity.Id), 1); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	})
 }

@@ -54,6 +54,11 @@ func checkArchive(t *testing.T, archive []byte) {
 		// Every bubble starts at the same time, and the files must be in the past.
 		time.Sleep(max(time.Until(entries[0].modifiedAt), 0) + time.Hour)
 		cluster := testcluster.New(t, options)
+		// The archive's map can have other addresses, and a node learns of the new ones only with its next heartbeat.
+		for _, nodeIndex := range cluster.ListNodes() {
+			_, err := cluster.Node(nodeIndex).Control.RefreshMap(t.Context())
+			requireNoError(t, err)
+		}
 		objects := append(slices.Clone(sealedObjects), twoSiteObject)
 		checkListing(t, cluster, objects)
 		checkSplit(t, cluster)
