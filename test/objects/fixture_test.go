@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -177,18 +180,37 @@ func (f *fixture) waitUntilCollected() {
 		}
 		return nil
 	})
-	time.Sleep(250 * time.Millisecond) // Shard files are deleted a few round trips after their row.
+	f.WaitUntil(f.checkShardFilesHaveRows) // Shard files are deleted after their row.
 }
 
-func (f *fixture) countShardBytes() (total int64) {
+func (f *fixture) checkShardFilesHaveRows() error {
+	files := f.listShardFiles()
+	for _, row := range f.listExtents() {
+		prefix, _, _ := strings.Cut(drive.ShardFilePath(row.Id, 0), ".")
+		files = slices.DeleteFunc(files, func(file drivefs.Entry) bool { return strings.HasPrefix(file.Name, prefix) })
+	}
+	if len(files) > 0 {
+		return fmt.Errorf("shard file %s has no extent row", files[0].Name)
+	}
+	return nil
+}
+
+func (f *fixture) listShardFiles() (files []drivefs.Entry) {
 	for _, nodeIndex := range f.ListNodes() {
 		for _, filesystem := range f.Disks(nodeIndex).Drives {
 			for _, file := range filesystem.ListFiles() {
 				if strings.HasPrefix(file.Name, "shards/") {
-					total += file.Size
+					files = append(files, file)
 				}
 			}
 		}
+	}
+	return files
+}
+
+func (f *fixture) countShardBytes() (total int64) {
+	for _, file := range f.listShardFiles() {
+		total += file.Size
 	}
 	return total
 }
