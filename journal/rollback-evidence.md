@@ -48,6 +48,19 @@ records that it knew of a rollback before it served. The other 59 of the first 6
 one that commits the entry. A replica that learned of the commit from a descriptor or a snapshot
 lacked that term, and a deposed leader could contradict it. A tombstone has no term to send, so the replica polls the terms instead.
 
+**A majority of the last quorum may no longer exist.** In simulation seeds 1047, 1086, 1159 and 2863, voters stopped at different
+times, so that the last quorum was mostly the site that then lost its disks. Six intact voters ran, and at least one stayed unproved.
+The witnesses below were inferred from the logs, and each case then became a scripted test.
+
+| Seed | Surviving witnesses | Change |
+| --- | --- | --- |
+| 1086 | Two in its own site, which had never restarted | A witness that is current, and has no recorded rollback, was not restored with the store. It replaces the second site, and three that agree then suffice. |
+| 2863 | Two in its own site, which had restarted and were proved by a site that had returned | The same. The first fix accepted only a witness that had not restarted, and missed this case. |
+| 1159 | Some in both sites, but no majority | All must agree except those whose nodes have other stores. A wrong proof then needs five lost or restored voters. Only subtracting those from the majority was rejected: it errs with four. |
+| 1047 | Two in its own site, both unproved | None. Had that site been restored from copies taken during the other's absence, every running node would hold the same kind of state, and a commit could be on the missing stores alone. Those may be only unmounted, so the group waits for `attest`. |
+
+Seed 1508 looked alike, but was [a retirement that blocked a quorum](cluster-identity.md#a-retirement-that-blocked-a-quorum).
+
 ## Cost
 
 `BenchmarkPropose` at 80,000 commands/s, with and without the counter, the witnessed counters and the check of appends.
@@ -65,8 +78,8 @@ the release of a witnessed counter, and the absence of a peer that sends but rec
 
 ## Limits
 
-- Copies of whole machines that were taken within about 2 s before their witnesses failed, and simultaneous copies of six
-  voters, look like a power loss. They are found only when an intact replica returns.
+- Copies of whole machines that were taken within about 2 s before their witnesses failed, and simultaneous copies of most
+  running voters in two sites, look like a power loss. They are found only when an intact replica returns.
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
 - A snapshot hides a fork that is more than 64 terms old, or that lies inside a repeated term.
 - The evidence protocol is tested, not model-checked.

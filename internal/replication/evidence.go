@@ -191,18 +191,18 @@ func (h *Host) evaluateEvidence() {
 // the voters of any one suffice. Only those that were not recorded as absent count, the store included.
 //
 // Stores that were restored together agree with each other, so one that agrees must be independent of
-// this store: in another site, or continuous, which means that it has run since this store was current.
+// this store: in another site, or intact, which means that it is current and has no recorded rollback.
 // In addition, one of these must hold:
 //
 //   - A majority agrees.
-//   - A majority of a quorum agrees, and one of them is continuous.
+//   - A majority of a quorum agrees, and one of them is intact.
 //   - All agree, except those whose nodes now have other stores. A wrong proof then takes the loss or the
 //     rollback of a whole quorum, which is more than a site and a drive.
 func (r *replica) isProvedByVoters() bool {
 	h := r.host
 	ownSite := r.descriptor.FindReplica(r.id).GetSite()
 	var voterCount, presentCount, agreeingCount, replacedCount int
-	var hasRemoteWitness, hasContinuousWitness bool
+	var hasRemoteWitness, hasIntactWitness bool
 	for _, member := range r.descriptor.Replicas {
 		if !election.IsIncomingVoter(member) {
 			continue
@@ -218,7 +218,7 @@ func (r *replica) isProvedByVoters() bool {
 		case h.evidence.comparisons[member.StoreId] == counterAgrees:
 			agreeingCount++
 			hasRemoteWitness = hasRemoteWitness || member.Site != ownSite
-			hasContinuousWitness = hasContinuousWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isContinuousWitness)
+			hasIntactWitness = hasIntactWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact)
 		case liveStoreID != 0 && liveStoreID != member.StoreId:
 			replacedCount++
 		}
@@ -226,9 +226,9 @@ func (r *replica) isProvedByVoters() bool {
 	quorumSize := voterCount/2 + 1
 	presentCount = max(presentCount, quorumSize)
 	hasEnoughWitnesses := agreeingCount > presentCount/2 ||
-		(hasContinuousWitness && agreeingCount > quorumSize/2) ||
+		(hasIntactWitness && agreeingCount > quorumSize/2) ||
 		agreeingCount+replacedCount == presentCount
-	return agreeingCount == voterCount || (hasEnoughWitnesses && (hasRemoteWitness || hasContinuousWitness))
+	return agreeingCount == voterCount || (hasEnoughWitnesses && (hasRemoteWitness || hasIntactWitness))
 }
 
 // isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are

@@ -276,7 +276,7 @@ func (c *testCluster) emptyDisks(nodeIDs ...uint32) {
 }
 
 // Site 2 was absent and site 0 is gone, so the only witnesses of the restarted voters are in their own site.
-func TestContinuousWitnessProvesStoresOfItsSite(t *testing.T) {
+func TestRunningWitnessProvesStoresOfItsSite(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.Crash(listSiteNodes(2)...)
 		time.Sleep(evidenceDelay)
@@ -317,7 +317,7 @@ func TestSiteWithoutIndependentWitnessWaitsForAttestation(t *testing.T) {
 		c.Crash(c.ListNodeIDs()...)
 		c.emptyDisks(listSiteNodes(1)...)
 		c.Start(c.ListNodeIDs()...)
-		for _, nodeID := range listSiteNodes(0) { // Its peers have followed only an unproved run.
+		for _, nodeID := range listSiteNodes(0) { // Restarts must not prove them.
 			c.requireNoLeader()
 			c.Crash(nodeID)
 			c.Start(nodeID)
@@ -329,5 +329,41 @@ func TestSiteWithoutIndependentWitnessWaitsForAttestation(t *testing.T) {
 			requireNoError(t, err)
 		}
 		c.requireValue("key", "committed")
+	})
+}
+
+// Site 1 is no witness for node 1, but is one for nodes 4 and 7.
+func TestProvedWitnessProvesStoreOfItsSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.Crash(listSiteNodes(1)...)
+		time.Sleep(evidenceDelay)
+		c.Crash(1)
+		c.Start(listSiteNodes(1)...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.Crash(c.ListNodeIDs()...)
+		c.Start(listNodesOfSites(0, 1)...)
+		c.requireValue("key", "committed")
+	})
+}
+
+// Node 1 has caught up after the restore of its site, but still has the old counters of nodes 4 and 7.
+func TestRefilledStoreDoesNotProveStoresRestoredWithIt(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(evidenceDelay)
+		copies := c.copyDisks(listSiteNodes(0)...)
+		c.put("key", "committed")
+		time.Sleep(evidenceDelay)
+		c.Crash(1, 4, 7, 9)
+		for nodeID, disk := range copies {
+			c.ReplaceDisk(nodeID, disk)
+		}
+		c.Start(1)
+		c.requireConvergence(rootGroupID)
+		time.Sleep(evidenceDelay)
+		c.Crash(listNodesOfSites(1, 2)...)
+		c.Start(4, 7)
+		time.Sleep(evidenceDelay)
+		requireEqual(t, "a restored store is proved", c.Host(4).IsStoreProved() || c.Host(7).IsStoreProved(), false)
 	})
 }

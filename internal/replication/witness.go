@@ -31,24 +31,19 @@ type witnessState struct {
 	// peerCounters and unwrittenCounters are indexed by store ID. Their values are immutable.
 	peerCounters      map[uint64]*pb.SyncCounter
 	unwrittenCounters map[uint64]*pb.SyncCounter
-	// followedStoreIDs has the stores that were current while this run followed their counters. It is
-	// not durable, so no restore can bring it back.
-	followedStoreIDs map[uint64]bool
 	// needsSync requests a synced write of the evidence at the next tick.
 	needsSync      bool
 	isWritingDrive bool
 }
 
 func newWitnessState() witnessState {
-	return witnessState{
-		peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}, followedStoreIDs: map[uint64]bool{},
-	}
+	return witnessState{peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}}
 }
 
 // peerEvidence is what a live peer has last reported.
 type peerEvidence struct {
 	isCurrent              bool
-	isContinuousWitness    bool
+	isIntact               bool
 	hasServedAfterRollback bool
 	witnessedSyncCount     uint64
 	// witnessedTick is when witnessedSyncCount changed, or when the peer became live.
@@ -79,7 +74,7 @@ func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
 		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
 		IsCurrent:              e.isCurrent(),
-		IsContinuousWitness:    e.followedStoreIDs[p.storeID],
+		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
 	}
 }
 
@@ -89,7 +84,7 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	if message.GetRecipientIncarnation() != h.identity.Incarnation {
 		return // the peer may have yet to receive the last counter of this store's previous run
 	}
-	p.isContinuousWitness = message.IsContinuousWitness
+	p.isIntact = message.IsIntact
 	witnessed := message.WitnessedCounter
 	if p.witnessedSyncCount != witnessed.GetSyncCount() {
 		p.witnessedSyncCount = witnessed.GetSyncCount()
@@ -114,9 +109,6 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetIncarnation() != p.incarnation {
 		h.rememberCounter(message.Counter)
 		e.needsSync = true
-	}
-	if p.isCurrent && e.peerCounters[p.storeID].GetIncarnation() == p.incarnation {
-		e.followedStoreIDs[p.storeID] = true
 	}
 }
 

@@ -180,10 +180,10 @@ type Evidence struct {
 	HasServedAfterRollback bool `protobuf:"varint,5,opt,name=has_served_after_rollback,json=hasServedAfterRollback,proto3" json:"has_served_after_rollback,omitempty"`
 	// The sender is proved, or all its replicas are confirmed.
 	IsCurrent bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	// The sender has not restarted since it followed the counter of a run in which the recipient was current.
-	IsContinuousWitness bool `protobuf:"varint,7,opt,name=is_continuous_witness,json=isContinuousWitness,proto3" json:"is_continuous_witness,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender is current and was never found to be rolled back, so it has lost no witnessed counter.
+	IsIntact      bool `protobuf:"varint,7,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -258,9 +258,9 @@ func (x *Evidence) GetIsCurrent() bool {
 	return false
 }
 
-func (x *Evidence) GetIsContinuousWitness() bool {
+func (x *Evidence) GetIsIntact() bool {
 	if x != nil {
-		return x.IsContinuousWitness
+		return x.IsIntact
 	}
 	return false
 }
@@ -281,7 +281,7 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
 	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\x12;\n" +
-	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\x85\x03\n" +
+	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\xee\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
 	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x123\n" +
@@ -289,8 +289,8 @@ const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\x10releases_counter\x18\x04 \x01(\bR\x0freleasesCounter\x129\n" +
 	"\x19has_served_after_rollback\x18\x05 \x01(\bR\x16hasServedAfterRollback\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x06 \x01(\bR\tisCurrent\x122\n" +
-	"\x15is_continuous_witness\x18\a \x01(\bR\x13isContinuousWitnessBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"is_current\x18\x06 \x01(\bR\tisCurrent\x12\x1b\n" +
+	"\tis_intact\x18\a \x01(\bR\bisIntactBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_evidence_proto_rawDescOnce sync.Once

@@ -75,7 +75,7 @@ func (m *Evidence) CloneVT() *Evidence {
 	r.ReleasesCounter = m.ReleasesCounter
 	r.HasServedAfterRollback = m.HasServedAfterRollback
 	r.IsCurrent = m.IsCurrent
-	r.IsContinuousWitness = m.IsContinuousWitness
+	r.IsIntact = m.IsIntact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -173,7 +173,7 @@ func (this *Evidence) EqualVT(that *Evidence) bool {
 	if this.IsCurrent != that.IsCurrent {
 		return false
 	}
-	if this.IsContinuousWitness != that.IsContinuousWitness {
+	if this.IsIntact != that.IsIntact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -344,9 +344,9 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsContinuousWitness {
+	if m.IsIntact {
 		i--
-		if m.IsContinuousWitness {
+		if m.IsIntact {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -487,7 +487,7 @@ func (m *Evidence) SizeVT() (n int) {
 	if m.IsCurrent {
 		n += 2
 	}
-	if m.IsContinuousWitness {
+	if m.IsIntact {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -961,7 +961,7 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 			m.IsCurrent = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuousWitness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIntact", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -978,7 +978,7 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsContinuousWitness = bool(v != 0)
+			m.IsIntact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
