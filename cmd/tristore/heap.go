@@ -1,9 +1,11 @@
 package main
 
 import (
+	"log/slog"
 	"os"
 	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
 	"github.com/tristore/tristore/internal/config"
@@ -11,6 +13,16 @@ import (
 
 // maxHugePageHeapBytes keeps adviseHugePages below the size at which the kernel refuses one mapping.
 const maxHugePageHeapBytes = 2 << 30
+
+// applyCgroupLimit lowers memoryLimit to the limit of the process's cgroup, if there is one.
+func applyCgroupLimit(memoryLimit config.Size, logger *slog.Logger) config.Size {
+	cgroupBytes, err := memlimit.FromCgroup()
+	if err != nil || cgroupBytes >= uint64(memoryLimit) {
+		return memoryLimit
+	}
+	logger.Info("the cgroup's limit lowers memory_limit", "memory_limit", memoryLimit, "cgroup_bytes", cgroupBytes)
+	return max(config.Size(cgroupBytes), config.MinMemoryLimit)
+}
 
 // configureHeap lets the heap use the node's memory before it collects: every collection empties
 // buffer pools. GOGC and GOMEMLIMIT take precedence.

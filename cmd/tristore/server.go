@@ -76,6 +76,7 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	if err != nil {
 		return err
 	}
+	self.MemoryLimit = applyCgroupLimit(self.MemoryLimit, logger)
 	syscall.Umask(node.NonOwnerPermissions)
 	environment, err := node.LoadEnvironment(cluster, self, logger)
 	if err != nil {

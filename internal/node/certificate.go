@@ -20,8 +20,9 @@ const certificateReloadInterval = 5 * time.Second
 
 // certificateLoader serves the S3 certificate, and follows replacements of its files.
 type certificateLoader struct {
-	files  config.S3
-	logger *slog.Logger
+	files   config.S3
+	logger  *slog.Logger
+	tickets sessionTickets
 
 	mutex       sync.Mutex
 	certificate *tls.Certificate
@@ -37,7 +38,10 @@ func newServerTLSConfig(files config.S3, logger *slog.Logger) (*tls.Config, erro
 	if err := loader.load(); err != nil {
 		return nil, err
 	}
-	return &tls.Config{GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12}, nil
+	return &tls.Config{
+		GetCertificate: loader.getCertificate, MinVersion: tls.VersionTLS12,
+		WrapSession: loader.tickets.wrapSession, UnwrapSession: loader.tickets.unwrapSession,
+	}, nil
 }
 
 // newExpiryGauge follows the certificate of s3Config, which may be nil. Node certificates do not expire.
@@ -76,7 +80,7 @@ func (l *certificateLoader) load() error {
 		return fmt.Errorf("load s3.certificate_file %s and s3.key_file %s: %w", l.files.CertificateFile, l.files.KeyFile, err)
 	}
 	l.certificate = &certificate
-	return nil
+	return l.tickets.setCertificate(&certificate)
 }
 
 func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -1,0 +1,43 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/object"
+)
+
+func TestUnsentListingsStayWithinTheirMemory(t *testing.T) {
+	const memoryLimit, requestCount = 128 << 20, 50
+	h := &handler{memory: newDocumentMemory(memoryLimit)}
+	entries := slices.Repeat([]object.ListEntry{{Key: strings.Repeat("&k", 500)}}, maxPageEntries)
+	heldBytes := 0
+	for index := range requestCount {
+		page := object.ListPage{Entries: entries}
+		(&request{handler: h}).reserveListResponse(&page)
+		if len(page.Entries) == 0 || page.IsTruncated != (len(page.Entries) < len(entries)) || index == 0 && page.IsTruncated {
+			t.Fatalf("page %d has %d entries, and IsTruncated is %t", index, len(page.Entries), page.IsTruncated)
+		}
+		heldBytes += len(page.Entries) * len(appendXMLText(nil, entries[0].Key))
+	}
+	if limit := memoryLimit/16 + requestCount*flow.ConnectionBufferBytes; heldBytes > limit {
+		t.Errorf("the responses hold %d bytes, expected at most %d", heldBytes, limit)
+	}
+}
+
+func TestXMLBodiesAreChargedAsTheyArrive(t *testing.T) {
+	const poolBytes = 1 << 20
+	pool := flow.NewMemoryPool(poolBytes)
+	for _, size := range []int{2 * poolBytes, poolBytes} {
+		body := meteredReader{source: strings.NewReader(strings.Repeat(" ", size)), pool: pool}
+		_, err := io.ReadAll(&body)
+		body.release()
+		if errors.Is(err, flow.ErrMemoryExhausted) != (size > poolBytes) {
+			t.Errorf("a body of %d bytes with a pool of %d: error %v", size, poolBytes, err)
+		}
+	}
+}
