@@ -57,12 +57,19 @@ func findHost(running *node.Node, role config.Role) *replication.Host {
 	return nil
 }
 
-// attestStores is the operator's statement that the surviving index disks were not rolled back.
+// attestStores is the operator's statement that the surviving index disks were not rolled back. It is
+// made only where I10 lets a group wait for it.
 func (s *simulation) attestStores() {
 	for _, index := range s.cluster.ListNodes() {
 		for _, role := range replicatedRoles {
-			if host := findHost(s.cluster.Node(index), role); host != nil && !s.plan.suspectIndexDisks[index] {
+			host, member := findHost(s.cluster.Node(index), role), &s.cluster.Config.Nodes[index]
+			switch {
+			case host == nil || s.plan.suspectIndexDisks[index]:
+			case s.plan.needsAttestation():
 				_, _ = host.AttestStore() // repeated until the checks pass
+			case s.lacksWitness(role, member.ID()):
+				logEvent(s.t, "attest the %s store of %s, which has no witness", role, member.Name)
+				_, _ = host.AttestStore()
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type simulation struct {
 	workload      *workload
 	modelWorkload *apimodel.Workload
 	plan          *schedule
+	witnesses     witnessTracker
 	clusterID     uint64
 }
 
@@ -94,7 +95,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 }
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
-	s := &simulation{t: t, injector: newInjector(t)}
+	s := &simulation{t: t, injector: newInjector(t), witnesses: witnessTracker{links: map[link]linkHistory{}}}
 	options.Hook, options.Log = s.injector.reachPoint, logInspector{t}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
@@ -121,6 +122,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	defer oracle.Wait()
 	defer stopOracle()
 	oracle.Go(func() { s.watchHealth(oracleContext) })
+	oracle.Go(func() { s.trackWitnesses(oracleContext) })
 
 	var workloads sync.WaitGroup
 	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)
@@ -188,9 +190,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
 		s.replaceRemovedDrives()
-		if s.plan.needsAttestation() {
-			s.attestStores()
-		}
+		s.attestStores()
 		time.Sleep(time.Second)
 	}
 	logEvent(s.t, "%s", condition)

@@ -165,6 +165,13 @@ func (n *Network) ResetConnections(node uint32) {
 	})
 }
 
+// IsConnected reports whether traffic passes between the two nodes in both directions.
+func (n *Network) IsConnected(first, second uint32) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return !n.isBlockedLocked(first, second) && !n.isBlockedLocked(second, first)
+}
+
 // update applies change, and wakes every blocked read and write.
 func (n *Network) update(change func()) {
 	n.mutex.Lock()
