@@ -34,6 +34,16 @@ so they are compared up to the earlier end.
 - A row calls a slot complete until someone notices that its drive has failed. The sweep of a former drive
   therefore verifies the current file, and fills its gaps, before it deletes.
 
+## Overwrites and trims
+
+A control leader whose stored extent sequence was too low issued the IDs of existing extents again. A test that rewrote the
+row showed it. Confirming each allocation in two sites would add two round trips to all of them, and would pass if the reissued
+row equalled the existing one. The sequence is read from the store only when the state machine starts, so the leader compares
+the sequence itself, once per term, and allocations wait for that.
+
+A trim to the sealed length also rested on the leader's row, and ignored a suspension. The sealer now removes no block that it counted itself,
+and repair none that it found. The scrubber removes the others, after a read in two sites.
+
 ## Quarantine of files without a row
 
 Renaming into a trash directory would need an undo path, and would hide a former drive's files from readers. The files

@@ -27,6 +27,8 @@ type leader struct {
 	liveness   *liveness
 	timeSource *timeSource
 
+	sequenceCheck sequenceCheck
+
 	updates         updateCache
 	updateAdmission updateAdmission
 	progress        progressWindow
@@ -48,6 +50,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 	l := &leader{
 		Server: s, host: host, timeSource: newTimeSource(s.config.Client.clock),
 		membershipWake: make(chan struct{}, 1), placementWake: make(chan struct{}, 1), growthWake: make(chan struct{}, 1),
+		sequenceCheck: sequenceCheck{finished: make(chan struct{})},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
@@ -62,6 +65,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		s.leader.Store(l)
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
+		goroutines.Go(func() { l.checkExtentSequence(ctx) })
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })

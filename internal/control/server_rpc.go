@@ -148,6 +148,9 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 	}
 	allocation := command.GetAllocate()
 	if allocation != nil {
+		if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
+			return nil, err
+		}
 		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
 		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
 		allocation.GroupIds = l.chooseGroups(allocation)

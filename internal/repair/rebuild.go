@@ -71,7 +71,8 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if r.response.NextBlock < r.blockCount {
 		return &r.response, nil
 	}
-	return &r.response, s.drives.Trim(ctx, r.destination, r.blockCount)
+	// r.blockCount rests on the control leader alone, so existing blocks beyond it are left to the scrubber.
+	return &r.response, s.drives.Trim(ctx, r.destination, max(r.blockCount, existingBlockCount))
 }
 
 func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {

@@ -209,7 +209,22 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		}
 		s.logDamage(row, damaged)
 	}
-	for slot := range untrimmed.Subtract(result.damaged.Union(result.unanswered)).All() {
+	return s.trimFiles(ctx, row, untrimmed.Subtract(result.damaged.Union(result.unanswered)))
+}
+
+// trimFiles shortens the files of slots, if two sites agree on the block count of row and permit deletions.
+func (s *Scrubber) trimFiles(ctx context.Context, row *clusterpb.Extent, slots erasure.SlotSet) error {
+	if slots.IsEmpty() {
+		return nil
+	}
+	state, err := s.config.Table.ReadDeletionState(ctx, cluster.ExtentGroupID(row.Id), []uint64{row.Id})
+	if errors.Is(err, cluster.ErrDeletionsSuspended) {
+		return nil
+	}
+	if err != nil || state.Extents[row.Id].GetBlockCount() != row.BlockCount {
+		return err
+	}
+	for slot := range slots.All() {
 		if err := s.config.Drives.Trim(ctx, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount); err != nil {
 			return err
 		}

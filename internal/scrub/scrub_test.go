@@ -253,6 +253,22 @@ func TestUntrimmedFileIsTrimmedAndNotRepaired(t *testing.T) {
 	}
 }
 
+func TestFileIsNotTrimmedWhileDeletionsAreSuspended(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		header := f.Source.Map().Header.CloneVT()
+		header.DeletionsSuspendedReason = "a replica is contradicted"
+		f.Source.Update(&clusterpb.MapUpdate{Header: header})
+		extraBlock, block := f.getRow().BlockCount, buffer.Get(drive.BlockSize)
+		drive.WriteTrailers(block.Bytes, f.extentID, 3, extraBlock)
+		f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), extraBlock, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
+		f.startScrubber()
+		time.Sleep(90 * time.Second)
+		states, err := f.Client.Verify(t.Context(), drive.ClassRepair, f.locateShard(3), extraBlock, 1)
+		f.requireNoError(err)
+		f.requireNoError(states.Err(extraBlock))
+	})
+}
+
 func TestUnansweringDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
 	for _, isDownInMap := range []bool{false, true} {
 		t.Run(fmt.Sprint("down in the map: ", isDownInMap), func(t *testing.T) {

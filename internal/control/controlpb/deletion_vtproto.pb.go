@@ -28,6 +28,7 @@ func (m *DeletionStateRequest) CloneVT() *DeletionStateRequest {
 	r := new(DeletionStateRequest)
 	r.ClusterId = m.ClusterId
 	r.GroupId = m.GroupId
+	r.ReadsOnlySequence = m.ReadsOnlySequence
 	if rhs := m.ExtentIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -51,6 +52,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r := new(DeletionState)
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
+	r.LastExtentSequence = m.LastExtentSequence
 	if rhs := m.Group; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Group }); ok {
 			r.Group = vtpb.CloneVT()
@@ -100,6 +102,9 @@ func (this *DeletionStateRequest) EqualVT(that *DeletionStateRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReadsOnlySequence != that.ReadsOnlySequence {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -151,6 +156,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	if this.DeletionsSuspendedReason != that.DeletionsSuspendedReason {
 		return false
 	}
+	if this.LastExtentSequence != that.LastExtentSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -190,6 +198,16 @@ func (m *DeletionStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadsOnlySequence {
+		i--
+		if m.ReadsOnlySequence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.ExtentIds) > 0 {
 		for iNdEx := len(m.ExtentIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -243,6 +261,11 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastExtentSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExtentSequence))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.DeletionsSuspendedReason) > 0 {
 		i -= len(m.DeletionsSuspendedReason)
@@ -320,6 +343,9 @@ func (m *DeletionStateRequest) SizeVT() (n int) {
 	if len(m.ExtentIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ExtentIds)*8)) + len(m.ExtentIds)*8
 	}
+	if m.ReadsOnlySequence {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -358,6 +384,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	l = len(m.DeletionsSuspendedReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastExtentSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastExtentSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -473,6 +502,26 @@ func (m *DeletionStateRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOnlySequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOnlySequence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -661,6 +710,25 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletionsSuspendedReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExtentSequence", wireType)
+			}
+			m.LastExtentSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExtentSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

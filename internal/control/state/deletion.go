@@ -7,6 +7,11 @@ import (
 
 // ReadDeletionState answers request from the rows of reader, and not from a cached map.
 func ReadDeletionState(reader Reader, request *controlpb.DeletionStateRequest) (*controlpb.DeletionState, error) {
+	if request.ReadsOnlySequence {
+		counters := &controlpb.Counters{}
+		_, err := readRow(reader, []byte{prefixCounters}, counters)
+		return &controlpb.DeletionState{LastExtentSequence: counters.LastExtentSequence}, err
+	}
 	entities := &clusterpb.MapUpdate{}
 	for _, key := range [][]byte{buildMapEntityKey('h', nil), buildMapEntityKey('g', encodeID(uint64(request.GroupId)))} {
 		if _, err := readRow(reader, key, entities); err != nil {

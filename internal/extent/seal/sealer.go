@@ -218,6 +218,10 @@ func RecordSeal(ctx context.Context, dependencies extent.Dependencies, seal clus
 	if row.BlockCount == 0 { // A trim would delete the files without a quarantine.
 		return row, nil
 	}
+	// A lower block count than that of seal rests on the control leader alone, so the scrubber confirms it.
+	if row.BlockCount < seal.BlockCount || dependencies.Source.Map().Header.GetDeletionsSuspendedReason() != "" {
+		return row, nil
+	}
 
 	trimContext, cancelTrim := context.WithTimeout(ctx, trimTimeout)
 	defer cancelTrim()
