@@ -37,3 +37,6 @@ could undo another client's write, so the configuration retries only failed conn
 
 `go test -tags haproxy ./test/loadbalancer`, with HAProxy 2.6.12, 12 processes, 20 ms between sites, and 24 clients that never retry.
 A rolling restart of all nodes failed none of 20,247 requests. A site that was cut off left the rotation after 2.2 s.
+
+Without the delay, the same restart gave 503s: nodes returned before a check had failed, so the test went on to the next ones at once. With 2 s between
+four such restarts, HAProxy's retries of failed connections hid all of them. The delay thus closes a narrow race, and serves balancers that do not retry.

@@ -155,3 +155,24 @@ func TestReadyStorageNodeHasOpenDrivesAndItsAddressInTheMap(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayServesWhileItAnnouncesItsShutdown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 5 * time.Second
+		c := testcluster.New(t, testcluster.Options{DrivesPerNode: 1})
+		announced := make(chan time.Time, 1)
+		start := time.Now()
+		go func() {
+			c.Node(0).AnnounceShutdown(t.Context(), delay)
+			announced <- time.Now()
+		}()
+		time.Sleep(delay - time.Second)
+		err := c.Node(0).CheckReady()
+		if response := c.NewS3Client(0).Put("key", 1, 1000); err == nil || response.Outcome != history.OK {
+			t.Errorf("readiness is %v and a PUT returned %+v, expected an unready gateway that serves", err, response)
+		}
+		if actual := (<-announced).Sub(start); actual != delay {
+			t.Errorf("AnnounceShutdown returned after %v, expected %v", actual, delay)
+		}
+	})
+}
