@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/config"
@@ -11,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -112,4 +115,38 @@ func (s *simulation) lacksWitness(role config.Role, nodeID uint32) bool {
 		}
 		return lostCount >= placement.VotersPerSite
 	})
+}
+
+func TestOnlySiteWithoutWitnessIsAttested(t *testing.T) {
+	for name, absence := range map[string]time.Duration{"simultaneous power loss": 0, "earlier outage": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation(t, testcluster.Options{Seed: 1, NodesPerSite: 3})
+				s.plan = &schedule{suspectIndexDisks: map[int]bool{}}
+				go s.trackWitnesses(t.Context())
+				time.Sleep(3 * time.Second)
+				s.cluster.Crash(s.cluster.ListSite(1)...)
+				time.Sleep(absence)
+				s.cluster.Crash(s.cluster.ListNodes()...)
+				for _, index := range s.cluster.ListSite(2) {
+					s.plan.suspectIndexDisks[index] = true
+					s.cluster.ReplaceDisks(index, s.cluster.NewEmptyDisks(index))
+				}
+				s.cluster.Start(s.cluster.ListNodes()...)
+				time.Sleep(10 * time.Second)
+				for index, member := range s.cluster.Config.Nodes {
+					if s.plan.suspectIndexDisks[index] {
+						continue
+					}
+					expected := absence > 0 && slices.Contains(s.cluster.ListSite(0), index)
+					isProved := findHost(s.cluster.Node(index), config.RoleControl).IsStoreProved()
+					if actual := s.lacksWitness(config.RoleControl, member.ID()); actual != expected || isProved == expected {
+						t.Errorf("%s has lacksWitness %v and isProved %v, expected %v and %v", member.Name, actual, isProved, expected, !expected)
+					}
+				}
+				s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
+			})
+		})
+	}
 }
