@@ -40,3 +40,10 @@ A rolling restart of all nodes failed none of 20,247 requests. A site that was c
 
 Without the delay, the same restart gave 503s: nodes returned before a check had failed, so the test went on to the next ones at once. With 2 s between
 four such restarts, HAProxy's retries of failed connections hid all of them. The delay thus closes a narrow race, and serves balancers that do not retry.
+
+## Drives and addresses
+
+The compatibility test of an archive from real processes sometimes failed with `drives_unavailable`. Wrong guess: that nodes were
+ready before their drives opened. They were, but the test still failed once readiness waited for the drives. The archive's map has other
+addresses than the test cluster, and nodes were ready before control had recorded the new ones. Readiness now waits for that too.
+Other nodes get an address with their next heartbeat, so the test refreshes their maps. It then passed 40 of 40 runs.
