@@ -58,7 +58,8 @@ type outboundConnection struct {
 	refusal       error
 	isEstablished bool
 	isClosed      bool
-	// hasSent is set by every request, and cleared by a liveness check that finds an answer.
+	// hasSent is set by every request that is not in calls and has had no reply: a one-way message or a
+	// cancelled call. It is cleared by a liveness check that finds that bytes have arrived.
 	hasSent         bool
 	isMonitoring    bool
 	silentTickCount int
@@ -164,7 +165,7 @@ func (c *outboundConnection) enqueue(request *queuedFrame, call *pendingCall, ti
 			call.timer = time.AfterFunc(timeout, func() { c.cancelCall(call, context.DeadlineExceeded) })
 		}
 	}
-	c.hasSent = true
+	c.hasSent = c.hasSent || call == nil
 	if !c.isMonitoring && c.livenessTimer != nil {
 		c.isMonitoring = true
 		c.hasReceived.Store(false)
@@ -189,6 +190,9 @@ func (c *outboundConnection) cancelCall(call *pendingCall, cause error) {
 	if c.removeCall(call.request.callID) == nil {
 		return
 	}
+	c.mutex.Lock()
+	c.hasSent = true
+	c.mutex.Unlock()
 	if c.queue.cancel(&call.request) {
 		call.complete(frame{}, wrapOutcomeUnknown(cause))
 	} else {
