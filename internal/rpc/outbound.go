@@ -132,6 +132,7 @@ func (c *outboundConnection) runRemotely() {
 	c.isEstablished, c.refusal, c.silentTickCount = true, nil, 0
 	c.mutex.Unlock()
 	c.peer.recordContact()
+	s.enableDirectWrites(c.queue, c.lane, maxDirectRequestBytes)
 	s.run(c.ctx, c.queue, t.metrics.countReceivedBytes(c.lane, c.handleFrame), c.cancel)
 }
 
@@ -142,6 +143,14 @@ func (c *outboundConnection) recordReceipt() {
 
 // enqueue queues a request, and takes ownership of its buffers. call is nil for a one-way message.
 func (c *outboundConnection) enqueue(request *queuedFrame, call *pendingCall, timeout time.Duration) error {
+	err := c.addRequest(request, call, timeout)
+	if err == nil {
+		c.queue.startWrite(request)
+	}
+	return err
+}
+
+func (c *outboundConnection) addRequest(request *queuedFrame, call *pendingCall, timeout time.Duration) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	err := c.refusal
@@ -156,7 +165,7 @@ func (c *outboundConnection) enqueue(request *queuedFrame, call *pendingCall, ti
 		c.lastCallID++
 		request.callID = c.lastCallID
 	}
-	if err := c.queue.push(request); err != nil {
+	if err := c.queue.addFrame(request); err != nil {
 		return err
 	}
 	if call != nil {

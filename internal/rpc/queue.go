@@ -17,6 +17,11 @@ const (
 	smallFrameSize = 256
 	// blockedPollInterval is how often a sender checks whether an injected partition has ended.
 	blockedPollInterval = 20 * time.Millisecond
+	// maxDirectRequestBytes leaves the units of a stripe to the writer goroutines, which encrypt them in parallel.
+	maxDirectRequestBytes = 1 << 10
+	maxDirectReplyBytes   = 192 << 10
+	// directWriteInterval is how long after a write further frames go to the writer goroutine, which batches them.
+	directWriteInterval = time.Millisecond
 )
 
 type frameState uint8
@@ -36,23 +41,68 @@ type queuedFrame struct {
 
 // sendQueue is the bounded FIFO of one direction of a connection. It also applies a Link's delay
 // and partition, by holding frames back, which needs no copy and no further goroutine.
+//
+// Frames are normally written by the goroutine that runs drain. Waking it also wakes a thread, which
+// costs more than the write, so on a quiet connection a sender may write its own frame. Whoever takes
+// frames from the queue owns the socket until it has written them, which keeps them in order. A sender
+// never waits for the socket: it leaves the remaining bytes to drain, and wakes it.
 type sendQueue struct {
 	link   *Link // nil outside development clusters
 	wakeup chan struct{}
+	// dueTimer wakes drain when the first frame is due.
+	dueTimer *time.Timer
 
 	mutex      sync.Mutex
 	head, tail *queuedFrame
 	byteCount  int
 	frameCount int
 	closeCause error
+
+	socketOwner   socketOwner
+	lastWriteTime time.Time
+	direct        directWriter
+}
+
+type socketOwner uint8
+
+const (
+	ownerDrain socketOwner = iota // also before drain has started
+	ownerNone
+	ownerSender
+)
+
+// directWriter lets senders write frames of up to maxBytes. The zero value permits none.
+type directWriter struct {
+	maxBytes int
+	// write takes ownership of the frame and does not block. If it returns false, drain must
+	// write a batch, which may be empty, to send the rest or to obtain the error.
+	write func(frame) (isComplete bool)
 }
 
 func newSendQueue(link *Link) *sendQueue {
-	return &sendQueue{link: link, wakeup: make(chan struct{}, 1)}
+	q := &sendQueue{link: link, wakeup: make(chan struct{}, 1), dueTimer: time.NewTimer(time.Hour)}
+	q.dueTimer.Stop()
+	return q
 }
 
-// push takes ownership of queued's buffers, also when it fails.
+func (q *sendQueue) setDirectWriter(direct directWriter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.direct = direct
+}
+
+// push is addFrame followed by startWrite.
 func (q *sendQueue) push(queued *queuedFrame) error {
+	err := q.addFrame(queued)
+	if err == nil {
+		q.startWrite(queued)
+	}
+	return err
+}
+
+// addFrame takes ownership of queued's buffers, also when it fails. After a success the caller must
+// call startWrite.
+func (q *sendQueue) addFrame(queued *queuedFrame) error {
 	size := queued.size()
 	q.mutex.Lock()
 	err := q.closeCause
@@ -65,8 +115,7 @@ func (q *sendQueue) push(queued *queuedFrame) error {
 		return err
 	}
 	queued.dueTime = q.link.scheduleFrame(size)
-	wasEmpty := q.head == nil
-	if wasEmpty {
+	if q.head == nil {
 		q.head = queued
 	} else {
 		q.tail.next = queued
@@ -75,13 +124,49 @@ func (q *sendQueue) push(queued *queuedFrame) error {
 	q.byteCount += size
 	q.frameCount++
 	q.mutex.Unlock()
-	if wasEmpty {
-		select {
-		case q.wakeup <- struct{}{}:
-		default:
+	return nil
+}
+
+// startWrite writes queued, or makes drain write it. A frame that is not first needs neither, because
+// the sender of the first frame wakes drain unless its own frame is the only one.
+func (q *sendQueue) startWrite(queued *queuedFrame) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.head != queued || q.socketOwner != ownerNone {
+		return
+	}
+	if !queued.dueTime.IsZero() {
+		q.dueTimer.Reset(time.Until(queued.dueTime))
+		return
+	}
+	if q.canWriteDirectlyLocked(queued) {
+		q.socketOwner = ownerSender
+		q.takeFirstLocked()
+		q.mutex.Unlock()
+		isComplete := q.direct.write(queued.frame)
+		q.mutex.Lock()
+		if isComplete && q.head == nil {
+			q.releaseSocketLocked()
+			return
 		}
 	}
-	return nil
+	q.socketOwner = ownerDrain
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (q *sendQueue) canWriteDirectlyLocked(queued *queuedFrame) bool {
+	return queued == q.tail && queued.state == frameQueued && queued.size() <= q.direct.maxBytes &&
+		!q.link.isBlocked() && time.Since(q.lastWriteTime) >= directWriteInterval
+}
+
+func (q *sendQueue) releaseSocketLocked() {
+	q.socketOwner = ownerNone
+	if q.direct.write != nil {
+		q.lastWriteTime = time.Now()
+	}
 }
 
 // cancel releases queued unless the writer took it, and reports whether the peer may receive it.
@@ -110,59 +195,88 @@ func (q *sendQueue) close(cause error) {
 	q.head, q.tail, q.frameCount, q.closeCause = nil, nil, 0, cause
 }
 
-// takeBatch appends the frames that are due to batch. If frames remain that are not due, it also
-// returns the time until the first of them is.
-func (q *sendQueue) takeBatch(batch []frame) ([]frame, time.Duration) {
-	var now time.Time
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.link != nil && q.head != nil {
-		if q.link.isBlocked() {
-			return batch, blockedPollInterval
-		}
-		now = time.Now()
-	}
-	for batchBytes := 0; q.head != nil && batchBytes < maxBatchBytes; {
-		queued := q.head
-		if queued.dueTime.After(now) {
-			return batch, queued.dueTime.Sub(now)
-		}
-		q.head, queued.next = queued.next, nil
-		q.frameCount--
-		if queued.state == frameQueued {
-			queued.state = frameTaken
-			batchBytes += queued.size()
-			q.byteCount -= queued.size()
-			batch = append(batch, queued.frame)
-		}
-	}
+// takeFirstLocked removes the first frame, and reports whether it is to be written.
+func (q *sendQueue) takeFirstLocked() bool {
+	queued := q.head
+	q.head = queued.next
+	queued.next = nil
 	if q.head == nil {
 		q.tail = nil
 	}
-	return batch, 0
+	q.frameCount--
+	if queued.state != frameQueued {
+		return false
+	}
+	queued.state = frameTaken
+	q.byteCount -= queued.size()
+	return true
 }
 
-// drain passes batches to write, which takes ownership of them, until write fails or ctx ends.
+// takeBatch acquires the socket for drain, and appends the frames that are due to batch. It returns false
+// if a sender owns the socket.
+func (q *sendQueue) takeBatch(batch []frame) ([]frame, bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.socketOwner == ownerSender {
+		return batch, false
+	}
+	q.socketOwner = ownerDrain
+	for batchBytes := 0; q.head != nil && batchBytes < maxBatchBytes && q.computeDelayLocked() <= 0; {
+		queued := q.head
+		if q.takeFirstLocked() {
+			batchBytes += queued.size()
+			batch = append(batch, queued.frame)
+		}
+	}
+	return batch, true
+}
+
+// computeDelayLocked returns how long the link holds the first frame back.
+func (q *sendQueue) computeDelayLocked() time.Duration {
+	switch {
+	case q.link.isBlocked():
+		return blockedPollInterval
+	case q.head.dueTime.IsZero():
+		return 0
+	}
+	return time.Until(q.head.dueTime)
+}
+
+// finishBatch reports whether further frames are due. Otherwise it releases the socket.
+func (q *sendQueue) finishBatch() (hasDueFrames bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.head != nil {
+		delay := q.computeDelayLocked()
+		if delay <= 0 {
+			return true
+		}
+		q.dueTimer.Reset(delay)
+	}
+	q.releaseSocketLocked()
+	return false
+}
+
+// drain passes batches to write, which takes ownership of them, until write fails or ctx ends. A batch
+// may be empty.
 func (q *sendQueue) drain(ctx context.Context, write func([]frame) error) error {
 	var batch []frame
-	timer := time.NewTimer(time.Hour)
-	timer.Stop()
-	defer timer.Stop()
+	defer q.dueTimer.Stop()
 	for {
-		var delay time.Duration
-		if batch, delay = q.takeBatch(batch[:0]); len(batch) > 0 {
+		var ownsSocket bool
+		batch, ownsSocket = q.takeBatch(batch[:0])
+		if ownsSocket {
 			if err := write(batch); err != nil {
 				return err
 			}
 			clear(batch)
-			continue
-		}
-		if delay > 0 {
-			timer.Reset(delay)
+			if q.finishBatch() {
+				continue
+			}
 		}
 		select {
 		case <-q.wakeup:
-		case <-timer.C:
+		case <-q.dueTimer.C:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/tcp"
 )
 
 // socketBufferSize is the most that one system call reads or writes.
@@ -69,6 +70,7 @@ type bufferedSocket struct {
 
 	// output is nil during the handshake, whose writes must not wait for a flush.
 	output *writeBuffer
+	writer *socketWriter // the destination of output, or nil for an in-memory connection
 	// outputInUse detects a write by the reading goroutine, on which crypto/tls sends the alert for
 	// a fatal error, while the writing goroutine flushes. The connection fails in either case.
 	outputInUse atomic.Bool
@@ -103,6 +105,10 @@ func (s *bufferedSocket) Write(data []byte) (int, error) {
 
 func (s *bufferedSocket) enableWriteBuffer() {
 	s.output = &writeBuffer{destination: s.Conn, capacity: socketBufferSize}
+	if s.rawConn != nil {
+		s.writer = newSocketWriter(s.rawConn)
+		s.output.destination = s.writer
+	}
 }
 
 func (s *bufferedSocket) flush() error {
@@ -143,10 +149,7 @@ func (s *bufferedSocket) Read(destination []byte) (int, error) {
 // tryRead makes one non-blocking read. It returns false, holding no buffer, if it must wait.
 func (s *bufferedSocket) tryRead(descriptor uintptr) bool {
 	input := buffer.Get(socketBufferSize)
-	count, err := syscall.Read(int(descriptor), input.Bytes)
-	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), input.Bytes)
-	}
+	count, err := tcp.ReadAvailable(descriptor, input.Bytes)
 	if count > 0 {
 		s.input, s.unread = input, input.Bytes[:count]
 		return true

@@ -79,6 +79,7 @@ type stream struct {
 	peer        Identity
 	checkPeer   func() error // if not nil, precedes each write, and ends the stream with its error
 	records     writeBuffer
+	writeError  error // of a direct write; the next writeFrames returns it
 	readHeader  [frameHeaderSize]byte
 	writeHeader [frameHeaderSize]byte
 }
@@ -156,9 +157,28 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 	}
 }
 
+// enableDirectWrites applies to the data lane. On the others, one event often produces several frames
+// for a peer, which should share a packet.
+func (s *stream) enableDirectWrites(queue *sendQueue, lane Lane, maxBytes int) {
+	if lane == LaneData && s.socket.rawConn != nil {
+		queue.setDirectWriter(directWriter{maxBytes: maxBytes, write: s.writeWithoutBlocking})
+	}
+}
+
+func (s *stream) writeWithoutBlocking(single frame) (isComplete bool) {
+	writer := s.socket.writer
+	writer.isNonBlocking = true
+	s.writeError = s.writeFrames([]frame{single})
+	writer.isNonBlocking = false
+	return s.writeError == nil && len(writer.backlog) == 0
+}
+
 func (s *stream) writeFrames(batch []frame) error {
-	var err error
-	if s.checkPeer != nil {
+	err := s.writeError
+	if err == nil {
+		err = s.socket.writer.flushBacklog()
+	}
+	if err == nil && s.checkPeer != nil {
 		err = s.checkPeer()
 	}
 	for i := range batch {
