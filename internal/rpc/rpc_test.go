@@ -312,3 +312,35 @@ func TestNotSentRequestsNeverRunUnderFaults(t *testing.T) {
 		}
 	})
 }
+
+func TestIsolatedCallIsFollowedByNoPing(t *testing.T) {
+	runWithPair(t, func(t *testing.T, network *simnet.Network, client, _ *rpc.Transport) {
+		var writeCount atomic.Int32
+		time.Sleep(2 * time.Second)
+		network.SetLatency(func(_, _ uint32) time.Duration {
+			writeCount.Add(1)
+			return time.Millisecond
+		}, 0)
+		const callCount = 5
+		for range callCount {
+			requireErrors(t, callEcho(t.Context(), client, 2))
+			time.Sleep(2 * time.Second)
+		}
+		if writeCount.Load() != 2*callCount {
+			t.Fatalf("%d calls made %d writes, expected one request and one reply each", callCount, writeCount.Load())
+		}
+	})
+}
+
+func TestCancelledCallDetectsSilentPeer(t *testing.T) {
+	runWithPair(t, func(t *testing.T, network *simnet.Network, client, _ *rpc.Transport) {
+		network.Pause(2)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		requireErrors(t, callEcho(ctx, client, 2), rpc.ErrOutcomeUnknown, context.DeadlineExceeded)
+		time.Sleep(1300 * time.Millisecond)
+		if client.IsReachable(2) {
+			t.Fatal("paused peer is reported as reachable")
+		}
+	})
+}

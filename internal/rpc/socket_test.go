@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
@@ -167,5 +168,35 @@ func BenchmarkCallOverTLS(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+// The client stops reading while replies are written directly, until the socket accepts only part of one.
+func TestRepliesToAFullSocketDoNotBlockAndKeepTheirOrder(t *testing.T) {
+	const replyCount, payloadBytes = 100, 150 << 10
+	client, server := startTLSPair(t)
+	calls := make(chan rpc.ServerCall[*textMessage], replyCount)
+	echoMethod.HandleInline(server, func(_ *textMessage, call rpc.ServerCall[*textMessage]) { calls <- call })
+	resumeReading := make(chan struct{})
+	received := make(chan []byte, replyCount)
+	for range replyCount {
+		echoMethod.CallAsync(client, 2, rpc.LaneData, &textMessage{}, rpc.Payload{}, 0, func(_ *textMessage, payload rpc.Payload, err error) {
+			<-resumeReading
+			if err != nil {
+				t.Error(err)
+			}
+			received <- payload.Bytes
+		})
+	}
+	buildPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, payloadBytes) }
+	for index := range replyCount {
+		(<-calls).ReplyWithPayload(&textMessage{}, rpc.Payload{Bytes: buildPayload(index)})
+		time.Sleep(time.Millisecond)
+	}
+	close(resumeReading)
+	for index := range replyCount {
+		if !bytes.Equal(<-received, buildPayload(index)) {
+			t.Errorf("reply %d has other bytes", index)
+		}
 	}
 }
