@@ -157,6 +157,7 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 	return w.drive.scheduler.acquire(ctx, class, byteCount)
 }
 
+// writeAndSync allocates the file first, so that each write is durable by itself.
 func (w *fileWriter) writeAndSync(batch []operation) error {
 	if err := w.openOrCreateFile(batch[0].class); err != nil {
 		return err
@@ -181,7 +182,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		}
 		parts = parts[:0]
 	}
-	return w.syncFile()
+	return w.syncPath()
 }
 
 // growFile allocates the file up to at least end, unless that would use the class's reserve.
@@ -260,11 +261,19 @@ func (w *fileWriter) openFile(mode drivefs.Mode) error {
 	return nil
 }
 
-// syncFile makes the file durable, with its path the first time after it was opened: the process that
-// created the file may not have synced the path.
+// syncFile makes the whole file durable, including what an interrupted write or an earlier process left.
 func (w *fileWriter) syncFile() error {
-	if err := w.file.Sync(); err != nil || w.isEntrySynced {
+	if err := w.file.Sync(); err != nil {
 		return err
+	}
+	return w.syncPath()
+}
+
+// syncPath makes the file's path durable, the first time after it was opened: the process that created
+// the file may not have done so.
+func (w *fileWriter) syncPath() error {
+	if w.isEntrySynced {
+		return nil
 	}
 	d, groupID := w.drive, w.key.groupID()
 	if err := d.filesystem.SyncDirectory(formatGroupDirectory(groupID)); err != nil {

@@ -68,6 +68,11 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		}
 		return lockDirectories(paths, logger)
 	}
+	if len(self.Drives) > 0 {
+		if err := drivefs.CheckAsynchronousIO(); err != nil {
+			return environment, err
+		}
+	}
 	for _, directory := range self.Drives {
 		environment.Drives = append(environment.Drives, drivefs.OS(directory))
 	}

@@ -45,15 +45,25 @@ type FS interface {
 type File interface {
 	// ReadAt fills data, and returns a smaller count without an error at the end of the file.
 	ReadAt(data []byte, offset int64) (int, error)
-	// WriteAt writes the concatenation of parts.
+	// WriteAt writes the concatenation of parts and makes those bytes durable. After an error their state
+	// is undefined. A write that extends the file needs a Sync too, because ext4 before Linux 6.7 does not
+	// sync the new size after a direct write.
 	WriteAt(parts [][]byte, offset int64) error
 	// Allocate extends the file with zeros from offset, its size, by length bytes and reserves their space.
 	Allocate(offset, length int64) error
 	Truncate(size int64) error
-	// Sync makes the file's contents and size durable, but not its directory entry.
+	// Sync makes the file's size and all its contents durable, including those of an interrupted WriteAt,
+	// but not its directory entry.
 	Sync() error
 	Size() (int64, error)
 	Close() error
+}
+
+func countBytes(parts [][]byte) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
 }
 
 // Entry is a directory entry.

@@ -68,7 +68,7 @@ func TestCrashCloneKeepsSyncedStateAndLosesOrTearsTheRest(t *testing.T) {
 	memory := NewMemory("memory", 1)
 	file, err := memory.Open("synced", ModeCreate)
 	requireSuccess(t, err)
-	requireSuccess(t, file.WriteAt([][]byte{makePage(1), makePage(1)}, 0), file.Sync(), memory.SyncDirectory("."), file.WriteAt([][]byte{makePage(2)}, Alignment))
+	requireSuccess(t, file.WriteAt([][]byte{makePage(1), makePage(1)}, 0), file.Sync(), memory.SyncDirectory("."), file.(*memoryFile).writePages([][]byte{makePage(2)}, Alignment))
 	unlisted, err := memory.Open("unlisted", ModeCreate)
 	requireSuccess(t, err)
 	requireSuccess(t, unlisted.Sync())
@@ -126,11 +126,11 @@ func appendUnits(filesystem FS, name string, count int, unitBytes, aheadBytes in
 	}
 	var allocated int64
 	for index := range int64(count) {
-		if end := (index + 1) * unitBytes; end > allocated && aheadBytes > 0 {
+		if end := (index + 1) * unitBytes; end > allocated {
 			end += min(end, aheadBytes)
 			err, allocated = file.Allocate(allocated, end-allocated), end
 		}
-		if err := errors.Join(err, file.WriteAt([][]byte{unit}, index*unitBytes), file.Sync()); err != nil {
+		if err := errors.Join(err, file.WriteAt([][]byte{unit}, index*unitBytes)); err != nil {
 			return err
 		}
 	}

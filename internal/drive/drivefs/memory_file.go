@@ -2,6 +2,7 @@ package drivefs
 
 import (
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"syscall"
@@ -123,7 +124,31 @@ func (f *memoryFile) ReadAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+// WriteAt has two steps, so that a crash or an injected error can fall between them. Like O_DSYNC, it
+// syncs no other page.
 func (f *memoryFile) WriteAt(parts [][]byte, offset int64) error {
+	if err := f.writePages(parts, offset); err != nil {
+		return err
+	}
+	end := offset + int64(countBytes(parts))
+	return f.owner.run(OperationSync, f.name, func() error {
+		f.syncPages(offset/Alignment, end/Alignment)
+		f.synced.size = max(f.synced.size, end)
+		return nil
+	})
+}
+
+func (f *memoryFile) syncPages(firstIndex, endIndex int64) {
+	f.dirtyPages = slices.DeleteFunc(f.dirtyPages, func(index int64) bool {
+		isInRange := index >= firstIndex && index < endIndex
+		if isInRange {
+			f.synced.pages[index] = f.current.pages[index]
+		}
+		return isInRange
+	})
+}
+
+func (f *memoryFile) writePages(parts [][]byte, offset int64) error {
 	return f.owner.run(OperationWrite, f.name, func() error {
 		for _, part := range parts {
 			if offset%Alignment != 0 || len(part)%Alignment != 0 {
@@ -153,10 +178,8 @@ func (f *memoryFile) Truncate(size int64) error {
 
 func (f *memoryFile) Sync() error {
 	return f.owner.run(OperationSync, f.name, func() error {
-		for _, index := range f.dirtyPages {
-			f.synced.pages[index] = f.current.pages[index]
-		}
-		f.synced.size, f.dirtyPages = f.current.size, nil
+		f.syncPages(0, math.MaxInt64)
+		f.synced.size = f.current.size
 		return nil
 	})
 }

@@ -37,8 +37,8 @@ func (o OS) open(name string, mode Mode, directFlag int) (File, error) {
 	flags := unix.O_CLOEXEC | [...]int{
 		ModeReadCached: unix.O_RDONLY,
 		ModeRead:       unix.O_RDONLY | directFlag,
-		ModeWrite:      unix.O_WRONLY | directFlag,
-		ModeCreate:     unix.O_WRONLY | unix.O_CREAT | directFlag,
+		ModeWrite:      unix.O_WRONLY | unix.O_DSYNC | directFlag,
+		ModeCreate:     unix.O_WRONLY | unix.O_DSYNC | unix.O_CREAT | directFlag,
 	}[mode]
 	file := &osFile{path: o.resolve(name)}
 	err := file.call("open", func() (err error) {
@@ -147,7 +147,7 @@ func (f *osFile) ReadAt(data []byte, offset int64) (int, error) {
 	for total < len(data) && total%Alignment == 0 {
 		var count int
 		if err := f.call("read", func() (err error) {
-			count, err = unix.Pread(f.descriptor, data[total:], offset+int64(total))
+			count, err = transferVector(aioReadVector, f.descriptor, [][]byte{data[total:]}, offset+int64(total))
 			return err
 		}); err != nil || count == 0 {
 			return total, err
@@ -168,7 +168,7 @@ func (f *osFile) WriteAt(parts [][]byte, offset int64) error {
 	for len(parts) > 0 {
 		var count int
 		if err := f.call("write", func() (err error) {
-			if count, err = unix.Pwritev(f.descriptor, parts[:min(len(parts), maxWriteParts)], offset); err == nil && count == 0 {
+			if count, err = transferVector(aioWriteVector, f.descriptor, parts[:min(len(parts), maxWriteParts)], offset); err == nil && count == 0 {
 				return io.ErrShortWrite
 			}
 			return err

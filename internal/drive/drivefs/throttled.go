@@ -117,6 +117,8 @@ type throttledFile struct {
 	owner *Throttled
 	name  string
 	mode  Mode
+	// isSynced is set by a write, after which a sync finds nothing to flush.
+	isSynced bool
 }
 
 func (f *throttledFile) checkGrowth(size int64) error {
@@ -137,14 +139,14 @@ func (f *throttledFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *throttledFile) WriteAt(parts [][]byte, offset int64) error {
-	byteCount := 0
-	for _, part := range parts {
-		byteCount += len(part)
-	}
+	byteCount := countBytes(parts)
 	if err := f.checkGrowth(offset + int64(byteCount)); err != nil {
 		return err
 	}
+	// The sync follows the data as a request of its own, so other operations can come between them.
 	f.owner.waitForDisk(0, byteCount)
+	f.owner.waitForDisk(1, 0)
+	f.isSynced = true
 	return f.File.WriteAt(parts, offset)
 }
 
@@ -156,6 +158,8 @@ func (f *throttledFile) Allocate(offset, length int64) error {
 }
 
 func (f *throttledFile) Sync() error {
-	f.owner.waitForDisk(1, 0)
+	if !f.isSynced {
+		f.owner.waitForDisk(1, 0)
+	}
 	return f.File.Sync()
 }
