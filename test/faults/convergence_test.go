@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/history"
 )
 
@@ -67,6 +68,7 @@ func (c *testCluster) checkShardFiles() error {
 		size  int
 	}
 	extents := map[uint64]extentFiles{}
+	hasLocalParity := false
 	for _, path := range c.listShardFiles() {
 		var extentID uint64
 		var slot int
@@ -80,11 +82,17 @@ func (c *testCluster) checkShardFiles() error {
 		if len(content)%blockSize != 0 || !drive.VerifyBlocks(content, extentID, slot, 0).AllValid() {
 			return fmt.Errorf("%s has an invalid block among its %d bytes", path, len(content))
 		}
+		if header, err := format.ParseUnitHeader(content, extentID, 0); err == nil && header.Geometry.HasLocalParity() {
+			hasLocalParity = true
+		}
 		files := extents[extentID]
 		if files.slots&(1<<slot) != 0 || (files.slots != 0 && files.size != len(content)) {
 			return fmt.Errorf("%s of %d bytes duplicates a slot, or differs in size from slots %b of %d bytes", path, len(content), files.slots, files.size)
 		}
 		extents[extentID] = extentFiles{files.slots | 1<<slot, len(content)}
+	}
+	if len(extents) > 0 && !hasLocalParity {
+		return fmt.Errorf("none of %d extents has local parity", len(extents))
 	}
 	for extentID, files := range extents {
 		if bits.OnesCount64(files.slots) != *groupWidth {

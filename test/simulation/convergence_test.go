@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -181,6 +182,9 @@ func (s *simulation) checkDataRedundancy() error {
 		}
 		return nil
 	})
+	if err == nil && len(rows) > 0 && !slices.ContainsFunc(rows, func(row *clusterpb.Extent) bool { return erasure.Geometry(row.Geometry).HasLocalParity() }) {
+		return fmt.Errorf("none of %d extents has local parity", len(rows))
+	}
 	var blocks errgroup.Group
 	for _, row := range rows {
 		for slot := 0; err == nil && slot < erasure.Geometry(row.Geometry).Width(); slot++ {
