@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -28,6 +29,10 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		}
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
+		}
+		changesRepacking := header.Settings.RepackAgeMs != m.Settings().RepackAgeMs || header.Settings.RepackGroupWidth != m.Settings().RepackGroupWidth
+		if changesRepacking && !m.Supports(release.Repacking) {
+			return nil, fmt.Errorf("%w: the repack settings need cluster version %d, and the cluster is at %d", errInvalid, release.Repacking, m.ClusterVersion())
 		}
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})

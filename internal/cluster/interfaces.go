@@ -39,6 +39,11 @@ type AllocationRequest struct {
 	AvoidedGroups []uint32
 	// UseReserve admits groups whose drives are full for clients, for the rewrites that free space.
 	UseReserve bool
+	// RepackWidth, unless zero, admits only groups of that width that satisfy Map.AcceptsRepackedExtents.
+	// Other requests never get a wide group.
+	RepackWidth int
+	// NeedsHeadroom admits only groups whose drives are far from full.
+	NeedsHeadroom bool
 }
 
 // Seal is the final shape of an extent.
@@ -60,7 +65,7 @@ const (
 	// DegradedExtents are sealed and have missing slots.
 	DegradedExtents
 	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
-	// never judged, last judged before the audit period, at the compaction threshold or in need of
+	// never judged or assessed, last judged before the audit period, at the compaction threshold or in need of
 	// re-encoding, or are quarantined for longer than the quarantine period.
 	CollectableExtents
 	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
@@ -69,6 +74,9 @@ const (
 	UncopiedExtents
 	// UnrecoverableExtents are sealed or quarantined and marked unrecoverable, with an epoch at or below the collectable epoch.
 	UnrecoverableExtents
+	// RepackableExtents are sealed and recoverable, have an epoch at or below the collectable epoch, and
+	// have a repack reason that is due.
+	RepackableExtents
 )
 
 // ExtentQuery selects a page of extent rows in ID order.

@@ -26,6 +26,7 @@ func DefaultSettings() *clusterpb.Settings {
 		CompactionGarbagePercent: 30,
 		VoterReplacementDelayMs:  (20 * time.Second).Milliseconds(),
 		MaxConcurrentMoves:       256,
+		RepackAgeMs: (6 * time.Hour).Milliseconds(),
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	sizeMarker     = "bytes"
 )
 
+// repackAgeName names a duration that is zero in a cluster of an earlier version, and cannot be set to zero.
+const repackAgeName = "repack_age"
+
 // Setting is the name of a run-time setting and its value, in the syntax that SetSetting accepts.
 type Setting struct {
 	Name  string `json:"name"`
@@ -59,6 +62,9 @@ func SetSetting(settings *clusterpb.Settings, name, text string) error {
 			value, err := parseSetting(field, strings.TrimSpace(text))
 			if err != nil {
 				return fmt.Errorf("setting %s: %w", name, err)
+			}
+			if setting.Name == repackAgeName && value.Int() <= 0 {
+				return fmt.Errorf("setting %s must be at least %v", name, time.Millisecond)
 			}
 			message.Set(field, value)
 			return nil
@@ -102,7 +108,7 @@ func ValidateSettings(settings *clusterpb.Settings) error {
 	fields := message.Descriptor().Fields()
 	for i := range fields.Len() {
 		name, isDuration := strings.CutSuffix(fields.Get(i).TextName(), durationSuffix)
-		if isDuration && name != "quarantine_period" && message.Get(fields.Get(i)).Int() <= 0 {
+		if isDuration && name != "quarantine_period" && name != repackAgeName && message.Get(fields.Get(i)).Int() <= 0 {
 			v.report("setting %s must be at least %v", name, time.Millisecond)
 		}
 	}
@@ -118,6 +124,11 @@ func ValidateSettings(settings *clusterpb.Settings) error {
 	if settings.GroupWidth != 0 {
 		if err := placement.ValidateGroupWidth(int(settings.GroupWidth)); err != nil {
 			v.report("setting group_width: %w", err)
+		}
+	}
+	if settings.RepackGroupWidth != 0 {
+		if err := placement.ValidateRepackWidth(int(settings.RepackGroupWidth)); err != nil {
+			v.report("setting repack_group_width: %w", err)
 		}
 	}
 	if settings.WriterLeaseMs < settings.NodeDownTimeoutMs {

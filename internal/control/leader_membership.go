@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
@@ -39,6 +40,9 @@ func (l *leader) runMembership(ctx context.Context) {
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
+		if release.Version(header.ClusterVersion) >= release.Repacking && header.Settings.RepackAgeMs == 0 {
+			header.Settings.RepackAgeMs = cluster.DefaultSettings().RepackAgeMs
+		}
 		if !header.EqualVT(current) {
 			change.Header = header
 		}

@@ -164,7 +164,7 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 
 func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
 	filter := cluster.ExtentFilter(request.Filter)
-	if filter > cluster.UnrecoverableExtents || request.Limit > maxExtentsPerPage || len(request.ExtentIds) > maxExtentsPerPage {
+	if filter > cluster.RepackableExtents || request.Limit > maxExtentsPerPage || len(request.ExtentIds) > maxExtentsPerPage {
 		return nil, fmt.Errorf("list extents with filter %d, limit %d and %d IDs: %w", filter, request.Limit, len(request.ExtentIds), ErrInvalidRequest)
 	}
 	if filter == cluster.CollectableExtents { // It selects the expired quarantines.

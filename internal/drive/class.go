@@ -13,17 +13,19 @@ const (
 	ClassRepairCritical
 	// ClassRepairUrgent restores a stripe that no longer satisfies the durability rule.
 	ClassRepairUrgent
-	// ClassRepair is other repair, rebalancing and rewriting.
+	// ClassRepair is other repair, and rebalancing.
 	ClassRepair
 	// ClassScrub is verification.
 	ClassScrub
+	// ClassRepack is repacking, compaction and re-encoding. It needs release.Repacking.
+	ClassRepack
 
 	classCount
 )
 
 // String returns the class's metric label.
 func (c Class) String() string {
-	return [classCount]string{"client", "repair_critical", "repair_urgent", "repair", "scrub"}[c]
+	return [classCount]string{"client", "repair_critical", "repair_urgent", "repair", "scrub", "repack"}[c]
 }
 
 // Lane returns the network lane of the class.
@@ -31,7 +33,7 @@ func (c Class) Lane() rpc.Lane {
 	switch c {
 	case ClassClient:
 		return rpc.LaneData
-	case ClassScrub:
+	case ClassScrub, ClassRepack:
 		return rpc.LaneScrub
 	default:
 		return rpc.LaneRepair

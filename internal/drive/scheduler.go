@@ -17,7 +17,7 @@ const (
 	maxWaitingOperations    = 4096
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
-	// clientMemory is how long after a client operation the repair classes together, and scrubbing, run only
+	// clientMemory is how long after a client operation the repair classes together, and each lower class, run only
 	// one operation each, so that the next client operation does not queue behind several at the device.
 	clientMemory = 10 * time.Second
 	// maxPause bounds the pause after an operation that took unusually long.
@@ -28,7 +28,7 @@ const (
 // getWeight returns the mean number of running operations that the class may have for every hundred
 // of the higher classes.
 func (c Class) getWeight() int {
-	return [classCount]int{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3}[c]
+	return [classCount]int{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3, ClassRepack: 10}[c]
 }
 
 // scheduler admits the I/O of one drive. Client operations never wait for other classes. While a higher
@@ -41,7 +41,7 @@ type scheduler struct {
 
 	mutex   sync.Mutex
 	classes [classCount]classState
-	// The times before which the byte rates forbid the next operation. Repair classes share one.
+	// The times before which the byte rates forbid the next operation. Repair and repacking share one.
 	repairRateTime, scrubRateTime time.Time
 	timer                         *time.Timer
 	failure                       error
@@ -149,7 +149,7 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 	if isContended || hasRecentClient {
 		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
 	}
-	if hasRecentClient && class != ClassScrub {
+	if hasRecentClient && class < ClassScrub {
 		runningCount = s.classes[ClassRepairCritical].runningCount + s.classes[ClassRepairUrgent].runningCount + s.classes[ClassRepair].runningCount
 	}
 	switch {

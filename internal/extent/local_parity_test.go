@@ -95,7 +95,7 @@ func TestReadAmplificationWithoutASite(t *testing.T) {
 	for _, test := range []struct {
 		version                 release.Version
 		width, recordsPerStripe int
-	}{{release.Baseline, 36, 1}, {release.Baseline, 36, 20}, {release.LocalParity, 36, 1}, {release.LocalParity, 36, 20}, {release.LocalParity, 96, 20}} {
+	}{{release.Baseline, 36, 1}, {release.Baseline, 36, 20}, {release.LocalParity, 36, 1}, {release.LocalParity, 36, 20}} {
 		runWithCluster(t, test.width, 1, func(t *testing.T, f *fixture) {
 			f.setClusterVersion(test.version)
 			writer, random := f.startWriter(writerConfig{}), rand.New(rand.NewPCG(1, 2))

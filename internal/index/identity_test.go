@@ -112,7 +112,7 @@ func TestEpochFloorIsInheritedAndNeverFalls(t *testing.T) {
 		}
 		_, err = f.client.Put(f.ctx, makeKey("m"), 4, makeObject(1), index.Conditions{})
 		f.expectError(err, index.ErrBelowEpochFloor)
-		f.expectError(f.client.Relocate(f.ctx, makeKey("m"), 4, makeLocator(1), makeLocator(2)), index.ErrBelowEpochFloor)
+		f.expectError(f.client.Relocate(f.ctx, makeKey("m"), 4, makeRelocation(1, 2)), index.ErrBelowEpochFloor)
 		f.expectVersion("m", 0)
 		_, err = f.client.Put(f.ctx, makeKey("m"), 5, makeObject(1), index.Conditions{})
 		f.expectSuccess(err)

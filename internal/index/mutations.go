@@ -68,12 +68,10 @@ func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID 
 	return err
 }
 
-// Relocate replaces oldLocator with newLocator in the object or part row of key that holds it.
-// It fails with ErrConditionFailed if no row does.
-func (c *Client) Relocate(ctx context.Context, key Key, epoch uint64, oldLocator, newLocator *clusterpb.Locator) error {
-	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
-		Kind: indexpb.Mutation_RELOCATE, Arguments: &indexpb.Arguments{OldLocator: oldLocator, NewLocator: newLocator},
-	})
+// Relocate applies each of relocations to the row of key that holds its old locators. It fails with
+// ErrConditionFailed if none applies. It needs release.Repacking.
+func (c *Client) Relocate(ctx context.Context, key Key, epoch uint64, relocations ...*indexpb.Relocation) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_RELOCATE, Arguments: &indexpb.Arguments{Relocations: relocations}})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/indextest"
@@ -166,7 +167,7 @@ func TestCompletionAfterAbortFails(t *testing.T) {
 func TestCompletionAndSelfCopyKeepRelocatedLocators(t *testing.T) {
 	runFixture(t, indextest.Options{}, func(f *fixture) {
 		relocate := func(from, to uint64) error {
-			return f.client.Relocate(f.ctx, makeKey("video"), epoch, makeLocator(from), makeLocator(to))
+			return f.client.Relocate(f.ctx, makeKey("video"), epoch, makeRelocation(from, to))
 		}
 		f.createUploadWithParts("video", "u", 11, 12)
 		f.expectSuccess(relocate(12, 42))
@@ -183,5 +184,32 @@ func TestCompletionAndSelfCopyKeepRelocatedLocators(t *testing.T) {
 		f.put("video", 7)
 		f.expectError(relocate(41, 51), index.ErrConditionFailed)
 		f.expectReferences("video", 7)
+	})
+}
+
+func makeRelocation(from, to uint64) *indexpb.Relocation {
+	return &indexpb.Relocation{OldLocators: []*clusterpb.Locator{makeLocator(from)}, NewLocator: makeLocator(to)}
+}
+
+func TestRelocationMergesOnlyConsecutiveLocatorsOfEqualLength(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		f.createUploadWithParts("video", "u", 11, 12, 13)
+		_, err := f.completeUpload("video", "u", 5, index.Conditions{}, 11, 12, 13)
+		f.expectSuccess(err)
+		makeMerge := func(first, second uint64, length uint32) *indexpb.Relocation {
+			return &indexpb.Relocation{
+				OldLocators: []*clusterpb.Locator{makeLocator(first), makeLocator(second)}, NewLocator: &clusterpb.Locator{ExtentId: 40, Length: length},
+			}
+		}
+		relocate := func(relocations ...*indexpb.Relocation) error {
+			return f.client.Relocate(f.ctx, makeKey("video"), epoch, relocations...)
+		}
+		f.expectError(relocate(makeMerge(11, 13, 200), makeMerge(12, 11, 200), makeMerge(13, 14, 200)), index.ErrConditionFailed)
+		if relocate(makeRelocation(13, 43), makeMerge(11, 12, 199)) == nil || relocate() == nil {
+			f.t.Fatal("a malformed relocation succeeded")
+		}
+		f.expectReferences("video", 11, 12, 13)
+		f.expectSuccess(relocate(makeMerge(11, 12, 200), makeRelocation(99, 41), makeRelocation(13, 43)))
+		f.expectReferences("video", 40, 43)
 	})
 }

@@ -309,7 +309,7 @@ func TestFullStoreRefusesPutsAndAcceptsDeletesAndFences(t *testing.T) {
 		f.put("a", 1)
 		isFull = true
 		f.restartAllStores()
-		f.expectSuccess(f.client.Relocate(f.ctx, makeKey("a"), epoch, makeLocator(1), makeLocator(2)))
+		f.expectSuccess(f.client.Relocate(f.ctx, makeKey("a"), epoch, makeRelocation(1, 2)))
 		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Millisecond)
 		defer cancel()
 		if _, err := f.client.Put(ctx, makeKey("b"), epoch, makeObject(2), index.Conditions{}); err == nil {

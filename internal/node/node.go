@@ -26,7 +26,8 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/packer"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
@@ -61,7 +62,8 @@ type Node struct {
 	s3Server     *s3.Server
 	indexStore   *storeSupervisor[*indexserver.Server]
 	controlStore *storeSupervisor[*control.Server]
-	writers      []*extent.Writer
+	writer       *writer.Writer
+	packer       *packer.Packer
 
 	storeWitness  *drive.StoreWitness
 	adminService  *admin.Service
@@ -216,8 +218,11 @@ func (n *Node) buildReport() control.Report {
 			report.Drives = *stored
 		}
 	}
-	for i, writer := range n.writers {
-		if epoch := writer.MinimumEpoch(); i == 0 || epoch < report.MinimumEpoch {
+	if n.writer != nil {
+		report.MinimumEpoch = n.writer.MinimumEpoch()
+	}
+	if n.packer != nil {
+		if epoch := n.packer.MinimumEpoch(); n.writer == nil || epoch < report.MinimumEpoch {
 			report.MinimumEpoch = epoch
 		}
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
@@ -127,13 +129,15 @@ func (n *Node) startStorage() {
 	})
 	n.storeWitness.SetService(n.driveService)
 	dependencies := n.buildExtentDependencies("background")
+	repackReader := n.startReader(reader.Config{Dependencies: dependencies, Background: true, Class: drive.ClassRepack})
 	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})
-	writer := n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID, Background: true, RequireAllSites: true})
+	n.packer = packer.New(dependencies, n.writerID)
 	runner := maintenance.NewRunner(maintenance.Dependencies{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(runner.Close)
-	gc.Start(runner, gc.Config{Drives: n.Drives, Reader: reader, Writer: writer, Hook: n.environment.Hook})
+	rewriter := repack.NewRewriter(runner, repackReader, n.packer, n.environment.Hook)
+	gc.Start(runner, gc.Config{Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook})
 	audit.Start(runner, n.Control)
 	expiry.Start(runner)
 	scrubber := scrub.Start(scrub.Config{
@@ -197,7 +201,7 @@ func (n *Node) startReader(config reader.Config) *reader.Reader {
 
 func (n *Node) startWriter(config writer.Config) *writer.Writer {
 	writer := writer.New(config)
-	n.writers = append(n.writers, &extent.Writer{LeaseHolder: writer})
+	n.writer = writer
 	n.addCloser(func() {
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel()

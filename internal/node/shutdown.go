@@ -53,8 +53,8 @@ func (n *Node) Shutdown(drainTimeout time.Duration) error {
 // handOffWork seals the open extents, and then transfers the leaderships.
 func (n *Node) handOffWork() {
 	var seals, handOffs []func(context.Context) error
-	for _, writer := range n.writers {
-		seals = append(seals, writer.Close)
+	if n.writer != nil {
+		seals = append(seals, n.writer.Close)
 	}
 	n.runShutdownSteps("seal extents", handOffTimeout, seals...)
 	if server := n.IndexServer(); server != nil {

@@ -150,16 +150,32 @@ func (l *Layout) assignSlot(group *Group, slot int, driveID uint64) {
 }
 
 // CountMissingGroups returns the number of new groups of the given width after which the mean
-// eligible drive is in GroupsPerDrive groups.
+// eligible drive is in GroupsPerDrive groups of that kind.
 func (l *Layout) CountMissingGroups(width int) int {
-	slotCount := 0
+	return max(0, l.countEligibleDrives()*GroupsPerDrive-l.countSlots(width)) / width
+}
+
+func (l *Layout) countEligibleDrives() (driveCount int) {
 	for _, site := range l.sites {
-		slotCount += len(site.eligibleDrives) * GroupsPerDrive
+		driveCount += len(site.eligibleDrives)
 	}
+	return driveCount
+}
+
+// countSlots returns the slots of the groups that share their data with new groups of that width.
+func (l *Layout) countSlots(width int) (slotCount int) {
 	for _, group := range l.groups {
-		slotCount -= len(group.Drives)
+		if group.sharesDataWith(width) {
+			slotCount += len(group.Drives)
+		}
 	}
-	return max(0, slotCount/width)
+	return slotCount
+}
+
+// sharesDataWith reports whether the data for new groups of that width also goes to g. Gateways write
+// to ingest groups of every width, and the repacker to one width.
+func (g *Group) sharesDataWith(width int) bool {
+	return len(g.Drives) == width || !isWide(width) && !isWide(len(g.Drives))
 }
 
 // CreateGroups adds count groups with consecutive IDs from firstID and returns them. It evens out the
@@ -169,7 +185,7 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 	if count == 0 {
 		return nil, nil
 	}
-	empty := l.copyWithoutData()
+	empty := l.copyWithoutData(width)
 	for index := range uint32(count) {
 		group := Group{ID: firstID + index, Drives: make([]uint64, width), SizePercent: chooseSizePercent(firstID + index)}
 		for slot := range width {
@@ -194,15 +210,17 @@ func (l *Layout) CreateGroups(firstID uint32, count, width int) ([]Group, error)
 	return groups, nil
 }
 
-// copyWithoutData returns the model with empty groups, whose slots move at no cost.
-func (l *Layout) copyWithoutData() *Layout {
+// copyWithoutData returns the model with the groups that share data with that width. They are empty, so their slots move at no cost.
+func (l *Layout) copyWithoutData(width int) *Layout {
 	var drives []Drive
 	for _, id := range slices.Sorted(maps.Keys(l.drives)) {
 		drives = append(drives, l.drives[id].Drive)
 	}
 	var groups []Group
 	for _, id := range slices.Sorted(maps.Keys(l.groups)) {
-		groups = append(groups, Group{ID: id, Drives: l.groups[id].Drives, SizePercent: l.groups[id].SizePercent})
+		if group := l.groups[id]; group.sharesDataWith(width) {
+		groups = append(groups, Group{ID: id, Drives: group.Drives, SizePercent: group.SizePercent})
+}
 	}
 	empty := NewLayout(drives, groups, l.random)
 	empty.moveTolerance, empty.exchangeTolerance = emptyTolerance, emptyTolerance

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -90,7 +91,7 @@ func TestCompactionReturnsSpaceAndStaleReaderResolvesTheKeyAgain(t *testing.T) {
 
 func TestOverwriteDuringRewriteWins(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		reached, resume := f.pauseAt(gc.PointBeforeRelocate)
+		reached, resume := f.pauseAt(repack.PointBeforeRelocate)
 		_, extentID := f.writeSparseExtent()
 		<-reached
 		replacement := generateBytes(3, 50_000)
@@ -292,11 +293,7 @@ func TestUnrecoverableExtentsShareOneScanOfTheIndex(t *testing.T) {
 }
 
 func (f *fixture) setCollectionInterval(interval time.Duration) {
-	requireError(f.t, f.Node(0).Control.ChangeMap(f.t.Context(), func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		header := m.Header.CloneVT()
-		header.Settings.CollectionIntervalMs = interval.Milliseconds()
-		return &clusterpb.MapUpdate{Header: header}, nil
-	}), nil)
+	f.changeHeader(func(header *clusterpb.Header) { header.Settings.CollectionIntervalMs = interval.Milliseconds() })
 }
 
 func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -23,7 +24,7 @@ var crashCount = flag.Int("crashes", 20, "number of crashes in TestCrashesAtRand
 func TestCrashesAtRandomPointsLeaveNoObjectBytes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		random := rand.New(rand.NewPCG(1, 2))
-		points := slices.Concat(object.FaultPoints, extent.FaultPoints, gc.FaultPoints)
+		points := slices.Concat(object.FaultPoints, extent.FaultPoints, gc.FaultPoints, repack.FaultPoints)
 		crashesByPoint := map[fault.Point]int{}
 		acknowledged := map[string][]byte{}
 		var keys []string

@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/placement"
@@ -38,7 +39,7 @@ const quietDuration = 2 * time.Second
 
 var faultPoints = slices.Concat(
 	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, control.FaultPoints,
-	repair.FaultPoints, gc.FaultPoints,
+	repair.FaultPoints, gc.FaultPoints, repack.FaultPoints,
 )
 
 // schedule is a seeded list of faults. Transient faults are unlimited. Faults that destroy synced

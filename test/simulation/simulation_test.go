@@ -85,6 +85,12 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 		options.Settings["group_width"] = choose(random, "24", "36")
 		options.DrivesPerNode = 4
 	}
+	// These come from the seed, so that they do not shift the draws of the faults.
+	options.Settings["repack_age"] = []string{"500ms", "500ms", "500ms", "3s", "6h"}[seed%5]
+	if seed%7 == 2 && options.NodesPerSite == 0 && options.IndexCells == 0 {
+		options.Settings["repack_group_width"] = "63"
+		options.DrivesPerNode = 6
+	}
 	if seed%3 > 0 {
 		options.MemTableBytes = 32 << 10 // several flushes per schedule
 	}

@@ -21,6 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RepackReason is why the records of a sealed extent should move, as of its last measurement.
+type RepackReason int32
+
+const (
+	RepackReason_UNASSESSED RepackReason = 0
+	RepackReason_NONE       RepackReason = 1
+	// The next two are due at the age Settings.repack_age_ms.
+	RepackReason_MERGE RepackReason = 2 // The extent is small, and gains only from sharing an output.
+	RepackReason_PACK  RepackReason = 3 // A rewrite saves space or drive reads.
+	// The others are due at once.
+	RepackReason_REENCODE RepackReason = 4 // It was written without a site, or with wrong parity.
+	RepackReason_COMPACT  RepackReason = 5 // Its garbage has reached Settings.compaction_garbage_percent.
+)
+
+// Enum value maps for RepackReason.
+var (
+	RepackReason_name = map[int32]string{
+		0: "UNASSESSED",
+		1: "NONE",
+		2: "MERGE",
+		3: "PACK",
+		4: "REENCODE",
+		5: "COMPACT",
+	}
+	RepackReason_value = map[string]int32{
+		"UNASSESSED": 0,
+		"NONE":       1,
+		"MERGE":      2,
+		"PACK":       3,
+		"REENCODE":   4,
+		"COMPACT":    5,
+	}
+)
+
+func (x RepackReason) Enum() *RepackReason {
+	p := new(RepackReason)
+	*p = x
+	return p
+}
+
+func (x RepackReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RepackReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (RepackReason) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+}
+
+func (x RepackReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RepackReason.Descriptor instead.
+func (RepackReason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type Node_State int32
 
 const (
@@ -54,11 +115,11 @@ func (x Node_State) String() string {
 }
 
 func (Node_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (Node_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
 }
 
 func (x Node_State) Number() protoreflect.EnumNumber {
@@ -106,11 +167,11 @@ func (x Drive_State) String() string {
 }
 
 func (Drive_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (Drive_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
 }
 
 func (x Drive_State) Number() protoreflect.EnumNumber {
@@ -155,11 +216,11 @@ func (x Group_State) String() string {
 }
 
 func (Group_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (Group_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
 }
 
 func (x Group_State) Number() protoreflect.EnumNumber {
@@ -201,11 +262,11 @@ func (x Bucket_State) String() string {
 }
 
 func (Bucket_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (Bucket_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
 }
 
 func (x Bucket_State) Number() protoreflect.EnumNumber {
@@ -250,11 +311,11 @@ func (x Extent_State) String() string {
 }
 
 func (Extent_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (Extent_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
 }
 
 func (x Extent_State) Number() protoreflect.EnumNumber {
@@ -675,6 +736,8 @@ type Settings struct {
 	VoterReplacementDelayMs  int64                  `protobuf:"varint,19,opt,name=voter_replacement_delay_ms,json=voterReplacementDelayMs,proto3" json:"voter_replacement_delay_ms,omitempty"`  // Heartbeat silence after which a spare replaces a voter.
 	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
 	HoldClusterVersion       bool                   `protobuf:"varint,21,opt,name=hold_cluster_version,json=holdClusterVersion,proto3" json:"hold_cluster_version,omitempty"`                   // Keeps the cluster version, so that an upgrade can be rolled back.
+	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
+	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -854,6 +917,20 @@ func (x *Settings) GetHoldClusterVersion() bool {
 		return x.HoldClusterVersion
 	}
 	return false
+}
+
+func (x *Settings) GetRepackAgeMs() int64 {
+	if x != nil {
+		return x.RepackAgeMs
+	}
+	return 0
+}
+
+func (x *Settings) GetRepackGroupWidth() uint32 {
+	if x != nil {
+		return x.RepackGroupWidth
+	}
+	return 0
 }
 
 type Node struct {
@@ -1999,6 +2076,7 @@ type Extent struct {
 	Unrecoverable    bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                           // Repair found a stripe that it cannot decode.
 	CopiedMoveId     uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
 	HasWrongParity   bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
+	RepackReason     RepackReason           `protobuf:"varint,20,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2166,6 +2244,13 @@ func (x *Extent) GetHasWrongParity() bool {
 	return false
 }
 
+func (x *Extent) GetRepackReason() RepackReason {
+	if x != nil {
+		return x.RepackReason
+	}
+	return RepackReason_UNASSESSED
+}
+
 // GroupSummary aggregates the extent rows of one placement group.
 type GroupSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2244,7 +2329,7 @@ func (x *GroupSummary) GetScrubbedBlocks() uint64 {
 	return 0
 }
 
-// ExtentClass holds the totals of the extents that agree in the fields up to unrecoverable.
+// ExtentClass holds the totals of the extents that agree in the fields up to repack_reason.
 type ExtentClass struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	State            Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
@@ -2253,6 +2338,7 @@ type ExtentClass struct {
 	MissingSlotsHigh []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
 	CopiedMoveId     uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
 	Unrecoverable    bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	RepackReason     RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	ExtentCount      uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
 	BlockCount       uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	RecordBytes      uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
@@ -2331,6 +2417,13 @@ func (x *ExtentClass) GetUnrecoverable() bool {
 		return x.Unrecoverable
 	}
 	return false
+}
+
+func (x *ExtentClass) GetRepackReason() RepackReason {
+	if x != nil {
+		return x.RepackReason
+	}
+	return RepackReason_UNASSESSED
 }
 
 func (x *ExtentClass) GetExtentCount() uint64 {
@@ -2547,7 +2640,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe8\a\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\b\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -2571,7 +2664,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x1acompaction_garbage_percent\x18\x12 \x01(\rR\x18compactionGarbagePercent\x12;\n" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
 	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\x120\n" +
-	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\"\xb3\x05\n" +
+	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x12\"\n" +
+	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x12,\n" +
+	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\"\xb3\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2701,7 +2796,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xcf\x05\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\x94\x06\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -2724,7 +2819,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0equarantined_ms\x18\x0f \x01(\x03R\rquarantinedMs\x12$\n" +
 	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\x12$\n" +
 	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\x12(\n" +
-	"\x10has_wrong_parity\x18\x12 \x01(\bR\x0ehasWrongParity\".\n" +
+	"\x10has_wrong_parity\x18\x12 \x01(\bR\x0ehasWrongParity\x12C\n" +
+	"\rrepack_reason\x18\x14 \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -2735,7 +2831,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\x91\x03\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xd6\x03\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -2743,7 +2839,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12missing_slots_high\x18\n" +
 	" \x03(\x06R\x10missingSlotsHigh\x12$\n" +
 	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
-	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12!\n" +
+	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12C\n" +
+	"\rrepack_reason\x18\v \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +
 	"blockCount\x12!\n" +
@@ -2759,7 +2856,15 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB9Z7github.com/tristore/tristore/internal/cluster/clusterpbb\x06proto3"
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes*X\n" +
+	"\fRepackReason\x12\x0e\n" +
+	"\n" +
+	"UNASSESSED\x10\x00\x12\b\n" +
+	"\x04NONE\x10\x01\x12\t\n" +
+	"\x05MERGE\x10\x02\x12\b\n" +
+	"\x04PACK\x10\x03\x12\f\n" +
+	"\bREENCODE\x10\x04\x12\v\n" +
+	"\aCOMPACT\x10\x05B9Z7github.com/tristore/tristore/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -2773,65 +2878,68 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(Node_State)(0),         // 0: tristore.cluster.Node.State
-	(Drive_State)(0),        // 1: tristore.cluster.Drive.State
-	(Group_State)(0),        // 2: tristore.cluster.Group.State
-	(Bucket_State)(0),       // 3: tristore.cluster.Bucket.State
-	(Extent_State)(0),       // 4: tristore.cluster.Extent.State
-	(*MapUpdate)(nil),       // 5: tristore.cluster.MapUpdate
-	(*Header)(nil),          // 6: tristore.cluster.Header
-	(*DanglingEntries)(nil), // 7: tristore.cluster.DanglingEntries
-	(*Site)(nil),            // 8: tristore.cluster.Site
-	(*Settings)(nil),        // 9: tristore.cluster.Settings
-	(*Node)(nil),            // 10: tristore.cluster.Node
-	(*Binary)(nil),          // 11: tristore.cluster.Binary
-	(*Roles)(nil),           // 12: tristore.cluster.Roles
-	(*Drive)(nil),           // 13: tristore.cluster.Drive
-	(*DriveReport)(nil),     // 14: tristore.cluster.DriveReport
-	(*Group)(nil),           // 15: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 16: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 17: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 18: tristore.cluster.Cell
-	(*Bucket)(nil),          // 19: tristore.cluster.Bucket
-	(*AccessKey)(nil),       // 20: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 21: tristore.cluster.Scope
-	(*Extent)(nil),          // 22: tristore.cluster.Extent
-	(*GroupSummary)(nil),    // 23: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 24: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 25: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 26: tristore.cluster.ExtentBytes
+	(RepackReason)(0),       // 0: tristore.cluster.RepackReason
+	(Node_State)(0),         // 1: tristore.cluster.Node.State
+	(Drive_State)(0),        // 2: tristore.cluster.Drive.State
+	(Group_State)(0),        // 3: tristore.cluster.Group.State
+	(Bucket_State)(0),       // 4: tristore.cluster.Bucket.State
+	(Extent_State)(0),       // 5: tristore.cluster.Extent.State
+	(*MapUpdate)(nil),       // 6: tristore.cluster.MapUpdate
+	(*Header)(nil),          // 7: tristore.cluster.Header
+	(*DanglingEntries)(nil), // 8: tristore.cluster.DanglingEntries
+	(*Site)(nil),            // 9: tristore.cluster.Site
+	(*Settings)(nil),        // 10: tristore.cluster.Settings
+	(*Node)(nil),            // 11: tristore.cluster.Node
+	(*Binary)(nil),          // 12: tristore.cluster.Binary
+	(*Roles)(nil),           // 13: tristore.cluster.Roles
+	(*Drive)(nil),           // 14: tristore.cluster.Drive
+	(*DriveReport)(nil),     // 15: tristore.cluster.DriveReport
+	(*Group)(nil),           // 16: tristore.cluster.Group
+	(*FormerDrive)(nil),     // 17: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),        // 18: tristore.cluster.SlotMove
+	(*Cell)(nil),            // 19: tristore.cluster.Cell
+	(*Bucket)(nil),          // 20: tristore.cluster.Bucket
+	(*AccessKey)(nil),       // 21: tristore.cluster.AccessKey
+	(*Scope)(nil),           // 22: tristore.cluster.Scope
+	(*Extent)(nil),          // 23: tristore.cluster.Extent
+	(*GroupSummary)(nil),    // 24: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 25: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 26: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 27: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	6,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	10, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	13, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	15, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	18, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	19, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	20, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	8,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	9,  // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	7,  // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	12, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	0,  // 11: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	11, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	1,  // 13: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	2,  // 14: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	17, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	16, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	3,  // 17: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	21, // 18: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	4,  // 19: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	24, // 20: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	4,  // 21: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	11, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	14, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	16, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	19, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	20, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	21, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	9,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	10, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	8,  // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	13, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	1,  // 11: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	12, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	2,  // 13: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	3,  // 14: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	18, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	17, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	4,  // 17: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	22, // 18: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	5,  // 19: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	0,  // 20: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	25, // 21: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	5,  // 22: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	0,  // 23: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2844,7 +2952,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -202,6 +202,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.VoterReplacementDelayMs = m.VoterReplacementDelayMs
 	r.MaxConcurrentMoves = m.MaxConcurrentMoves
 	r.HoldClusterVersion = m.HoldClusterVersion
+	r.RepackAgeMs = m.RepackAgeMs
+	r.RepackGroupWidth = m.RepackGroupWidth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -548,6 +550,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.Unrecoverable = m.Unrecoverable
 	r.CopiedMoveId = m.CopiedMoveId
 	r.HasWrongParity = m.HasWrongParity
+	r.RepackReason = m.RepackReason
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -601,6 +604,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.MissingSlotsLow = m.MissingSlotsLow
 	r.CopiedMoveId = m.CopiedMoveId
 	r.Unrecoverable = m.Unrecoverable
+	r.RepackReason = m.RepackReason
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
 	r.RecordBytes = m.RecordBytes
@@ -1007,6 +1011,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.HoldClusterVersion != that.HoldClusterVersion {
+		return false
+	}
+	if this.RepackAgeMs != that.RepackAgeMs {
+		return false
+	}
+	if this.RepackGroupWidth != that.RepackGroupWidth {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1584,6 +1594,9 @@ func (this *Extent) EqualVT(that *Extent) bool {
 			return false
 		}
 	}
+	if this.RepackReason != that.RepackReason {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1680,6 +1693,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RepackReason != that.RepackReason {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2184,6 +2200,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepackGroupWidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackGroupWidth))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.RepackAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackAgeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HoldClusterVersion {
 		i--
@@ -3348,6 +3378,13 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepackReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.MissingSlotsHigh) > 0 {
 		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3564,6 +3601,11 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepackReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.MissingSlotsHigh) > 0 {
 		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
@@ -3974,6 +4016,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.HoldClusterVersion {
 		n += 3
+	}
+	if m.RepackAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackAgeMs))
+	}
+	if m.RepackGroupWidth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackGroupWidth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4447,6 +4495,9 @@ func (m *Extent) SizeVT() (n int) {
 	if len(m.MissingSlotsHigh) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
 	}
+	if m.RepackReason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4514,6 +4565,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if len(m.MissingSlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
+	}
+	if m.RepackReason != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6091,6 +6145,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldClusterVersion = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackAgeMs", wireType)
+			}
+			m.RepackAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackGroupWidth", wireType)
+			}
+			m.RepackGroupWidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackGroupWidth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9200,6 +9292,25 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackReason", wireType)
+			}
+			m.RepackReason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackReason |= RepackReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9635,6 +9746,25 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackReason", wireType)
+			}
+			m.RepackReason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackReason |= RepackReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -138,6 +138,8 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.WriterId = m.WriterId
 	r.Count = m.Count
 	r.UseReserve = m.UseReserve
+	r.RepackWidth = m.RepackWidth
+	r.NeedsHeadroom = m.NeedsHeadroom
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -824,6 +826,12 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		}
 	}
 	if this.UseReserve != that.UseReserve {
+		return false
+	}
+	if this.RepackWidth != that.RepackWidth {
+		return false
+	}
+	if this.NeedsHeadroom != that.NeedsHeadroom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1686,6 +1694,21 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsHeadroom {
+		i--
+		if m.NeedsHeadroom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.RepackWidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackWidth))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UseReserve {
 		i--
@@ -2972,6 +2995,12 @@ func (m *Allocation) SizeVT() (n int) {
 	if m.UseReserve {
 		n += 2
 	}
+	if m.RepackWidth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepackWidth))
+	}
+	if m.NeedsHeadroom {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4140,6 +4169,45 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UseReserve = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepackWidth", wireType)
+			}
+			m.RepackWidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepackWidth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsHeadroom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsHeadroom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

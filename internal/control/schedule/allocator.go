@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -18,18 +19,24 @@ const (
 	// or its drives are this much fuller than the mean.
 	preferredExtentExcess = 4
 	preferredFillExcess   = 0.005
+	// A drive has headroom for repacking while this fraction of it, or this many bytes, are available. Inputs
+	// stay for the quarantine, so repacking must stop well before clients find the drive full.
+	headroomFraction = 0.07
+	headroomBytes = 128 << 30
 
 	// The weights of the terms of a group's cost. The load term has weight 1, and is 1 for a group
 	// whose drives have the mean number of open extents.
 	impairedSlotWeight = 2
 	fillWeight         = 100 // the term is limited to -0.5 to 0.5, so that empty drives do not attract every writer
 	sizeWeight         = 0.5
+	repackFillWeight = 10
 )
 
 type driveLoad struct {
 	openExtentCount int
 	fill            float64
 	slow            bool
+	hasHeadroom bool
 }
 
 type writableGroup struct {
@@ -37,6 +44,8 @@ type writableGroup struct {
 	drives        []*driveLoad
 	impairedSlots int  // offline or slow, outside dark sites
 	isFull        bool // only the reserve of one of its drives is free
+	openExtentCount int
+	acceptsIngest, acceptsRepacked bool
 	fill          float64
 	slotBytes     float64 // divided by the group's relative size
 }
@@ -63,7 +72,8 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	loads := make(map[uint64]*driveLoad, len(o.Map.Drives))
 	for _, node := range o.Nodes {
 		for _, report := range node.Heartbeat.GetDrives() {
-			loads[report.Id] = &driveLoad{slow: report.Slow, fill: 1 - float64(report.AvailableBytes)/float64(max(1, report.CapacityBytes))}
+			fill := 1 - float64(report.AvailableBytes)/float64(max(1, report.CapacityBytes))
+			loads[report.Id] = &driveLoad{slow: report.Slow, fill: fill, hasHeadroom: fill <= 1-headroomFraction || report.AvailableBytes >= headroomBytes}
 		}
 	}
 	unavailableSites := o.Map.FindUnavailableSites()
@@ -84,18 +94,26 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 				candidate.impairedSlots++
 			}
 		}
-		if candidate.isFull = hasFullDrive(o.Map, group); canWriteDurably(o.Map, group) {
+		candidate.openExtentCount = openExtentCount
+		candidate.isFull = !o.Map.FindFullSlots(group).IsEmpty()
+		candidate.acceptsIngest = IsGroupWritable(o.Map, group)
+		candidate.acceptsRepacked = o.Map.AcceptsRepackedExtents(group)
+		if candidate.acceptsIngest || candidate.acceptsRepacked {
 			allocator.groups = append(allocator.groups, candidate)
 		}
 	}
 	allocator.driveCount = len(loads)
+	ingestCount := 0.0
 	for _, group := range allocator.groups {
 		allocator.byID[group.id] = group
-		if !group.isFull {
+		allocator.meanFill += group.fill / float64(len(allocator.groups))
+		if group.acceptsIngest {
+			ingestCount++
+			allocator.meanSlotBytes += (group.slotBytes - allocator.meanSlotBytes) / ingestCount
+		}
+		if group.acceptsIngest && !group.isFull {
 			allocator.fewestImpairedSlots = min(allocator.fewestImpairedSlots, group.impairedSlots)
 		}
-		allocator.meanFill += group.fill / float64(len(allocator.groups))
-		allocator.meanSlotBytes += group.slotBytes / float64(len(allocator.groups))
 	}
 	return allocator
 }
@@ -112,17 +130,18 @@ func countOpenExtents(summary *clusterpb.GroupSummary) int {
 
 // IsGroupWritable reports whether clients' extents can be allocated in group.
 func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
-	return canWriteDurably(m, group) && !hasFullDrive(m, group)
+	return cluster.AcceptsExtents(group) && !cluster.IsWideGroup(group) && m.FindFullSlots(group).IsEmpty() &&
+		erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group))
 }
 
-func hasFullDrive(m *cluster.Map, group *clusterpb.Group) bool {
-	return slices.ContainsFunc(group.DriveIds, func(driveID uint64) bool { return m.Drives[driveID].Full && m.IsDriveOnline(driveID) })
-}
 
-// canWriteDurably reports whether group accepts extents and has the online drives for a write in a
-// three-site or a two-site geometry.
-func canWriteDurably(m *cluster.Map, group *clusterpb.Group) bool {
-	return cluster.AcceptsExtents(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group))
+// admits reports whether request may get an extent in the group.
+func (g *writableGroup) admits(request *controlpb.Allocation) bool {
+	if request.RepackWidth == 0 {
+		return g.acceptsIngest
+	}
+	lacksHeadroom := request.NeedsHeadroom && slices.ContainsFunc(g.drives, func(load *driveLoad) bool { return !load.hasHeadroom })
+	return g.acceptsRepacked && len(g.drives) == int(request.RepackWidth) && (!g.isFull || request.UseReserve) && !lacksHeadroom
 }
 
 // ChooseGroups returns one group per requested extent, or none if no group is writable. The groups
@@ -141,6 +160,7 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 			load.openExtentCount++
 		}
 		a.openSlotCount += len(group.drives)
+		group.openExtentCount++
 		chosen = append(chosen, group.id)
 	}
 	return chosen
@@ -149,12 +169,11 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 func (a *Allocator) findPreferredGroup(request *controlpb.Allocation, chosen []uint32) *writableGroup {
 	for _, groupID := range request.PreferredGroupIds {
 		group := a.byID[groupID]
-		if group == nil || group.isFull || slices.Contains(chosen, groupID) || slices.Contains(request.AvoidedGroupIds, groupID) {
+		if group == nil || group.isFull || !group.admits(request) || slices.Contains(chosen, groupID) || slices.Contains(request.AvoidedGroupIds, groupID) {
 			continue
 		}
-		extentSlotBytes := a.extentMaxBytes / float64(len(group.drives)/2)
 		if group.impairedSlots == a.fewestImpairedSlots && group.fill <= a.meanFill+preferredFillExcess &&
-			group.slotBytes <= a.meanSlotBytes+preferredExtentExcess*extentSlotBytes {
+			group.slotBytes <= a.meanSlotBytes+preferredExtentExcess*a.computeExtentSlotBytes(group) {
 			return group
 		}
 	}
@@ -171,9 +190,9 @@ func (a *Allocator) findCheapestGroup(request *controlpb.Allocation, chosen []ui
 		other := index + a.random.IntN(len(a.groups)-index)
 		a.groups[index], a.groups[other] = a.groups[other], a.groups[index]
 		group := a.groups[index]
-		cost := a.computeCost(group)
+		cost := a.computeCost(group, request)
 		switch {
-		case group.isFull && !request.UseReserve:
+		case !group.admits(request):
 			continue
 		case slices.Contains(request.AvoidedGroupIds, group.id):
 			cost += avoidedCost
@@ -191,7 +210,12 @@ func (a *Allocator) findCheapestGroup(request *controlpb.Allocation, chosen []ui
 	return best
 }
 
-func (a *Allocator) computeCost(group *writableGroup) float64 {
+func (a *Allocator) computeCost(group *writableGroup, request *controlpb.Allocation) float64 {
+	if request.RepackWidth != 0 {
+		// A repacked extent stays for years, so only the balance of space matters. The logarithm keeps this cost below
+		// those of findCheapestGroup, and lets 1% of fill outweigh 10% of size.
+		return math.Log1p(group.slotBytes+float64(group.openExtentCount)*a.computeExtentSlotBytes(group)) + repackFillWeight*group.fill + impairedSlotWeight*float64(group.impairedSlots)
+	}
 	openSlotCount := 0
 	for _, load := range group.drives {
 		openSlotCount += load.openExtentCount
@@ -201,4 +225,9 @@ func (a *Allocator) computeCost(group *writableGroup) float64 {
 	size := group.slotBytes / (1 + group.slotBytes + a.meanSlotBytes)
 	fill := min(max(fillWeight*(group.fill-a.meanFill), -0.5), 0.5)
 	return load + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
+}
+
+// computeExtentSlotBytes returns what a full extent adds to each slot of group.
+func (a *Allocator) computeExtentSlotBytes(group *writableGroup) float64 {
+	return a.extentMaxBytes / float64(erasure.DefaultGeometry(len(group.drives)).DataShards())
 }

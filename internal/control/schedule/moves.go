@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
@@ -19,7 +20,15 @@ const (
 
 // CountPausableGroups returns how many groups may refuse new extents at once for one reason: a
 // fence or a move. The others continue to take writes.
-func CountPausableGroups(m *cluster.Map) int { return max(1, len(m.Groups)/4) }
+func CountPausableGroups(m *cluster.Map) int {
+	ingestCount := 0
+	for _, group := range m.Groups {
+		if !cluster.IsWideGroup(group) {
+			ingestCount++
+		}
+	}
+	return max(1, ingestCount/4)
+}
 
 // PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, starts moves that drain drives
 // or balance them, and creates groups once no move is left. Existing data is spread over added drives
@@ -60,9 +69,9 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	if moveCount+len(changed) > 0 {
 		return changed
 	}
-	width := o.chooseGroupWidth()
+	ingestWidth, repackWidth := o.chooseGroupWidths()
 	// A site with too few eligible drives gets no group until it has more; the health report says so.
-	created, _ := layout.CreateGroups(uint32(len(o.Map.Groups)+1), layout.CountMissingGroups(width), width)
+	created, _ := layout.CreateMissingGroups(ingestWidth, repackWidth)
 	for _, group := range created {
 		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
@@ -129,10 +138,7 @@ func (o *Observation) areDrivesRegistered() bool {
 	return true
 }
 
-func (o *Observation) chooseGroupWidth() int {
-	if width := o.Map.Settings().GroupWidth; width != 0 {
-		return int(width)
-	}
+func (o *Observation) chooseGroupWidths() (ingestWidth, repackWidth int) {
 	driveCounts := map[uint32]int{}
 	for _, drive := range o.Map.Drives {
 		if isDriveEligible(o.Map, drive) {
@@ -145,5 +151,9 @@ func (o *Observation) chooseGroupWidth() int {
 		node.DriveCount = driveCount
 		topology.Nodes = append(topology.Nodes, node)
 	}
-	return topology.DefaultGroupWidth()
+	ingestWidth, repackWidth = topology.ChooseGroupWidths(int(o.Map.Settings().GroupWidth), int(o.Map.Settings().RepackGroupWidth))
+	if !o.Map.Supports(release.Repacking) {
+		return ingestWidth, ingestWidth
+	}
+	return ingestWidth, repackWidth
 }

@@ -395,7 +395,7 @@ func TestAllocator(t *testing.T) {
 			report.Full = true
 		}
 		m.updateMembership()
-		if client, rewrite := choose(m, &controlpb.Allocation{Count: 1}), choose(m, &controlpb.Allocation{Count: 1, UseReserve: true}); len(client) != 0 || len(rewrite) != 1 {
+		if client, rewrite := choose(m, &controlpb.Allocation{Count: 1}), choose(m, &controlpb.Allocation{Count: 1, UseReserve: true, RepackWidth: 12}); len(client) != 0 || len(rewrite) != 1 {
 			t.Errorf("chose %v for a client and %v for a rewrite", client, rewrite)
 		}
 	})

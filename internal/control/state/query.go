@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -23,6 +24,7 @@ const (
 	garbageIndex    workIndex = 'g' // percentage of live bytes
 	quarantineIndex workIndex = 'q' // time of the quarantine
 	scrubIndex      workIndex = 's' // time of the seal or of the last scrub
+	repackIndex workIndex = 'r' // time of the seal; 0 if the reason is urgent
 )
 
 var errStopScan = errors.New("scan stopped")
@@ -49,6 +51,11 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 		}
 		if !row.MissingSlots().IsEmpty() {
 			addKey(degradedIndex, 0)
+		}
+		if cluster.IsUrgent(row.RepackReason) {
+			addKey(repackIndex, 0)
+		} else if row.RepackReason > clusterpb.RepackReason_NONE {
+			addKey(repackIndex, row.SealedMs)
 		}
 		if row.BlockCount > 0 {
 			addKey(scrubIndex, cmp.Or(row.ScrubbedMs, row.SealedMs))
@@ -99,6 +106,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		return visit(row)
 	}
 	var maxRanks map[workIndex]int64
+	var unindexedIDs []uint64
 	switch query.Filter {
 	case cluster.AllExtents:
 		return scanGroup(l.Reader, group.Id, query.AfterID, visit)
@@ -117,9 +125,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		maxRanks = map[workIndex]int64{degradedIndex: 0}
 	case cluster.UnrecoverableExtents:
 		// The summary avoids a scan of the degraded extents of every group during a rebuild.
-		summary := &clusterpb.GroupSummary{}
-		_, err := readRow(l.Reader, buildKey(prefixSummary, uint64(group.Id)), summary)
-		if err != nil || !slices.ContainsFunc(summary.Classes, (*clusterpb.ExtentClass).GetUnrecoverable) {
+		if found, err := l.hasClass(group.Id, (*clusterpb.ExtentClass).GetUnrecoverable); !found {
 			return err
 		}
 		isSelected = func(row *clusterpb.Extent) bool {
@@ -133,12 +139,45 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 			quarantineIndex: l.NowMs - settings.QuarantinePeriodMs,
 		}
 		isSelected = func(row *clusterpb.Extent) bool { return row.Epoch <= header.CollectableEpoch }
+		var err error
+		if unindexedIDs, err = l.listUnassessedExtents(group.Id, query.AfterID); err != nil {
+			return err
+		}
+	case cluster.RepackableExtents:
+		maxRanks = map[workIndex]int64{repackIndex: l.NowMs - settings.RepackAgeMs}
+		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
 		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs)}
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
 	}
-	return l.visitIndexed(group.Id, maxRanks, query.AfterID, visitIfSelected)
+	return l.visitIndexed(group.Id, maxRanks, query.AfterID, unindexedIDs, visitIfSelected)
+}
+
+func (l Lister) hasClass(groupID uint32, matches func(*clusterpb.ExtentClass) bool) (bool, error) {
+	summary := &clusterpb.GroupSummary{}
+	_, err := readRow(l.Reader, buildKey(prefixSummary, uint64(groupID)), summary)
+	return err == nil && slices.ContainsFunc(summary.Classes, matches), err
+}
+
+// listUnassessedExtents returns the extents that were last measured before the cluster could repack.
+func (l Lister) listUnassessedExtents(groupID uint32, afterID uint64) (extentIDs []uint64, err error) {
+	isUnassessed := func(state clusterpb.Extent_State, reason clusterpb.RepackReason, recordBytes uint64, isUnrecoverable bool) bool {
+		return state == clusterpb.Extent_SEALED && reason == clusterpb.RepackReason_UNASSESSED && recordBytes > 0 && !isUnrecoverable
+	}
+	found, err := l.hasClass(groupID, func(class *clusterpb.ExtentClass) bool {
+		return isUnassessed(class.State, class.RepackReason, class.RecordBytes, class.Unrecoverable)
+	})
+	if !found || !l.Map.Supports(release.Repacking) {
+		return nil, err
+	}
+	err = scanGroup(l.Reader, groupID, afterID, func(row *clusterpb.Extent) error {
+		if isUnassessed(row.State, row.RepackReason, row.RecordBytes, row.Unrecoverable) {
+			extentIDs = append(extentIDs, row.Id)
+		}
+		return nil
+	})
+	return extentIDs, err
 }
 
 // isAbandoned requires an open extent. The epoch test finds the allocations whose response a live
@@ -161,11 +200,10 @@ func (l Lister) VisitAbandonedExtents(visit func(*clusterpb.Extent)) error {
 	})
 }
 
-// visitIndexed visits, in ID order, the rows above afterID that have an entry in one of the
+// visitIndexed visits, in ID order, extentIDs and the rows above afterID that have an entry in one of the
 // indexes of maxRanks with at most that rank. A time more than its period ahead was written by a
 // wrong clock, and is due too.
-func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, afterID uint64, visit func(*clusterpb.Extent) error) error {
-	var extentIDs []uint64
+func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, afterID uint64, extentIDs []uint64, visit func(*clusterpb.Extent) error) error {
 	collect := func(key, _ []byte) error {
 		if _, extentID := parseWorkKey(key); extentID > afterID {
 			extentIDs = append(extentIDs, extentID)
@@ -175,6 +213,7 @@ func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, after
 	settings := l.Map.Settings()
 	periodsMs := map[workIndex]int64{
 		judgmentIndex: settings.AuditPeriodMs, quarantineIndex: settings.QuarantinePeriodMs, scrubIndex: settings.ScrubPeriodMs,
+		repackIndex: settings.RepackAgeMs,
 	}
 	for index, maxRank := range maxRanks {
 		err := l.Reader.Scan(buildWorkSpan(index, groupID, maxRank), collect)

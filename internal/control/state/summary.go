@@ -24,7 +24,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	summary := m.getMutableSummary(row.Id)
 	class := &clusterpb.ExtentClass{
 		State: row.State, Geometry: row.Geometry,
-		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable,
+		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable, RepackReason: row.RepackReason,
 	}
 	class.SetMissingSlots(row.MissingSlots())
 	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
@@ -45,7 +45,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 
 func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
-		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId))
+		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId), cmp.Compare(a.RepackReason, b.RepackReason))
 	switch {
 	case order != 0 || a.Unrecoverable == b.Unrecoverable:
 		return order

@@ -2,6 +2,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type Config struct {
 	CacheBytes int64
 	// Background selects the repair I/O class and disables early hedging.
 	Background bool
+	// Class, if set, replaces that class.
+	Class drive.Class
 }
 
 // Reader reads and verifies records. It is safe for concurrent use.
@@ -50,7 +53,7 @@ func New(config Config) *Reader {
 	r := &Reader{config: config, health: extent.NewDriveHealth(config.Drives), cache: newRecordCache(config.CacheBytes)}
 	r.hedger = config.Flow.NewHedger()
 	r.limiter = config.Flow.NewLimiter(config.Flow.Reads)
-	r.class = extent.SelectClass(config.Background)
+	r.class = cmp.Or(config.Class, extent.SelectClass(config.Background))
 	r.metrics = newReaderMetrics(config.Registerer, r.class)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.damage = &damageReporter{reader: r, suspects: map[drive.Shard]struct{}{}}
@@ -98,25 +101,6 @@ func (r *Reader) Read(ctx context.Context, locator *clusterpb.Locator, offset, l
 	return download.verified, nil
 }
 
-// ReadRecord returns a whole record with its stored checksums, ready for Upload.Append. The caller
-// releases Record.Data.
-func (r *Reader) ReadRecord(ctx context.Context, entry format.DirectoryEntry) (format.Record, error) {
-	locator := entry.Locator
-	layout, err := format.ParseLocator(locator)
-	if err != nil {
-		return format.Record{}, err
-	}
-	data, checksums := buffer.Get(int(locator.Length)), make([]uint32, format.CountChunks(int(locator.Length)))
-	payloadOffset, payloadLength := format.LocateChunks(locator, 0, len(checksums))
-	err = r.readPayload(ctx, locator.ExtentId, layout, payloadOffset, payloadLength, func(cursor *format.PayloadCursor) error {
-		return format.CopyChunks(data.Bytes, cursor, locator, 0, checksums)
-	})
-	if err != nil {
-		data.Release()
-		return format.Record{}, err
-	}
-	return format.Record{Owner: entry.Owner, Data: data, Checksums: format.Checksums{Seed: locator.ChecksumSeed, Chunks: checksums}}, nil
-}
 
 // readPayload gives consume a cursor over length payload bytes from offset. consume verifies them. If
 // it fails, or the needed blocks cannot be read, it is called again with the whole recovered stripe.

@@ -227,7 +227,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRequest, int) {
 	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1, UseReserve: p.config.Background}
 	rateGroup := func(group *clusterpb.Group) int {
-		if group == nil || !cluster.AcceptsExtents(group) {
+		if group == nil || !cluster.AcceptsExtents(group) || cluster.IsWideGroup(group) {
 			return unwritablePenalty
 		}
 		_, penalty := p.selector.selectGeometry(clusterMap, group.DriveIds)

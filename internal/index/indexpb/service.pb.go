@@ -262,7 +262,7 @@ func (x Read_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Kind.Descriptor instead.
 func (Read_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type RangeLoad_KeyPattern int32
@@ -311,7 +311,7 @@ func (x RangeLoad_KeyPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeLoad_KeyPattern.Descriptor instead.
 func (RangeLoad_KeyPattern) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type SplitRecord_Reason int32
@@ -363,7 +363,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -477,20 +477,22 @@ func (x *Mutation) GetModifiedMs() int64 {
 }
 
 type Arguments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfAbsent      bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	IfMatch       *ETag                  `protobuf:"bytes,2,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	UploadId      []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartNumber    uint32                 `protobuf:"varint,4,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	Parts         []*PartVersion         `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	VersionId     uint64                 `protobuf:"fixed64,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	OldLocator    *clusterpb.Locator     `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
-	NewLocator    *clusterpb.Locator     `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
-	Marker        *BucketMarker          `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
-	SplitKeys     [][]byte               `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
-	SplitReason   SplitRecord_Reason     `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
-	CellId        uint32                 `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	IfVersion     *ObjectVersion         `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IfAbsent   bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfMatch    *ETag                  `protobuf:"bytes,2,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	UploadId   []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber uint32                 `protobuf:"varint,4,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	Parts      []*PartVersion         `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	VersionId  uint64                 `protobuf:"fixed64,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The logs of earlier releases have these two fields in place of relocations.
+	OldLocator    *clusterpb.Locator `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
+	NewLocator    *clusterpb.Locator `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	Marker        *BucketMarker      `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
+	SplitKeys     [][]byte           `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
+	SplitReason   SplitRecord_Reason `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
+	CellId        uint32             `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	IfVersion     *ObjectVersion     `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	Relocations   []*Relocation      `protobuf:"bytes,30,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +618,66 @@ func (x *Arguments) GetIfVersion() *ObjectVersion {
 	return nil
 }
 
+func (x *Arguments) GetRelocations() []*Relocation {
+	if x != nil {
+		return x.Relocations
+	}
+	return nil
+}
+
+// Relocation replaces consecutive locators of one row by a locator of the same bytes.
+type Relocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OldLocators   []*clusterpb.Locator   `protobuf:"bytes,1,rep,name=old_locators,json=oldLocators,proto3" json:"old_locators,omitempty"`
+	NewLocator    *clusterpb.Locator     `protobuf:"bytes,2,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relocation) Reset() {
+	*x = Relocation{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relocation) ProtoMessage() {}
+
+func (x *Relocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
+func (*Relocation) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Relocation) GetOldLocators() []*clusterpb.Locator {
+	if x != nil {
+		return x.OldLocators
+	}
+	return nil
+}
+
+func (x *Relocation) GetNewLocator() *clusterpb.Locator {
+	if x != nil {
+		return x.NewLocator
+	}
+	return nil
+}
+
 // ETag matches an object with this digest and part count. An empty digest matches any object.
 type ETag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +689,7 @@ type ETag struct {
 
 func (x *ETag) Reset() {
 	*x = ETag{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +701,7 @@ func (x *ETag) String() string {
 func (*ETag) ProtoMessage() {}
 
 func (x *ETag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +714,7 @@ func (x *ETag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ETag.ProtoReflect.Descriptor instead.
 func (*ETag) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ETag) GetDigest() []byte {
@@ -680,7 +742,7 @@ type ObjectVersion struct {
 
 func (x *ObjectVersion) Reset() {
 	*x = ObjectVersion{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +754,7 @@ func (x *ObjectVersion) String() string {
 func (*ObjectVersion) ProtoMessage() {}
 
 func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +767,7 @@ func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
 func (*ObjectVersion) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObjectVersion) GetVersionId() uint64 {
@@ -732,7 +794,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +806,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +819,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -787,7 +849,7 @@ type WriterBatch struct {
 
 func (x *WriterBatch) Reset() {
 	*x = WriterBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +861,7 @@ func (x *WriterBatch) String() string {
 func (*WriterBatch) ProtoMessage() {}
 
 func (x *WriterBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +874,7 @@ func (x *WriterBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterBatch.ProtoReflect.Descriptor instead.
 func (*WriterBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriterBatch) GetWriterId() uint64 {
@@ -862,7 +924,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +936,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +949,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetKind() Read_Kind {
@@ -956,7 +1018,7 @@ type ReadBatch struct {
 
 func (x *ReadBatch) Reset() {
 	*x = ReadBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1030,7 @@ func (x *ReadBatch) String() string {
 func (*ReadBatch) ProtoMessage() {}
 
 func (x *ReadBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1043,7 @@ func (x *ReadBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatch.ProtoReflect.Descriptor instead.
 func (*ReadBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadBatch) GetReads() []*Read {
@@ -1010,7 +1072,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1084,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1097,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetStatus() Status {
@@ -1086,7 +1148,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1160,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1173,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Details) GetNextKey() []byte {
@@ -1202,7 +1264,7 @@ type ListedUpload struct {
 
 func (x *ListedUpload) Reset() {
 	*x = ListedUpload{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1276,7 @@ func (x *ListedUpload) String() string {
 func (*ListedUpload) ProtoMessage() {}
 
 func (x *ListedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1289,7 @@ func (x *ListedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedUpload.ProtoReflect.Descriptor instead.
 func (*ListedUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListedUpload) GetKey() string {
@@ -1260,7 +1322,7 @@ type KeyReferences struct {
 
 func (x *KeyReferences) Reset() {
 	*x = KeyReferences{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1334,7 @@ func (x *KeyReferences) String() string {
 func (*KeyReferences) ProtoMessage() {}
 
 func (x *KeyReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1347,7 @@ func (x *KeyReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReferences.ProtoReflect.Descriptor instead.
 func (*KeyReferences) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyReferences) GetBucketId() uint64 {
@@ -1337,7 +1399,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1411,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1424,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1406,7 +1468,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1480,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1493,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1471,7 +1533,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1545,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1558,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetRangeId() uint64 {
@@ -1559,7 +1621,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1633,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1646,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetKeys() [][]byte {
@@ -1610,7 +1672,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1684,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1697,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -1664,7 +1726,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1738,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1751,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -1776,7 +1838,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1850,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1863,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -1856,7 +1918,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1930,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1943,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -1907,7 +1969,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1981,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +1994,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -2004,7 +2066,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x16FINISH_BUCKET_DELETION\x10$\x12\x10\n" +
 	"\fRECORD_SPLIT\x10%\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xd4\x04\n" +
+	"\x04MOVE\x10'\"\x92\x05\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2025,7 +2087,13 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fsplit_reason\x18\v \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\vsplitReason\x12\x17\n" +
 	"\acell_id\x18\f \x01(\rR\x06cellId\x12<\n" +
 	"\n" +
-	"if_version\x18\r \x01(\v2\x1d.tristore.index.ObjectVersionR\tifVersion\"=\n" +
+	"if_version\x18\r \x01(\v2\x1d.tristore.index.ObjectVersionR\tifVersion\x12<\n" +
+	"\vrelocations\x18\x1e \x03(\v2\x1a.tristore.index.RelocationR\vrelocations\"\x86\x01\n" +
+	"\n" +
+	"Relocation\x12<\n" +
+	"\fold_locators\x18\x01 \x03(\v2\x19.tristore.cluster.LocatorR\voldLocators\x12:\n" +
+	"\vnew_locator\x18\x02 \x01(\v2\x19.tristore.cluster.LocatorR\n" +
+	"newLocator\"=\n" +
 	"\x04ETag\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -2198,7 +2266,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -2207,73 +2275,77 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(SplitRecord_Reason)(0),       // 4: tristore.index.SplitRecord.Reason
 	(*Mutation)(nil),              // 5: tristore.index.Mutation
 	(*Arguments)(nil),             // 6: tristore.index.Arguments
-	(*ETag)(nil),                  // 7: tristore.index.ETag
-	(*ObjectVersion)(nil),         // 8: tristore.index.ObjectVersion
-	(*PartVersion)(nil),           // 9: tristore.index.PartVersion
-	(*WriterBatch)(nil),           // 10: tristore.index.WriterBatch
-	(*Read)(nil),                  // 11: tristore.index.Read
-	(*ReadBatch)(nil),             // 12: tristore.index.ReadBatch
-	(*Result)(nil),                // 13: tristore.index.Result
-	(*Details)(nil),               // 14: tristore.index.Details
-	(*ListedUpload)(nil),          // 15: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 16: tristore.index.KeyReferences
-	(*Response)(nil),              // 17: tristore.index.Response
-	(*RangeLoad)(nil),             // 18: tristore.index.RangeLoad
-	(*Route)(nil),                 // 19: tristore.index.Route
-	(*LookupRequest)(nil),         // 20: tristore.index.LookupRequest
-	(*RangeStatusList)(nil),       // 21: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 22: tristore.index.RangeStatus
-	(*SplitRecord)(nil),           // 23: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 24: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 25: tristore.index.StoreLoad
-	nil,                           // 26: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 27: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 28: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 29: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 30: tristore.index.Upload
-	(*Part)(nil),                  // 31: tristore.index.Part
+	(*Relocation)(nil),            // 7: tristore.index.Relocation
+	(*ETag)(nil),                  // 8: tristore.index.ETag
+	(*ObjectVersion)(nil),         // 9: tristore.index.ObjectVersion
+	(*PartVersion)(nil),           // 10: tristore.index.PartVersion
+	(*WriterBatch)(nil),           // 11: tristore.index.WriterBatch
+	(*Read)(nil),                  // 12: tristore.index.Read
+	(*ReadBatch)(nil),             // 13: tristore.index.ReadBatch
+	(*Result)(nil),                // 14: tristore.index.Result
+	(*Details)(nil),               // 15: tristore.index.Details
+	(*ListedUpload)(nil),          // 16: tristore.index.ListedUpload
+	(*KeyReferences)(nil),         // 17: tristore.index.KeyReferences
+	(*Response)(nil),              // 18: tristore.index.Response
+	(*RangeLoad)(nil),             // 19: tristore.index.RangeLoad
+	(*Route)(nil),                 // 20: tristore.index.Route
+	(*LookupRequest)(nil),         // 21: tristore.index.LookupRequest
+	(*RangeStatusList)(nil),       // 22: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 23: tristore.index.RangeStatus
+	(*SplitRecord)(nil),           // 24: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 25: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 26: tristore.index.StoreLoad
+	nil,                           // 27: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 28: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 29: tristore.index.BucketMarker
+	(*clusterpb.ExtentBytes)(nil), // 30: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 31: tristore.index.Upload
+	(*Part)(nil),                  // 32: tristore.index.Part
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	6,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
-	7,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
-	9,  // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	27, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	27, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	28, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	8,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
+	10, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
+	28, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	28, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	29, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	4,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
-	8,  // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
-	5,  // 9: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	2,  // 10: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	11, // 11: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 12: tristore.index.Result.status:type_name -> tristore.index.Status
-	29, // 13: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	14, // 14: tristore.index.Result.details:type_name -> tristore.index.Details
-	28, // 15: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	27, // 16: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	30, // 17: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	31, // 18: tristore.index.Details.parts:type_name -> tristore.index.Part
-	15, // 19: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	16, // 20: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	19, // 21: tristore.index.Details.route:type_name -> tristore.index.Route
-	30, // 22: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	27, // 23: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	30, // 24: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	13, // 25: tristore.index.Response.results:type_name -> tristore.index.Result
-	19, // 26: tristore.index.Response.routes:type_name -> tristore.index.Route
-	18, // 27: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	3,  // 28: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	22, // 29: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	19, // 30: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	23, // 31: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	4,  // 32: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	23, // 33: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	26, // 34: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	9,  // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
+	7,  // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
+	28, // 10: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	28, // 11: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	5,  // 12: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	2,  // 13: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	12, // 14: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 15: tristore.index.Result.status:type_name -> tristore.index.Status
+	30, // 16: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	15, // 17: tristore.index.Result.details:type_name -> tristore.index.Details
+	29, // 18: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	28, // 19: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	31, // 20: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	32, // 21: tristore.index.Details.parts:type_name -> tristore.index.Part
+	16, // 22: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	17, // 23: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	20, // 24: tristore.index.Details.route:type_name -> tristore.index.Route
+	31, // 25: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	28, // 26: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	31, // 27: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	14, // 28: tristore.index.Response.results:type_name -> tristore.index.Result
+	20, // 29: tristore.index.Response.routes:type_name -> tristore.index.Route
+	19, // 30: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	3,  // 31: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	23, // 32: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	20, // 33: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	24, // 34: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	4,  // 35: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	24, // 36: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	27, // 37: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2288,7 +2360,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,9 +2,7 @@ package rangestate
 
 import (
 	"bytes"
-	"slices"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -69,34 +67,4 @@ func (c *change) replaceMetadata() (indexpb.Status, error) {
 	object.Locators = current.Locators
 	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
 	return indexpb.Status_OK, nil
-}
-
-func (c *change) relocate() (indexpb.Status, error) {
-	oldLocator, newLocator := c.mutation.Arguments.GetOldLocator(), c.mutation.Arguments.GetNewLocator()
-	if oldLocator == nil || newLocator == nil || oldLocator.Length != newLocator.Length {
-		return indexpb.Status_INVALID, nil
-	}
-	status := indexpb.Status_CONDITION_FAILED
-	replaceLocator := func(locators []*clusterpb.Locator) bool {
-		i := slices.IndexFunc(locators, oldLocator.EqualVT)
-		if i >= 0 {
-			locators[i], status = newLocator, indexpb.Status_OK
-		}
-		return i >= 0
-	}
-	object, err := loadObject(c.batch, c.mutation.Key)
-	if err != nil {
-		return 0, err
-	}
-	if replaceLocator(object.GetLocators()) {
-		c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(object))
-		return status, nil
-	}
-	err = scanUploadRows(c.batch, makePrefixSpan(makeUploadsPrefix(c.mutation.Key)), func(rowKey []byte, part *indexpb.Part) error {
-		if replaceLocator(part.GetLocators()) {
-			c.batch.Set(rowKey, indexpb.EncodeRow(part))
-		}
-		return nil
-	})
-	return status, err
 }

@@ -28,18 +28,13 @@ func selectLocators(locators []*clusterpb.Locator, extentIDs []uint64) []*cluste
 	})
 }
 
-func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) error {
-	object, err := loadObject(r.view, read.Key)
-	if err != nil {
-		return err
-	}
-	details.NextKey, details.Locators = nil, selectLocators(object.GetLocators(), read.ExtentIds)
+func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) (err error) {
+	details.NextKey = nil
 	if details.EpochFloor, err = loadEpochFloor(r.view); err != nil {
 		return err
 	}
-	return scanUploadRows(r.view, makePrefixSpan(makeUploadsPrefix(read.Key)), func(_ []byte, part *indexpb.Part) error {
-		details.Locators = append(details.Locators, selectLocators(part.GetLocators(), read.ExtentIds)...)
-		return nil
+	return visitLocatorRows(r.view, read.Key, func(row locatorRow) {
+		details.Locators = append(details.Locators, selectLocators(*row.locators, read.ExtentIds)...)
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,16 +31,15 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/reader"
-	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Crash and pause points of collection.
 const (
 	PointAfterFloor       fault.Point = "gc.after_floor"
-	PointBeforeRelocate   fault.Point = "gc.before_relocate"
-	PointAfterRelocate    fault.Point = "gc.after_relocate"
 	PointBeforeQuarantine fault.Point = "gc.before_quarantine"
 	PointBeforeDelete     fault.Point = "gc.before_delete"
 	PointAfterDelete      fault.Point = "gc.after_delete"
@@ -50,7 +50,7 @@ const PointBeforeSearch fault.Point = "gc.before_search"
 
 // FaultPoints lists the points that the collection of readable extents reaches.
 var FaultPoints = []fault.Point{
-	PointAfterFloor, PointBeforeRelocate, PointAfterRelocate, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,
+	PointAfterFloor, PointBeforeQuarantine, PointBeforeDelete, PointAfterDelete,
 }
 
 // One node collects extents with a total weight of maxConcurrentWeight at a time: four large ones, which
@@ -64,10 +64,10 @@ const (
 // Config holds the dependencies of the collector that its runner lacks.
 type Config struct {
 	Drives *drive.Client
-	// Reader and Writer use the background class, and Writer requires all sites.
-	Reader *reader.Reader
-	Writer *writer.Writer
-	Hook   fault.Hook
+	// Reader uses a background class.
+	Reader   *reader.Reader
+	Rewriter *repack.Rewriter
+	Hook     fault.Hook
 }
 
 // collector collects the extents of the groups that its node maintains.
@@ -82,6 +82,7 @@ func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}}
 	runner.Schedule("collect extents", c.collectGroups)
+	runner.Schedule("repack extents", (&repacker{collector: c, outputLimit: math.MaxUint64}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
 	runner.Schedule("search the index for unrecoverable extents", c.collectUnrecoverable)
 }
@@ -93,25 +94,42 @@ func (c *collector) collectGroups(ctx context.Context) error {
 	limit := semaphore.NewWeighted(maxConcurrentWeight)
 	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
 	err := cluster.VisitExtents(ctx, c.Table, query, func(row *clusterpb.Extent) error {
+		if c.isWaitingForRewrite(row) {
+			return nil
+		}
 		weight := min(1+int64(row.BlockCount)/blocksPerWeight, maxExtentWeight)
 		if err := limit.Acquire(ctx, weight); err != nil {
 			return err
 		}
 		workers.Go(func() error {
 			defer limit.Release(weight)
-			extentContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
-			defer cancel()
-			if err := c.collectExtent(extentContext, row.Id); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
-				return fmt.Errorf("extent %x: %w", row.Id, err)
-			}
-			return nil
+			return c.collectExtent(ctx, row.Id)
 		})
 		return nil
 	})
 	return errors.Join(err, workers.Wait())
 }
 
+// isWaitingForRewrite reports whether row is listed only because the repacker has not yet moved its records.
+func (c *collector) isWaitingForRewrite(row *clusterpb.Extent) bool {
+	clusterMap := c.Source.Map()
+	ageMs := c.Clock.Now().UnixMilli() - row.JudgedMs
+	isMeasured := row.State == clusterpb.Extent_SEALED && row.GarbageBytes < row.RecordBytes && 0 <= ageMs && ageMs < clusterMap.Settings().AuditPeriodMs
+	// New garbage can turn a re-encoding into a compaction, which may use the reserve.
+	hasFinalReason := row.RepackReason == clusterpb.RepackReason_COMPACT || cluster.IsUrgent(row.RepackReason) && !repack.IsSparse(row, clusterMap.Settings())
+	return isMeasured && (hasFinalReason || !clusterMap.Supports(release.Repacking))
+}
+
 func (c *collector) collectExtent(ctx context.Context, extentID uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
+	defer cancel()
+	if err := c.executeNextAction(ctx, extentID); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
+		return fmt.Errorf("extent %x: %w", extentID, err)
+	}
+	return nil
+}
+
+func (c *collector) executeNextAction(ctx context.Context, extentID uint64) error {
 	row, next, err := c.readPlan(ctx, extentID)
 	switch {
 	case next == actionRestartQuarantine:

@@ -7,10 +7,11 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // lookupBatchSize is the number of records that are looked up in the index together.
@@ -18,46 +19,17 @@ const lookupBatchSize = 1000
 
 // usage is the result of one complete scan of an extent.
 type usage struct {
-	recordBytes     uint64
+	repack.Contents
 	referencedBytes uint64
 }
 
-// reclaimRecords measures a sealed extent, rewrites its referenced records if it is mostly garbage
-// or needs re-encoding, and quarantines it if nothing refers to it.
+// reclaimRecords measures a sealed extent, and quarantines it if nothing refers to it.
 func (c *collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) error {
-	clusterMap := c.Source.Map()
-	settings := clusterMap.Settings()
-	canRewrite := hasWritableGroup(clusterMap)
-	needsReencoding := cluster.NeedsReencoding(row)
-	if needsReencoding && !canRewrite && row.JudgedMs != 0 && row.GarbageBytes < row.RecordBytes {
-		return nil
-	}
 	measured, err := c.measureLiveBytes(ctx, row, nil)
 	if err != nil {
 		return err
 	}
-	garbageBytes := measured.recordBytes - measured.referencedBytes
-	isSparse := garbageBytes*100 >= measured.recordBytes*uint64(settings.CompactionGarbagePercent)
-	if measured.referencedBytes > 0 && canRewrite && (isSparse || needsReencoding) {
-		if _, err := c.measureLiveBytes(ctx, row, c.rewriteRecords); err != nil {
-			return err
-		}
-		if measured, err = c.measureLiveBytes(ctx, row, nil); err != nil {
-			return err
-		}
-	}
 	return c.recordUsage(ctx, row, measured)
-}
-
-// hasWritableGroup reports whether some group can store stripes in all three sites.
-func hasWritableGroup(clusterMap *cluster.Map) bool {
-	for _, group := range clusterMap.Groups {
-		online := clusterMap.FindOnlineSlots(group)
-		if cluster.AcceptsExtents(group) && erasure.DefaultGeometry(len(group.DriveIds)).CanAcknowledge(online) {
-			return true
-		}
-	}
-	return false
 }
 
 // recordUsage stores measured, keeping the garbage hints that arrived since row was read.
@@ -72,8 +44,12 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 			return false
 		}
 		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
-		current.RecordBytes = measured.recordBytes
-		current.GarbageBytes = min(measured.recordBytes-measured.referencedBytes+newHintBytes, measured.recordBytes)
+		current.RecordBytes = measured.RecordBytes
+		current.GarbageBytes = measured.RecordBytes - measured.referencedBytes
+		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable && clusterMap.Supports(release.Repacking) {
+			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents)
+		}
+		current.GarbageBytes = min(current.GarbageBytes+newHintBytes, measured.RecordBytes)
 		current.JudgedMs = c.Clock.Now().UnixMilli()
 		if measured.referencedBytes == 0 {
 			current.State = clusterpb.Extent_QUARANTINED
@@ -104,7 +80,7 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 		return visitReferenced(ctx, referenced)
 	}
 	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.DirectoryEntry) error {
-		measured.recordBytes += uint64(entry.Locator.Length)
+		measured.AddRecord(entry)
 		batch = append(batch, entry)
 		if len(batch) < lookupBatchSize {
 			return nil

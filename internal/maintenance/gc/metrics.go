@@ -8,7 +8,6 @@ import (
 
 type metrics struct {
 	measuredExtents prometheus.Counter
-	rewrittenBytes  prometheus.Counter
 	deletedExtents  prometheus.Counter
 	strayFiles      prometheus.Counter
 	restoredExtents prometheus.Counter
@@ -17,7 +16,6 @@ type metrics struct {
 func newMetrics(runner *maintenance.Runner) metrics {
 	return metrics{
 		measuredExtents: runner.NewCounter("judged_extents_total", "Extents compared with the index."),
-		rewrittenBytes:  runner.NewCounter("rewritten_bytes_total", "Object bytes moved by compaction and re-encoding."),
 		deletedExtents:  runner.NewCounter("deleted_extents_total", "Extents deleted after their quarantine."),
 		strayFiles:      runner.NewCounter("stray_shard_files_total", "Deleted shard files whose extent no longer existed."),
 		restoredExtents: runner.NewCounter("restored_extents_total", "Extents found referenced at the end of their quarantine."),

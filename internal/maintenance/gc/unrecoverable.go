@@ -7,15 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -26,8 +24,8 @@ const (
 	maxSearchedExtents = 16384
 	// searchPauseFactor times the duration of a search separates it from the next one.
 	searchPauseFactor = 4
-	// concurrentEvacuations bounds the records that are in memory.
-	concurrentEvacuations = 8
+	// maxFoundRecords bounds the results of a search that are in memory.
+	maxFoundRecords = 16384
 )
 
 // collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose directory therefore
@@ -92,23 +90,26 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 	c.config.Hook.Reach(PointAfterFloor)
 	c.config.Hook.Reach(PointBeforeSearch)
 	remainingBytes, failures := map[uint64]uint64{}, map[uint64]error{}
-	var mutex sync.Mutex
-	var workers errgroup.Group
-	workers.SetLimit(concurrentEvacuations)
+	found, foundCount := map[uint64][]format.DirectoryEntry{}, 0
+	evacuateFound := func() {
+		for extentID, entries := range found {
+			byteCount, err := c.evacuateRecords(ctx, entries, rows[extentID])
+			remainingBytes[extentID] += byteCount
+			failures[extentID] = cmp.Or(failures[extentID], err)
+		}
+		clear(found)
+	}
 	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.DirectoryEntry) {
-		workers.Go(func() error {
-			row := rows[entry.Locator.ExtentId]
-			byteCount, err := c.evacuateRecord(ctx, entry, row)
-			mutex.Lock()
-			defer mutex.Unlock()
-			remainingBytes[row.Id] += byteCount
-			failures[row.Id] = cmp.Or(failures[row.Id], err)
-			return nil
-		})
+		found[entry.Locator.ExtentId] = append(found[entry.Locator.ExtentId], entry)
+		foundCount++
+		if foundCount%maxFoundRecords == 0 {
+			evacuateFound()
+		}
 	})
-	if err := errors.Join(err, workers.Wait()); err != nil {
+	if err != nil {
 		return err
 	}
+	evacuateFound()
 	for extentID, row := range rows {
 		if failures[extentID] == nil {
 			failures[extentID] = c.applySearchResult(ctx, row, remainingBytes[extentID])
@@ -120,26 +121,33 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 func (c *collector) applySearchResult(ctx context.Context, row *clusterpb.Extent, referencedBytes uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	measured := usage{recordBytes: referencedBytes, referencedBytes: referencedBytes}
+	measured := usage{Contents: repack.Contents{RecordBytes: referencedBytes}, referencedBytes: referencedBytes}
 	if row.State == clusterpb.Extent_QUARANTINED {
 		return c.deleteOrRestore(ctx, row, measured)
 	}
 	return c.recordUsage(ctx, row, measured)
 }
 
-// evacuateRecord rewrites a record if it is readable, and returns its bytes if it is still referenced.
-// A record in a quarantined extent stays, so that the extent is restored.
-func (c *collector) evacuateRecord(ctx context.Context, entry format.DirectoryEntry, row *clusterpb.Extent) (uint64, error) {
-	if row.State == clusterpb.Extent_QUARANTINED {
-		return uint64(entry.Locator.Length), nil
+// evacuateRecords rewrites those records of row that are readable, and returns the bytes that are still
+// referenced. The records of a quarantined extent stay, so that it is restored.
+func (c *collector) evacuateRecords(ctx context.Context, entries []format.DirectoryEntry, row *clusterpb.Extent) (byteCount uint64, err error) {
+	if row.State != clusterpb.Extent_QUARANTINED {
+		var plan repack.Plan
+		for _, entry := range entries {
+			plan.AddRecord(entry)
+		}
+		readErr, err := c.config.Rewriter.Execute(ctx, &plan, clusterpb.RepackReason_COMPACT)
+		if err != nil || readErr != nil && !errors.Is(readErr, format.ErrCorrupt) {
+			return 0, errors.Join(readErr, err)
+		}
+		if entries, err = c.selectReferenced(ctx, entries, row.Epoch); err != nil {
+			return 0, err
+		}
 	}
-	if err := c.rewriteRecord(ctx, entry); err != nil && !errors.Is(err, format.ErrCorrupt) {
-		return 0, fmt.Errorf("rewrite a record of key %q in bucket %d: %w", entry.Key, entry.BucketID, err)
+	for _, entry := range entries {
+		byteCount += uint64(entry.Locator.Length)
 	}
-	if referenced, err := c.selectReferenced(ctx, []format.DirectoryEntry{entry}, row.Epoch); err != nil || len(referenced) == 0 {
-		return 0, err
-	}
-	return uint64(entry.Locator.Length), nil
+	return byteCount, nil
 }
 
 // searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.

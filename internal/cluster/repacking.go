@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// IsWideGroup reports whether group holds only repacked extents.
+func IsWideGroup(group *clusterpb.Group) bool { return len(group.DriveIds) > erasure.MaxIngestWidth }
+
+// IsUrgent reports whether an extent with that reason is due at once, and not at the age repack_age.
+func IsUrgent(reason clusterpb.RepackReason) bool { return reason >= clusterpb.RepackReason_REENCODE }
+
+// FindRepackWidth returns the width of the groups into which extents are repacked: the setting
+// repack_group_width if such a group exists, and otherwise the largest width.
+func (m *Map) FindRepackWidth() (width int) {
+	for _, group := range m.Groups {
+		if len(group.DriveIds) == int(m.Settings().GetRepackGroupWidth()) {
+			return len(group.DriveIds)
+		}
+		width = max(width, len(group.DriveIds))
+	}
+	return width
+}
+
+// AcceptsRepackedExtents reports whether group can store an extent on every slot, and is not being rebuilt.
+func (m *Map) AcceptsRepackedExtents(group *clusterpb.Group) bool {
+	return AcceptsExtents(group) && group.RebuildingSlots().IsEmpty() && m.FindOnlineSlots(group).Count() == len(group.DriveIds)
+}
+
+// FindFullSlots returns the slots of group whose drives are online and have only their reserve free.
+func (m *Map) FindFullSlots(group *clusterpb.Group) erasure.SlotSet {
+	return SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].GetFull() && m.IsDriveOnline(driveID) })
+}

@@ -1,0 +1,96 @@
+package packer
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+)
+
+// Verify reads every block of every slot from the medium, and decodes none. It calls visit, in order, with
+// the entry and the verified bytes of each stored record; the bytes are valid during the call. It then has
+// two sites confirm that the extent is still complete, and that deletions are not suspended.
+func (e *Extent) Verify(ctx context.Context, visit func(format.DirectoryEntry, []byte) error) error {
+	for _, header := range e.headers {
+		if err := e.verifyStripe(ctx, header, visit); err != nil {
+			return fmt.Errorf("verify the stripe at block %d of extent %#x: %w", header.StripeBlock, e.row.Id, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, driveTimeout)
+	defer cancel()
+	state, err := e.Table.ReadDeletionState(ctx, cluster.ExtentGroupID(e.row.Id), []uint64{e.row.Id})
+	if err != nil {
+		return err
+	}
+	return e.checkRow(state.Extents[e.row.Id])
+}
+
+// verifyStripe transfers the data units. The drives of the parity units check their blocks, and send only
+// the XOR of them, which must form a code word with that of the data units.
+func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, visit func(format.DirectoryEntry, []byte) error) error {
+	ctx, cancel := context.WithTimeout(ctx, driveTimeout)
+	defer cancel()
+	width, dataSlots := e.geometry.Width(), e.geometry.DataSlots()
+	units, folds, failures := make([]*buffer.Buffer, width), make([][]byte, width), make([]error, width)
+	defer func() {
+		for _, unit := range units {
+			unit.Release()
+		}
+	}()
+	extent.RunForSlots(e.geometry.Slots(), func(slot int) {
+		if dataSlots.Contains(slot) {
+			units[slot], failures[slot] = e.Drives.Read(ctx, drive.ClassRepack, e.shards[slot], header.StripeBlock, header.BlockCount)
+			return
+		}
+		states, fold, err := e.Drives.VerifyAndFold(ctx, drive.ClassRepack, e.shards[slot], header.StripeBlock, header.BlockCount)
+		folds[slot] = fold
+		failures[slot] = errors.Join(err, states.Err(header.StripeBlock))
+	})
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	windows := make([]format.BlockWindow, width)
+	for slot := range dataSlots.All() {
+		if err := header.VerifyUnit(slot, units[slot].Bytes); err != nil {
+			return err
+		}
+		windows[slot] = format.BlockWindow{Start: header.StripeBlock, Bytes: units[slot].Bytes}
+		folds[slot] = make([]byte, drive.BlockPayloadSize)
+		for block := range slices.Chunk(units[slot].Bytes, drive.BlockSize) {
+			subtle.XORBytes(folds[slot], folds[slot], block)
+		}
+	}
+	if !e.geometry.IsCodeWord(folds, e.geometry.Slots()) {
+		return fmt.Errorf("%w: the parity does not match the data", format.ErrCorrupt)
+	}
+	return visitRecords(header, windows, visit)
+}
+
+func visitRecords(header format.UnitHeader, windows []format.BlockWindow, visit func(format.DirectoryEntry, []byte) error) error {
+	directory := make([]byte, header.DirectoryLength)
+	cursor := format.PayloadCursor{Layout: header.Layout(), Windows: windows}
+	cursor.Read(directory)
+	entries, err := format.ParseDirectory(directory, header)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		record, err := format.CopyRecord(header.Layout(), windows, entry)
+		if err != nil {
+			return err
+		}
+		err = visit(entry, record.Data.Bytes)
+		record.Data.Release()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

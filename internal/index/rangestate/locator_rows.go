@@ -1,0 +1,78 @@
+package rangestate
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// locatorRow is a decoded row that holds locators.
+type locatorRow struct {
+	rowKey   []byte // Valid during the visit.
+	message  rpc.Message
+	locators *[]*clusterpb.Locator // The field of message.
+}
+
+// visitLocatorRows calls visit for every row of key that can hold locators. The collector's proofs and the
+// repacker's relocations both use it, so a new kind of such row is added here, and to scanReferences.
+func visitLocatorRows(reader rowReader, key []byte, visit func(locatorRow)) error {
+	object, err := loadObject(reader, key)
+	if err != nil {
+		return err
+	}
+	if object != nil {
+		visit(locatorRow{MakeObjectKey(key), object, &object.Locators})
+	}
+	return scanUploadRows(reader, makePrefixSpan(makeUploadsPrefix(key)), func(rowKey []byte, part *indexpb.Part) error {
+		if part != nil {
+			visit(locatorRow{rowKey, part, &part.Locators})
+		}
+		return nil
+	})
+}
+
+// relocate applies each relocation whose old locators a row holds, and fails if there is none.
+func (c *change) relocate() (indexpb.Status, error) {
+	arguments := c.mutation.Arguments
+	relocations := arguments.GetRelocations()
+	if arguments.GetOldLocator() != nil {
+		relocations = []*indexpb.Relocation{{OldLocators: []*clusterpb.Locator{arguments.OldLocator}, NewLocator: arguments.NewLocator}}
+	}
+	if len(relocations) == 0 || slices.ContainsFunc(relocations, isMalformedRelocation) {
+		return indexpb.Status_INVALID, nil
+	}
+	status := indexpb.Status_CONDITION_FAILED
+	err := visitLocatorRows(c.batch, c.mutation.Key, func(row locatorRow) {
+		isChanged := false
+		for _, relocation := range relocations {
+			isChanged = row.replaceLocators(relocation) || isChanged
+		}
+		if isChanged {
+			c.batch.Set(row.rowKey, indexpb.EncodeRow(row.message))
+			status = indexpb.Status_OK
+		}
+	})
+	return status, err
+}
+
+func isMalformedRelocation(relocation *indexpb.Relocation) bool {
+	var oldBytes uint64
+	for _, locator := range relocation.OldLocators {
+		oldBytes += uint64(locator.Length)
+	}
+	return len(relocation.OldLocators) == 0 || relocation.NewLocator == nil || oldBytes != uint64(relocation.NewLocator.Length)
+}
+
+// replaceLocators applies relocation if the row holds its old locators consecutively, and reports whether it does.
+func (r locatorRow) replaceLocators(relocation *indexpb.Relocation) bool {
+	locators := *r.locators
+	start := slices.IndexFunc(locators, relocation.OldLocators[0].EqualVT)
+	end := start + len(relocation.OldLocators)
+	if start < 0 || end > len(locators) || !slices.EqualFunc(locators[start:end], relocation.OldLocators, (*clusterpb.Locator).EqualVT) {
+		return false
+	}
+	*r.locators = slices.Replace(locators, start, end, relocation.NewLocator)
+	return true
+}

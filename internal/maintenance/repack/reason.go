@@ -1,0 +1,88 @@
+// Package repack moves records into full extents with large stripes and the widest code. It is the only
+// mechanism that moves records: it also compacts sparse extents, and re-encodes those of a site outage.
+// Package gc tells it which records are referenced, and reclaims the extents that it has emptied.
+//
+// Invariants:
+//  1. The index changes only after the output is sealed, complete on every slot, and read back from
+//     the drives, with the bytes matching the checksums that the inputs stored.
+//  2. A row changes only by a compare-and-swap of its locators, under the output's epoch (I4).
+//  3. Nothing here deletes or quarantines. After any failure, each record is referenced in its input or
+//     in its output, and the other copy is ordinary garbage (I5).
+//  4. ChooseReason gives an output no reason but MERGE or NONE, and a merge grows each of its
+//     inputs by half or more. Repacking therefore ends.
+package repack
+
+import (
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent/format"
+)
+
+const (
+	// minSavedPercent of an extent's blocks justify a rewrite.
+	minSavedPercent = 3
+	// So do more than maxReadsPerPhoto drive reads per record of at most maxPhotoSize.
+	maxReadsPerPhoto = 1.3
+	maxPhotoSize     = 1 << 20
+)
+
+// Contents describes all records of an extent, referenced or not.
+type Contents struct {
+	RecordBytes  uint64
+	payloadBytes uint64
+	planBytes    int
+
+	stripeCount     uint64
+	lastStripeBlock uint32
+
+	photoCount, photoReadCount int
+}
+
+// AddRecord accounts for the extent's next record.
+func (c *Contents) AddRecord(entry format.DirectoryEntry) {
+	locator := entry.Locator
+	c.RecordBytes += uint64(locator.Length)
+	c.payloadBytes += uint64(entry.PayloadShare())
+	c.planBytes += estimatePlanBytes(entry)
+	if c.stripeCount == 0 || locator.StripeBlock != c.lastStripeBlock {
+		c.stripeCount++
+		c.lastStripeBlock = locator.StripeBlock
+	}
+	if layout, err := format.ParseLocator(locator); err == nil && locator.Length <= maxPhotoSize {
+		c.photoCount++
+		c.photoReadCount += len(layout.FindSegments(format.LocateRecord(locator)))
+	}
+}
+
+// ChooseReason returns why the extent of row, whose garbage was just measured, should be rewritten.
+func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Contents) clusterpb.RepackReason {
+	settings := clusterMap.Settings()
+	switch {
+	case IsSparse(row, settings):
+		return clusterpb.RepackReason_COMPACT
+	case cluster.NeedsReencoding(row):
+		return clusterpb.RepackReason_REENCODE
+	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth())):
+		return clusterpb.RepackReason_PACK
+	case row.RecordBytes < settings.ExtentMaxBytes/2 && contents.planBytes < maxPlanBytes/2:
+		return clusterpb.RepackReason_MERGE
+	default:
+		return clusterpb.RepackReason_NONE
+	}
+}
+
+func (c Contents) gainsFromPacking(row *clusterpb.Extent, target erasure.Geometry) bool {
+	stripeCount, blockCount := format.EstimatePackedSize(target, c.payloadBytes)
+	currentBlocks := uint64(row.BlockCount) * uint64(erasure.Geometry(row.Geometry).Slots().Count())
+	// Each stripe after the first can round up to one block more than the estimate.
+	packedBlocks := (blockCount + stripeCount - 1) * uint64(target.Width())
+	// A repacked stripe is at least half full, unless it is the last.
+	savesReads := c.stripeCount > 2*stripeCount && float64(c.photoReadCount) > maxReadsPerPhoto*float64(c.photoCount)
+	return packedBlocks*100 <= currentBlocks*(100-minSavedPercent) || savesReads
+}
+
+// IsSparse reports whether the garbage of row has reached the compaction threshold.
+func IsSparse(row *clusterpb.Extent, settings *clusterpb.Settings) bool {
+	return row.GarbageBytes*100 >= row.RecordBytes*uint64(settings.CompactionGarbagePercent)
+}

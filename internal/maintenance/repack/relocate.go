@@ -1,0 +1,73 @@
+package repack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/extent/packer"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// A node relocates at most 1,000 records per second, a quarter of what one range is expected to commit.
+const (
+	relocationBatchSize = 128
+	relocationPause     = 128 * time.Millisecond
+)
+
+// relocateRecords makes the index refer to verified records. It proceeds in key order, so the mutations of
+// one batch go to few ranges, where they share log entries.
+func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, records []*outputRecord) error {
+	slices.SortStableFunc(records, compareKeys)
+	for batch := range slices.Chunk(records, relocationBatchSize) {
+		r.hook.Reach(PointBeforeRelocate)
+		if r.Source.Map().Header.DeletionsSuspendedReason != "" {
+			return cluster.ErrDeletionsSuspended
+		}
+		epoch, err := output.PrepareCommit()
+		if err != nil {
+			return err
+		}
+		if err := r.relocateBatch(ctx, batch, epoch); err != nil {
+			return err
+		}
+		r.hook.Reach(PointAfterRelocate)
+		timing.Sleep(ctx, relocationPause)
+	}
+	return nil
+}
+
+// relocateBatch sends one mutation per key.
+func (r *Rewriter) relocateBatch(ctx context.Context, records []*outputRecord, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	byKey := map[index.Key][]*indexpb.Relocation{}
+	for _, record := range records {
+		byKey[record.indexKey()] = append(byKey[record.indexKey()], &indexpb.Relocation{OldLocators: record.sources, NewLocator: record.locator})
+	}
+	var mutations errgroup.Group
+	for key, relocations := range byKey {
+		mutations.Go(func() error {
+			err := r.Index.Relocate(ctx, key, epoch, relocations...)
+			if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrBucketDeleted) {
+				return nil // The object was replaced or moved meanwhile. Its copy is garbage in the output.
+			}
+			if err != nil {
+				return fmt.Errorf("relocate key %q in bucket %d: %w", key.Name, key.BucketID, err)
+			}
+			for _, relocation := range relocations {
+				r.rewrittenBytes.Add(float64(relocation.NewLocator.Length))
+			}
+			return nil
+		})
+	}
+	return mutations.Wait()
+}

@@ -1,0 +1,196 @@
+package repack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/packer"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// Crash and pause points, one after each step of a rewrite.
+const (
+	PointAfterAllocate  fault.Point = "repack.after_allocate"
+	PointAfterStripe    fault.Point = "repack.after_stripe"
+	PointAfterSeal      fault.Point = "repack.after_seal"
+	PointBeforeRelocate fault.Point = "repack.before_relocate" // Before each batch of relocations.
+	PointAfterRelocate  fault.Point = "repack.after_relocate"
+)
+
+// FaultPoints lists the package's fault points.
+var FaultPoints = []fault.Point{PointAfterAllocate, PointAfterStripe, PointAfterSeal, PointBeforeRelocate, PointAfterRelocate}
+
+// Rewriter executes plans. It holds one stripe in memory at a time.
+type Rewriter struct {
+	maintenance.Dependencies
+	reader *reader.Reader
+	packer *packer.Packer
+	hook   fault.Hook
+
+	rewrittenBytes, rejectedOutputs prometheus.Counter
+}
+
+// NewRewriter returns a Rewriter. inputs uses drive.ClassRepack.
+func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *packer.Packer, hook fault.Hook) *Rewriter {
+	return &Rewriter{
+		Dependencies: runner.Dependencies, reader: inputs, packer: outputs, hook: hook,
+		rewrittenBytes:  runner.NewCounter("rewritten_bytes_total", "Object bytes moved by repacking, compaction and re-encoding."),
+		rejectedOutputs: runner.NewCounter("unverified_outputs_total", "Repacked extents that were abandoned because reading them back failed."),
+	}
+}
+
+// PlanAllocation returns the request for an output, and false while rewrites for that reason are paused.
+// Packing waits for the widest code and for spare capacity. The other reasons take the widest code that is
+// available, and compaction, which frees space, may use the reserve. No group is available without a site.
+func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (cluster.AllocationRequest, bool) {
+	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: !cluster.IsUrgent(reason)}
+	targetWidth := clusterMap.FindRepackWidth()
+	for _, group := range clusterMap.Groups {
+		width := len(group.DriveIds)
+		isAllowed := width == targetWidth || width < targetWidth && cluster.IsUrgent(reason)
+		if isAllowed && width > request.RepackWidth && clusterMap.AcceptsRepackedExtents(group) && (request.UseReserve || clusterMap.FindFullSlots(group).IsEmpty()) {
+			request.RepackWidth = width
+		}
+	}
+	return request, request.RepackWidth > 0 && clusterMap.Supports(release.Repacking) && clusterMap.Header.DeletionsSuspendedReason == ""
+}
+
+// Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
+// where it is and does not stop the others; readErr is one such failure, and matches format.ErrCorrupt only if all do.
+func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.RepackReason) (readErr, err error) {
+	defer func() { *plan = Plan{} }()
+	if len(plan.records) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
+	defer cancel()
+	request, ok := PlanAllocation(r.Source.Map(), reason)
+	if !ok {
+		return nil, cluster.ErrNoWritableGroup
+	}
+	if err := plan.mergeRecords(ctx, r.Index); err != nil {
+		return nil, err
+	}
+	output, err := r.packer.Open(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close(ctx)
+	r.hook.Reach(PointAfterAllocate)
+
+	var written []*outputRecord
+	for _, stripe := range plan.divideIntoStripes(format.ComputePackedPayloadLimit(output.Geometry())) {
+		readable, records, err := r.readStripe(ctx, stripe)
+		readErr = selectReadError(readErr, err)
+		if len(records) == 0 {
+			continue
+		}
+		if err := output.AppendStripe(ctx, records); err != nil {
+			return readErr, err
+		}
+		written = append(written, readable...)
+		r.hook.Reach(PointAfterStripe)
+	}
+	if len(written) == 0 {
+		return readErr, nil
+	}
+	if err := output.Seal(ctx); err != nil {
+		return readErr, err
+	}
+	r.hook.Reach(PointAfterSeal)
+	if err := verifyOutput(ctx, output, written); err != nil {
+		r.rejectedOutputs.Inc()
+		return readErr, err
+	}
+	return readErr, r.relocateRecords(ctx, output, written)
+}
+
+// readStripe returns those of planned whose sources are all readable, their contents, and one failure.
+func (r *Rewriter) readStripe(ctx context.Context, planned []*outputRecord) (readable []*outputRecord, records []format.Record, readErr error) {
+	var entries []format.DirectoryEntry
+	for _, record := range planned {
+		for _, source := range record.sources {
+			entries = append(entries, format.DirectoryEntry{Owner: record.Owner, Locator: source})
+		}
+	}
+	sources, failures := r.reader.ReadRecords(ctx, entries)
+	for _, record := range planned {
+		count := len(record.sources)
+		if err := errors.Join(failures[:count]...); err == nil {
+			readable = append(readable, record)
+			records = append(records, concatenateRecords(sources[:count], record.countBytes()))
+		} else {
+			readErr = selectReadError(readErr, fmt.Errorf("read a record of key %q in bucket %d: %w", record.Key, record.BucketID, err))
+		}
+		for _, source := range sources[:count] {
+			record.checksums = append(record.checksums, source.Checksums)
+			source.Data.Release()
+		}
+		sources = sources[count:]
+		failures = failures[count:]
+	}
+	return readable, records, readErr
+}
+
+// selectReadError prefers a failure that a retry may resolve to corruption. Either argument may be nil.
+func selectReadError(previous, next error) error {
+	if errors.Is(previous, format.ErrCorrupt) {
+		return cmp.Or(next, previous)
+	}
+	return cmp.Or(previous, next)
+}
+
+// concatenateRecords returns a record with a reference of its own. A single source keeps its checksums.
+func concatenateRecords(sources []format.Record, byteCount int) format.Record {
+	if len(sources) == 1 {
+		sources[0].Data.Retain()
+		return sources[0]
+	}
+	data, offset := buffer.Get(byteCount), 0
+	for _, source := range sources {
+		offset += copy(data.Bytes[offset:], source.Data.Bytes)
+	}
+	return format.Record{Owner: sources[0].Owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
+}
+
+// verifyOutput compares what the drives hold with written, and takes each locator from the stored directory.
+func verifyOutput(ctx context.Context, output *packer.Extent, written []*outputRecord) error {
+	verifiedCount := 0
+	err := output.Verify(ctx, func(entry format.DirectoryEntry, data []byte) error {
+		if verifiedCount == len(written) || !written[verifiedCount].matches(entry.Owner, data) {
+			return fmt.Errorf("%w: record %d, of key %q in bucket %d, differs from its input", format.ErrCorrupt, verifiedCount, entry.Key, entry.BucketID)
+		}
+		written[verifiedCount].locator = entry.Locator
+		verifiedCount++
+		return nil
+	})
+	if err == nil && verifiedCount != len(written) {
+		return fmt.Errorf("%w: the output has %d records, expected %d", format.ErrCorrupt, verifiedCount, len(written))
+	}
+	return err
+}
+
+// matches reports whether data is the concatenation of the sources, by the checksums that were stored with them.
+func (r *outputRecord) matches(owner format.Owner, data []byte) bool {
+	if owner != r.Owner || len(data) != r.countBytes() {
+		return false
+	}
+	for index, source := range r.sources {
+		if r.checksums[index].Seed != source.ChecksumSeed || !r.checksums[index].Matches(data[:source.Length]) {
+			return false
+		}
+		data = data[source.Length:]
+	}
+	return true
+}
