@@ -26,7 +26,7 @@ func (c *BatchConfig) ComputeFairInterval(senderCount int) time.Duration {
 func AddJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2+1) }
 
 // Finish reports that a batch was answered or has failed, and returns whether the receiver is congested.
-type Finish func(wasRefused bool) (isCongested bool)
+type Finish func() (isCongested bool)
 
 // BatchQueue sends a lone item at once, and paces its batches while one is in flight or the receiver is
 // congested. Its callers bound the number of items that they have outstanding.
@@ -45,7 +45,7 @@ type BatchQueue[T any] struct {
 	wasBurst      bool
 	latency       time.Duration // Exponentially weighted.
 	penalty       time.Duration // The least time between batches, because of congestion.
-	warningTime   time.Time     // Of the first slow answer or refusal since the last good answer.
+	warningTime   time.Time     // Of the first slow answer since the last good answer.
 	timer         *time.Timer
 	timerIsSet    bool
 }
@@ -124,31 +124,28 @@ func (q *BatchQueue[T]) sendAndUnlock() {
 	q.wasBurst = len(items) > 1
 	q.inFlightCount++
 	q.mutex.Unlock()
-	q.send(items, func(wasRefused bool) bool { return q.finishBatch(start, wasRefused) })
+	q.send(items, func() bool { return q.finishBatch(start) })
 }
 
-// finishBatch paces the queue only if a batch that was sent after a bad answer has a bad answer too.
+// finishBatch paces the queue only if a batch that was sent after a slow answer has a slow answer too.
 // After a stall of the receiver it has not, and meanwhile the window bounds the backlog.
 // See journal/index-congestion.md.
-func (q *BatchQueue[T]) finishBatch(sendTime time.Time, wasRefused bool) (isCongested bool) {
+func (q *BatchQueue[T]) finishBatch(sendTime time.Time) (isCongested bool) {
 	latency := time.Since(sendTime)
 	q.mutex.Lock()
 	q.inFlightCount--
 	// The cap keeps one timeout from delaying the batches after it for long.
 	q.latency += (min(latency, 2*q.depth*q.config.MaxInterval) - q.latency) / 4
 	switch fairInterval := q.config.ComputeFairInterval(q.countSenders()); {
-	case latency <= q.config.SlowLatency && !wasRefused:
+	case latency <= q.config.SlowLatency:
 		q.penalty, q.warningTime = q.penalty/4, time.Time{}
 	case q.warningTime.IsZero():
 		q.warningTime = time.Now()
 	case sendTime.Before(q.warningTime):
-	case latency > q.config.SlowLatency:
+	default:
 		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval))
 		isCongested = true
 		q.pacedBatches.Inc()
-	default:
-		// A prompt refusal concerns one range, and the store's other ranges share this queue.
-		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval/8), fairInterval))
 	}
 	q.scheduleAndUnlock(0)
 	return isCongested

@@ -25,7 +25,7 @@ func (r *receiver) send(items []time.Time, finish Finish) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.batchCount, r.itemCount, r.maxDelay = r.batchCount+1, r.itemCount+len(items), max(r.maxDelay, time.Since(items[0]))
-	time.AfterFunc(roundTrip, func() { finish(false) })
+	time.AfterFunc(roundTrip, func() { finish() })
 }
 
 func TestQueue(t *testing.T) {
@@ -131,7 +131,7 @@ func (r *sharedReceiver) receive(queue *BatchQueue[time.Time], items []time.Time
 			}
 		}
 		r.mutex.Unlock()
-		finish(latency > timeout)
+		finish()
 		for i := 0; needsRetry && i < len(items); i++ {
 			queue.Add(items[i], 1)
 		}

@@ -4,8 +4,9 @@ import "time"
 
 // Config has the parameters of flow control. journal/flow-control.md has the measurements behind them.
 type Config struct {
-	Admission                                       AdmissionConfig
-	CPU, SmallWrites, BulkWrites, Reads, IndexRange Resource
+	Admission AdmissionConfig
+	// Reads have the higher targets, so writes are refused first.
+	WriteCPU, ReadCPU, SmallWrites, BulkWrites, Reads, IndexRange Resource
 
 	Stripes      StripeConfig
 	Pacing       PacingConfig
@@ -56,17 +57,19 @@ type StripeConfig struct {
 	MaxBulkDelay          time.Duration
 	// The windows bound the payload of a stream's unacknowledged stripes.
 	SmallWindowBytes, BulkWindowBytes int
-	// In an overload, a window is the throughput of OverloadWindow, and at least 1/MaxWindowDivisor of its size.
-	OverloadWindow   time.Duration
-	MaxWindowDivisor int
+	// In an overload, a window is the throughput of OverloadWindow, and at least MinWindowBytes.
+	OverloadWindow time.Duration
+	MinWindowBytes int
 }
 
 // PacingConfig has the parameters of a Pacer (journal/bulk-pacing.md).
 type PacingConfig struct {
 	// The pacing rate is RateFactor times the payload rate over RateWindow, and at least MinBytesPerSecond.
-	RateFactor        float64
-	RateWindow        time.Duration
-	MinBytesPerSecond float64
+	// CongestedRateFactor applies while small stripes take MaxQueueDelay longer than on idle drives.
+	RateFactor, CongestedRateFactor float64
+	MaxQueueDelay                   time.Duration
+	RateWindow                      time.Duration
+	MinBytesPerSecond               float64
 	// Period is how long bulk stripes are paced after a small stripe.
 	Period time.Duration
 	// MaxDelay bounds the time by which pacing delays a record, and MaxQueuedBytes the memory of such
@@ -85,7 +88,7 @@ type HedgingConfig struct {
 	ReadsPerWastedHedge, MaxWastedHedges int64
 	// From an average latency of MaxSiteLatency on, no drive of a site is the exception that a hedge avoids.
 	MaxSiteLatency time.Duration
-	// A read always hedges after OutlierFactor times the average latency, or after MaxOutlierDelay.
+	// Unless reads are overloaded, a read hedges after OutlierFactor times the average latency, or after MaxOutlierDelay.
 	OutlierFactor   int
 	MaxOutlierDelay time.Duration
 }
@@ -108,18 +111,22 @@ func DefaultConfig() Config {
 	return Config{
 		Admission: AdmissionConfig{Interval: 100 * ms, Period: 500 * ms, SplitPeriod: 3000 * ms, RateWindow: 1000 * ms, MaxExcessDelay: 1000 * ms},
 
-		CPU:         Resource{Name: "cpu", Refusal: ErrGatewayOverloaded, TargetDelay: 50 * ms, DrainTime: 500 * ms, MinRate: 50},
+		WriteCPU:    Resource{Name: "write_cpu", Refusal: ErrGatewayOverloaded, TargetDelay: 50 * ms, DrainTime: 500 * ms, MinRate: 50},
+		ReadCPU:     Resource{Name: "read_cpu", Refusal: ErrGatewayOverloaded, TargetDelay: 250 * ms, DrainTime: 1000 * ms, MinRate: 50},
 		SmallWrites: Resource{Name: "small_writes", Refusal: ErrStorageOverloaded, TargetDelay: 500 * ms, DrainTime: 2000 * ms, MinRate: 1e6},
-		BulkWrites:  Resource{Name: "bulk_writes", Refusal: ErrStorageOverloaded, TargetDelay: 1000 * ms, DrainTime: 3000 * ms, MinRate: 1e6},
-		Reads:       Resource{Name: "reads", Refusal: ErrReadsOverloaded, TargetDelay: 1000 * ms, DrainTime: 3000 * ms, MinRate: 1e6},
+		BulkWrites:  Resource{Name: "bulk_writes", Refusal: ErrStorageOverloaded, TargetDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6},
+		Reads:       Resource{Name: "reads", Refusal: ErrReadsOverloaded, TargetDelay: 1000 * ms, DrainTime: 1500 * ms, MinRate: 1e6},
 		IndexRange:  Resource{Name: "index_range", Refusal: ErrRangeOverloaded, TargetDelay: 40 * ms, DrainTime: 600 * ms, MinRate: 2},
 
 		Stripes: StripeConfig{
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
-			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MaxWindowDivisor: 8,
+			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},
-		Pacing: PacingConfig{RateFactor: 1.5, RateWindow: 500 * ms, MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 750 * ms, MaxQueuedBytes: 32 << 20},
+		Pacing: PacingConfig{
+			RateFactor: 2, CongestedRateFactor: 1.2, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
+			MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 2000 * ms, MaxQueuedBytes: 64 << 20,
+		},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,
 			ReadsPerWastedHedge: 50, MaxWastedHedges: 16, MaxSiteLatency: 150 * ms, OutlierFactor: 8, MaxOutlierDelay: 3000 * ms,

@@ -22,9 +22,9 @@ type CPULimiter struct {
 	nextSampleTime atomic.Int64 // In nanoseconds from startTime.
 }
 
-// NewCPULimiter returns the CPULimiter of a gateway.
-func (p *Policy) NewCPULimiter() *CPULimiter {
-	return &CPULimiter{limiter: p.NewLimiter(p.CPU), startTime: time.Now()}
+// NewCPULimiter returns the CPULimiter of one class of requests.
+func (p *Policy) NewCPULimiter(resource Resource) *CPULimiter {
+	return &CPULimiter{limiter: p.NewLimiter(resource), startTime: time.Now()}
 }
 
 // StartRequest returns a Refusal, or nil if the caller may serve a request and then call FinishRequest.

@@ -16,9 +16,6 @@ type Client uint8
 // Client, and then one share, with a probability of 1 in clientCount.
 func HashClient(name []byte) Client { return Client(crc32.ChecksumIEEE(name) % clientCount) }
 
-// Next returns another Client, for a second class of requests of the same name.
-func (c Client) Next() Client { return (c + 1) % clientCount }
-
 // fairBucket is a token bucket in which every active client has a guaranteed, equal share of the rate.
 // All admitted work takes shared tokens, even if there are none. A client beyond its share is admitted
 // only while there are some, so it gets exactly what the others leave.
@@ -27,8 +24,9 @@ type fairBucket struct {
 	// The unused time that the shared tokens, and those of a client, can make up for.
 	burst, clientBurst time.Duration
 
-	shared  tokenCount
-	clients [clientCount]tokenCount
+	meanCost float64 // Of recent requests.
+	shared   tokenCount
+	clients  [clientCount]tokenCount
 	// The sets of clients with a request since activeStart, and in the clientBurst before it.
 	active, previouslyActive uint64
 	activeStart              time.Time
@@ -63,13 +61,19 @@ func (b *fairBucket) markActive(now time.Time, client Client) {
 	b.active |= 1 << client
 }
 
-// take reports whether an active client may start work of that cost.
+// take reports whether an active client may start work of that cost. The answer does not depend on the
+// cost, so that large and small requests are refused equally often.
 func (b *fairBucket) take(now time.Time, client Client, cost float64) bool {
+	if b.meanCost == 0 {
+		b.meanCost = cost
+	}
 	share := b.rate / float64(bits.OnesCount64(b.active|b.previouslyActive))
 	own := &b.clients[client]
-	own.refill(now, share, max(share*b.clientBurst.Seconds(), cost))
-	b.shared.refill(now, b.rate, max(b.rate*b.burst.Seconds(), cost))
-	if own.tokens < cost && b.shared.tokens <= 0 {
+	own.refill(now, share, max(share*b.clientBurst.Seconds(), b.meanCost))
+	b.shared.refill(now, b.rate, max(b.rate*b.burst.Seconds(), b.meanCost))
+	isAdmitted := own.tokens >= b.meanCost || b.shared.tokens > 0
+	b.meanCost += (cost - b.meanCost) / clientCount
+	if !isAdmitted {
 		return false
 	}
 	own.tokens = max(own.tokens-cost, -cost)

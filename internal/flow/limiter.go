@@ -3,6 +3,7 @@ package flow
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,8 @@ type Limiter struct {
 
 	overloads, refusals, expirations prometheus.Counter
 	queueDelays                      prometheus.Observer
+
+	backlogCost atomic.Int64
 
 	mutex sync.Mutex
 	// The current interval.
@@ -113,6 +116,18 @@ func (l *Limiter) Throughput() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.pastCost / max(l.pastSeconds, l.config.Interval.Seconds())
+}
+
+// AddBacklog changes and returns the cost of unfinished work, for an owner that has no queue of its own.
+func (l *Limiter) AddBacklog(cost int) int { return int(l.backlogCost.Add(int64(cost))) }
+
+// EstimateDelay returns the delay of work that joins a backlog of that cost now, which a measurement would
+// show only after that delay. latency is that of work that has just completed. It bounds the estimate
+// for a resource that is mostly idle, and whose throughput is therefore not its capacity.
+func (l *Limiter) EstimateDelay(backlogCost int, latency time.Duration) time.Duration {
+	const maxLatencyGrowth = 3
+	seconds := min(float64(backlogCost)/max(l.Throughput(), 1), maxLatencyGrowth*latency.Seconds())
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // SetPeriod replaces AdmissionConfig.Period.

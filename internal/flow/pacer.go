@@ -17,6 +17,7 @@ type Pacer struct {
 	averageRate     float64 // Payload bytes per second of both streams, at rateTime.
 	rateTime        time.Time
 	smallStripeTime time.Time
+	isCongested     bool
 	idleTime        time.Time // When the last unit of the last bulk stripe is due.
 }
 
@@ -39,6 +40,11 @@ func (p *Pacer) RecordSmallStripe(now time.Time, payloadBytes int) {
 	p.addBytes(now, payloadBytes)
 }
 
+// RecordQueueDelay reports the time that small stripes now spend in queues.
+func (p *Pacer) RecordQueueDelay(delay time.Duration) {
+	p.isCongested = delay >= p.config.MaxQueueDelay
+}
+
 // ScheduleBulkStripe returns the time over which to send a stripe whose first record was appended at
 // appendTime. queuedBytes remain behind it.
 func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
@@ -48,7 +54,11 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 		return 0
 	}
 	drainRate := float64(payloadBytes+queuedBytes) / remainingTime.Seconds()
-	rate := max(p.config.RateFactor*averageRate, p.config.MinBytesPerSecond, drainRate)
+	factor := p.config.RateFactor
+	if p.isCongested {
+		factor = p.config.CongestedRateFactor
+	}
+	rate := max(factor*averageRate, p.config.MinBytesPerSecond, drainRate)
 	sendDuration := time.Duration(float64(payloadBytes) / rate * float64(time.Second))
 	p.idleTime = now.Add(sendDuration)
 	p.pacedStripes.Inc()

@@ -20,15 +20,18 @@ func TestBulkStripesAreNotPacedWithoutRecentSmallStripes(t *testing.T) {
 }
 
 func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
-	const targetRate, timeLimit = 1e9, 6 * time.Second
-	pacer := newTestPolicy().NewPacer()
-	start := time.Now()
-	for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now, stripeBytes)) {
-		if now.Sub(start) > timeLimit {
-			t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
+	const targetRate = 1e9
+	for queueDelay, timeLimit := range map[time.Duration]time.Duration{0: 3 * time.Second, time.Second: 20 * time.Second} {
+		pacer := newTestPolicy().NewPacer()
+		pacer.RecordQueueDelay(queueDelay)
+		start := time.Now()
+		for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now, stripeBytes)) {
+			if now.Sub(start) > timeLimit {
+				t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
+			}
+			pacer.RecordSmallStripe(now, 100)
+			pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)
 		}
-		pacer.RecordSmallStripe(now, 100)
-		pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)
 	}
 }
 

@@ -42,6 +42,9 @@ func (b *StripeBatcher) InFlightBytes() int { return b.inFlightBytes }
 // BaseLatency returns the latency of a stripe on idle drives.
 func (b *StripeBatcher) BaseLatency() time.Duration { return b.baseLatency }
 
+// QueueDelay returns the time that recent stripes have spent in the queues of links and drives.
+func (b *StripeBatcher) QueueDelay() time.Duration { return b.averageLatency - b.baseLatency }
+
 // ComputeWindow returns the InFlightBytes from which no stripe closes. The window of an overload moves the
 // queue from the links and drives, where reads would wait in it, to the gateway.
 func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64) int {
@@ -52,7 +55,7 @@ func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64)
 	if !isOverloaded {
 		return windowBytes
 	}
-	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), windowBytes/b.config.MaxWindowDivisor), windowBytes)
+	return min(max(int(bytesPerSecond*b.config.OverloadWindow.Seconds()), b.config.MinWindowBytes), windowBytes)
 }
 
 // ComputeDelay returns how much longer the queued records wait for others.
@@ -67,7 +70,7 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 		return 0
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
-	return b.closeTime.Add(min(baseInterval+b.averageLatency-b.baseLatency, config.MaxInterval)).Sub(now)
+	return b.closeTime.Add(min(baseInterval+b.QueueDelay(), config.MaxInterval)).Sub(now)
 }
 
 // RecordClose accounts for a new stripe on a group of width slots.

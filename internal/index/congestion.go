@@ -1,10 +1,7 @@
 package index
 
 import (
-	"slices"
 	"time"
-
-	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
 // congestionMemory is how long a sign of congestion suspends optional requests.
@@ -30,13 +27,6 @@ func (c *Client) countGateways() int {
 	}
 	c.gateways.Store(&gatewayCount{clusterMap.Version, count})
 	return count
-}
-
-// isRefusal reports whether the outcome of a batch asks the client to send less.
-func isRefusal(response *indexpb.Response, err error) bool {
-	return err != nil || slices.ContainsFunc(response.Results, func(result *indexpb.Result) bool {
-		return result.Status == indexpb.Status_OVERLOADED || result.Status == indexpb.Status_UNKNOWN
-	})
 }
 
 func (c *Client) recordCongestion() { c.lastCongestion.Store(new(time.Now())) }

@@ -68,7 +68,7 @@ func (c *Client) sendToLeader(op *operation) bool {
 		return false
 	}
 	if class := op.classify(); class == classUnbatched {
-		c.sendBatch(nodeID, []*operation{op}, func(bool) bool { return false })
+		c.sendBatch(nodeID, []*operation{op}, func() bool { return false })
 	} else {
 		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
 	}
@@ -106,7 +106,7 @@ func (c *Client) reroute(op *operation, nodeID uint32) bool {
 func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.Finish) {
 	operations = slices.DeleteFunc(operations, func(op *operation) bool { return c.reroute(op, nodeID) || !op.beginAttempt() })
 	if len(operations) == 0 {
-		finish(false)
+		finish()
 		return
 	}
 	timeoutCount := 0
@@ -130,7 +130,7 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			c.unreachableSince.Delete(nodeID)
 		}
 		c.handleResponse(nodeID, operations, response, err)
-		if finish(isRefusal(response, err)) {
+		if finish() {
 			c.recordCongestion()
 		}
 	}

@@ -135,7 +135,7 @@ func (m *storeMonitor) handleLookupResponse(response *indexpb.Response, _ rpc.Pa
 		}
 	}
 	for _, ended := range emptied {
-		ended.finish(false)
+		ended.finish()
 	}
 }
 

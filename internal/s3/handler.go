@@ -22,16 +22,16 @@ import (
 
 // handler holds what all requests of a server share.
 type handler struct {
-	store    *object.Store
-	source   cluster.Source
-	buckets  cluster.BucketTable
-	region   string
-	domains  []string
-	now      func() time.Time
-	logger   *slog.Logger
-	metrics  *metrics
-	cpu      *flow.CPULimiter
-	recorder *trace.Recorder
+	store             *object.Store
+	source            cluster.Source
+	buckets           cluster.BucketTable
+	region            string
+	domains           []string
+	now               func() time.Time
+	logger            *slog.Logger
+	metrics           *metrics
+	readCPU, writeCPU *flow.CPULimiter
+	recorder          *trace.Recorder
 
 	checkAuthority func() error
 	verifier       sigv4.Verifier
@@ -41,6 +41,7 @@ type handler struct {
 }
 
 func newHandler(options Options) *handler {
+	policy := options.Flow.OrDefault()
 	h := &handler{
 		store:    options.Store,
 		source:   options.Source,
@@ -50,7 +51,8 @@ func newHandler(options Options) *handler {
 		now:      options.Now,
 		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		metrics:  newMetrics(options.Registerer),
-		cpu:      options.Flow.OrDefault().NewCPULimiter(),
+		readCPU:  policy.NewCPULimiter(policy.ReadCPU),
+		writeCPU: policy.NewCPULimiter(policy.WriteCPU),
 		recorder: options.Recorder,
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
@@ -96,10 +98,11 @@ func (r *request) execute() error {
 	if err := r.admit(); err != nil {
 		return err
 	}
-	if err := r.admitToCPU(); err != nil {
+	cpu := r.selectCPULimiter()
+	if err := cpu.StartRequest(r.startTime, r.identifyClient(), r.http.ContentLength); err != nil {
 		return err
 	}
-	defer r.cpu.FinishRequest(r.http.ContentLength)
+	defer cpu.FinishRequest(r.http.ContentLength)
 	err := r.operation.handle(r)
 	if !errors.Is(err, object.ErrNoSuchBucket) || r.status != 0 {
 		return err

@@ -25,6 +25,7 @@ type options struct {
 	resource      string
 	duration      time.Duration
 	loadFactor    float64
+	peakGoodput   float64
 	peakRate      float64
 	processor     int
 	writeLimit    int
@@ -37,7 +38,7 @@ func main() {
 	flag.StringVar(&o.resource, "resource", "", "resource to limit: cpu, link, drives, reads or range")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "length of the overload, in whole seconds")
 	flag.Float64Var(&o.loadFactor, "load-factor", 2, "offered rate as a multiple of the peak")
-	flag.Float64Var(&o.peakRate, "peak-rate", 0, "peak rate in place of a measured one, to offer two versions the same load")
+	flag.Float64Var(&o.peakRate, "peak-rate", 0, "peak rate in place of a measured one, to offer two versions the same load; goodput is then not checked")
 	flag.IntVar(&o.processor, "processor", 0, "the gateway's only processor, for -resource cpu")
 	flag.IntVar(&o.writeLimit, "range-write-limit", 1000, "range_write_limit, for -resource range")
 	flag.BoolVar(&o.printTimeline, "timeline", false, "print one line for each second of the overload")
@@ -53,6 +54,7 @@ func run(ctx context.Context, o options) error {
 	case "range":
 		o.Settings = map[string]string{"range_write_limit": fmt.Sprint(o.writeLimit)}
 		o.peakRate = float64(o.writeLimit)
+		o.peakGoodput = o.peakRate
 	default:
 		return fmt.Errorf("-resource is %q, expected cpu, link, drives, reads or range", o.resource)
 	}

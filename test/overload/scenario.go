@@ -51,7 +51,7 @@ func (s *scenario) run(ctx context.Context) error {
 			return err
 		}
 		// The first seconds fill the queues.
-		s.peakRate, _ = s.measureGoodput(peak, 2, int(peakDuration.Seconds())-2)
+		s.peakRate, s.peakGoodput = s.measureGoodput(peak, 2, int(peakDuration.Seconds())-2)
 	}
 	measured, err := s.runStep(ctx, bench.Step{Rate: s.loadFactor * s.peakRate, Duration: s.duration})
 	if err != nil {
@@ -71,6 +71,8 @@ func (s *scenario) prepareLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// With Zipf reads, the size of a few popular objects would decide the load.
+	specification.UniformReads = true
 	gatewayCount := 1
 	s.peakConcurrency = 128
 	switch s.resource {
@@ -85,7 +87,6 @@ func (s *scenario) prepareLoad(ctx context.Context) error {
 	case "reads":
 		gatewayCount = 3
 		specification.Mix = workload.Mix{history.Get: 1}
-		specification.UniformReads = true
 		specification.PreloadCount = 4000
 		err = s.limitDrives(ctx)
 	case "range":
@@ -161,18 +162,30 @@ func (s *scenario) runStep(ctx context.Context, step bench.Step) (*result.Result
 	return measured, history.Check(history.Options{RefusalsHaveNoEffect: true}, histories...).Err()
 }
 
-// measureGoodput returns the rates of the successful PUTs or, in a load without PUTs, GETs.
-func (s *scenario) measureGoodput(measured *result.Result, firstSecond, secondCount int) (perSecond, bytesPerSecond float64) {
-	classes := []result.Class{result.SmallPut, result.LargePut}
-	if s.resource == "reads" {
-		classes = []result.Class{result.SmallGet, result.LargeGet}
+// measureGoodput returns the rate of successful PUTs (of GETs, in a load without PUTs), and the goodput
+// in what the resource limits: mutations per second for a range, uploaded bytes per second for the
+// outgoing link, and otherwise object bytes per second in both directions.
+func (s *scenario) measureGoodput(measured *result.Result, firstSecond, secondCount int) (rate, goodput float64) {
+	classes := measured.SumSeconds(firstSecond, secondCount).Classes
+	sumRates := func(selected ...result.Class) (perSecond, bytesPerSecond float64) {
+		for _, class := range selected {
+			perSecond += float64(classes[class].Outcomes[history.OK]) / float64(secondCount)
+			bytesPerSecond += float64(classes[class].ByteCount) / float64(secondCount)
+		}
+		return perSecond, bytesPerSecond
 	}
-	for _, class := range classes {
-		counters := measured.SumSeconds(firstSecond, secondCount).Classes[class]
-		perSecond += float64(counters.Outcomes[history.OK]) / float64(secondCount)
-		bytesPerSecond += float64(counters.ByteCount) / float64(secondCount)
+	putRate, putBytes := sumRates(result.SmallPut, result.LargePut)
+	getRate, getBytes := sumRates(result.SmallGet, result.LargeGet)
+	switch s.resource {
+	case "range":
+		goodput, _ = sumRates(result.SmallPut, result.Class(history.Delete))
+		return putRate, goodput
+	case "link":
+		return putRate, putBytes
+	case "reads":
+		return getRate, getBytes
 	}
-	return perSecond, bytesPerSecond
+	return putRate, putBytes + getBytes
 }
 
 func (s *scenario) logDecisions(ctx context.Context) error {
@@ -192,9 +205,9 @@ func (s *scenario) checkConditions(measured *result.Result) (err error) {
 			err = errors.Join(err, fmt.Errorf(format, arguments...))
 		}
 	}
-	goodput, bytesPerSecond := s.measureGoodput(measured, 0, int(s.duration.Seconds()))
-	log.Printf("goodput is %.0f/s (%.1f MB/s), %.0f%% of the peak of %.0f/s", goodput, bytesPerSecond/1e6, 100*goodput/s.peakRate, s.peakRate)
-	require(goodput >= minGoodputShare*min(s.loadFactor, 1)*s.peakRate, "goodput is below %.0f%% of the peak", 100*minGoodputShare)
+	rate, goodput := s.measureGoodput(measured, 0, int(s.duration.Seconds()))
+	log.Printf("rate %.0f/s, peak %.0f/s; goodput %.4g/s, %.0f%% of the peak of %.4g/s", rate, s.peakRate, goodput, 100*goodput/s.peakGoodput, s.peakGoodput)
+	require(goodput >= minGoodputShare*min(s.loadFactor, 1)*s.peakGoodput, "goodput is below %.0f%% of the peak", 100*minGoodputShare)
 	for _, class := range measured.Summarize().Steps[0].Classes {
 		require(class.ErrorCount == 0, "%s: %d errors other than SlowDown", class.Class, class.ErrorCount)
 		require(class.MaximumMilliseconds <= float64(maxLatency.Milliseconds()), "%s: latency of %.0f ms, expected at most %v", class.Class, class.MaximumMilliseconds, maxLatency)

@@ -41,9 +41,9 @@ func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 		return d, nil
 	}
 	r.metrics.reads.Inc()
-	defer r.limiter.RecordCompletion(length)
 	if cached := r.cache.get(locator); cached != nil {
 		r.metrics.cacheHits.Inc()
+		r.limiter.RecordCompletion(length)
 		d.verified = Data{cached.Bytes[offset:d.end], cached}
 		return d, nil
 	}
@@ -52,7 +52,9 @@ func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, 
 		return nil, err
 	}
 	segments := d.layout.FindSegments(format.LocateChunks(locator, offset/format.ChunkSize, format.CountChunks(d.end)))
+	startTime := r.startTransfer(length)
 	d.blocks, err = r.fetchSegments(ctx, locator.ExtentId, d.layout.Geometry, segments)
+	r.finishTransfer(length, startTime, err)
 	isAdmitted := length == int(locator.Length) && r.cache.admit(locator, policy)
 	// A slow client must not keep in memory the sources of a decoding, or a short range twice.
 	if err != nil || isAdmitted || d.blocks.isDegraded || length <= WriteSize {

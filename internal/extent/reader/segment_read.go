@@ -132,7 +132,8 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-timer.C:
 			outstanding := s.findOutstandingSlots()
 			hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
-			if !hasHedgeToken && !r.config.Background && !r.hedger.IsOutlier(outstanding, time.Since(startTime)) {
+			isOutlier := r.hedger.IsOutlier(outstanding, time.Since(startTime)) && !r.limiter.IsOverloaded(time.Now())
+			if !hasHedgeToken && !r.config.Background && !isOutlier {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
 			s.hedgeSlots(outstanding)

@@ -11,9 +11,6 @@ import (
 // would otherwise wait for every large one before it.
 const MinBulkRecordSize = 1 << 20
 
-// maxDelayGrowth bounds the expected delay of a record, as a multiple of the last measured one.
-const maxDelayGrowth = 3
-
 // Admit returns a flow.Refusal if client may not start an upload of size bytes, or of -1 for an unknown size.
 func (w *Writer) Admit(client flow.Client, size int64) error {
 	if size >= 0 && size < MinBulkRecordSize {
@@ -38,18 +35,23 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	if w.config.Background {
 		return
 	}
-	// The backlog gives the delay of a record that is appended now, which a measurement would show only after
-	// that delay. The bound applies to a stream that is mostly idle, whose throughput is not its capacity.
-	measuredDelay := now.Sub(acknowledged.records[0].appendTime)
-	backlogSeconds := float64(s.queuedBytes+s.batcher.InFlightBytes()) / max(s.limiter.Throughput(), 1)
-	expectedSeconds := min(backlogSeconds, maxDelayGrowth*measuredDelay.Seconds())
-	queueDelay := max(0, time.Duration(expectedSeconds*float64(time.Second))-s.batcher.BaseLatency())
-	if s.isBulk && w.small.isIdle() && now.Sub(w.small.progressTime) > w.config.Flow.Admission.RateWindow {
+	delay := s.estimateQueueDelayLocked(now.Sub(acknowledged.records[0].appendTime))
+	switch {
+	case !s.isBulk:
+		w.pacer.RecordQueueDelay(s.batcher.QueueDelay())
+	case w.small.isIdle() && now.Sub(w.small.progressTime) > w.config.Flow.Admission.RateWindow:
 		// Large uploads alone delay only each other. Ten parallel parts to slow drives are no overload.
-		queueDelay = 0
+		delay = 0
+	default:
+		// Bulk stripes also cause the delay of small ones, which would otherwise get all the refusals.
+		delay += w.small.estimateQueueDelayLocked(now.Sub(acknowledged.closeTime))
 	}
 	s.limiter.RecordCompletion(acknowledged.objectBytes)
-	s.limiter.RecordDelay(now, queueDelay)
+	s.limiter.RecordDelay(now, delay)
+}
+
+func (s *stream) estimateQueueDelayLocked(latency time.Duration) time.Duration {
+	return max(0, s.limiter.EstimateDelay(s.queuedBytes+s.batcher.InFlightBytes(), latency)-s.batcher.BaseLatency())
 }
 
 // shedBacklogLocked fails the records that have waited too long for a stripe, before their clients time

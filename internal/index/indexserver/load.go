@@ -26,10 +26,10 @@ const (
 	// minRequestGap discounts a gateway that sends faster. Its batches grow when the store slows
 	// down, and more leaders would only make them smaller.
 	minRequestGap = 5 * time.Millisecond
-	// A store that receives floodLoad for floodWindow is slow because of its requests, which would
+	// A store that receives overloadThreshold for overloadWindow is slow because of its requests, which would
 	// follow a hand-off to the next store.
-	floodLoad   = 1.5
-	floodWindow = 200 * time.Millisecond
+	overloadThreshold = 1.5
+	overloadWindow    = 200 * time.Millisecond
 )
 
 // rangeRates are per second. A request that several ranges share is divided between them.
@@ -84,11 +84,11 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	if isCounted {
 		s.requests.lastTimes[peerID] = now
 	}
-	if now.Sub(s.requests.windowStart) > floodWindow {
+	if now.Sub(s.requests.windowStart) > overloadWindow {
 		s.requests.windowStart, s.requests.windowCount = now, 0
 	}
 	if isCounted {
-		if s.requests.windowCount++; s.requests.windowCount == int(floodLoad*s.config.TargetRequestRate*floodWindow.Seconds())+1 {
+		if s.requests.windowCount++; s.requests.windowCount == int(overloadThreshold*s.config.TargetRequestRate*overloadWindow.Seconds())+1 {
 			s.host.ExcuseSlowness()
 		}
 	}
@@ -110,10 +110,10 @@ func (s *Server) estimateRequestRate(rates rangeRates) float64 {
 	return min(max(requestsPerWrite*rates.offered, rates.reads), float64(len(s.requests.lastTimes))/minRequestGap.Seconds())
 }
 
-// estimateLoad returns the load for which a split chooses leaders. While a flood builds a queue in
+// estimateLoad returns the load for which a split chooses leaders. While an overload builds a queue in
 // front of the store, operations arrive at as little as half of the rate at which they are offered.
 func (s *Server) estimateLoad(rates rangeRates) float64 {
-	if rates.requests = s.estimateRequestRate(rates); rates.requests > floodLoad*s.config.TargetRequestRate {
+	if rates.requests = s.estimateRequestRate(rates); rates.requests > overloadThreshold*s.config.TargetRequestRate {
 		rates.requests = s.estimateRequestRate(rangeRates{offered: 2 * rates.offered, reads: 2 * rates.reads})
 	}
 	return s.computeLoad(rates)

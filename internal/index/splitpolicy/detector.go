@@ -77,9 +77,9 @@ type Detector struct {
 	lastHotTime        time.Time
 	lastCount          int // The operations and the duration of the last hot window.
 	lastDuration       time.Duration
-	hotDuration        time.Duration
 	pool               sample // Of the latest hot windows that have the same distribution.
-	previous           sample // Of the last hot window.
+	reference          sample // Of the first window in the pool.
+	poolDuration       time.Duration
 	baseline           sample // Of the first hot window since the last verdict on drift.
 	splitBlockedReason string
 }
@@ -120,11 +120,13 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	current := sample(d.reservoir)
 	slices.SortFunc(current, bytes.Compare)
 	d.windowStart, d.lastHotTime, d.keyCount, d.reservoir = now, now, 0, nil
-	d.hotWindowCount, d.hotDuration = d.hotWindowCount+1, d.hotDuration+elapsed
+	d.hotWindowCount++
 
 	rangeCount := min(int(math.Ceil(rate/(TargetUtilization*capacity))), MaxRangeCount)
-	isSustained := (rate > 2*capacity && d.hotWindowCount >= severeWindowCount) || d.hotDuration >= sustainedDuration
-	isStable := d.addHotWindow(current)
+	isStable := d.addHotWindow(current, elapsed)
+	// The first window of a step may still have the keys of the earlier load, such as another date.
+	hasEnoughWindows := d.hotWindowCount == severeWindowCount || d.poolDuration >= severeWindowCount*windowDuration
+	isSustained := (rate > 2*capacity && hasEnoughWindows) || d.poolDuration >= sustainedDuration
 	if isReady := isStable && isSustained && len(d.pool) >= minKeysPerChild*rangeCount; !isReady && !d.checkDrift(current) {
 		return nil
 	}
@@ -137,12 +139,14 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 	return plan
 }
 
-// addHotWindow reports whether current is divisible and distributed like the window before it, so
+// addHotWindow reports whether current is divisible and distributed like the first window of the pool, so
 // that its quantiles will also divide future operations.
-func (d *Detector) addHotWindow(current sample) (isStable bool) {
-	previous, pool := d.previous, d.pool
-	d.previous, d.pool = current, current
-	if previous == nil {
+func (d *Detector) addHotWindow(current sample, duration time.Duration) (isStable bool) {
+	reference, pool, poolDuration := d.reference, d.pool, d.poolDuration
+	d.reference = current
+	d.pool = current
+	d.poolDuration = duration
+	if reference == nil {
 		d.baseline = current
 		return false
 	}
@@ -151,12 +155,14 @@ func (d *Detector) addHotWindow(current sample) (isStable bool) {
 		return false
 	}
 	// Two samples of one distribution are closer than this with probability 0.99.
-	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(previous)))
+	samplingError := 1.63 * math.Sqrt(1/float64(len(current))+1/float64(len(reference)))
 	// Delays reorder increasing keys, so that adjacent windows can look alike by chance. Once keys
 	// are known to increase, only checkDrift can allow a split.
-	if d.splitBlockedReason == BlockedByMonotonicKeys || current.measureDistance(previous) > max(maxStableDistance, min(samplingError, 0.5)) {
+	if d.splitBlockedReason == BlockedByMonotonicKeys || current.measureDistance(reference) > max(maxStableDistance, min(samplingError, 0.5)) {
 		return false
 	}
+	d.reference = reference
+	d.poolDuration += poolDuration
 	d.pool = slices.Concat(pool, current)
 	slices.SortFunc(d.pool, bytes.Compare)
 	return true

@@ -105,11 +105,14 @@ func TestIndivisibleLoadDoesNotSplit(t *testing.T) {
 			}
 			return fmt.Appendf(nil, "%020d", elapsed)
 		}, BlockedByMonotonicKeys},
+		"increasing, reordered by up to 600 ms": {func(elapsed time.Duration) []byte {
+			return fmt.Appendf(nil, "%020d", elapsed+time.Duration(random.Int64N(int64(600*time.Millisecond))))
+		}, BlockedByMonotonicKeys},
 		"one key": {func(time.Duration) []byte { return []byte("key") }, BlockedBySingleKey},
 	} {
 		var detector Detector
 		if plan, elapsed := offerLoad(&detector, test.nextKey, 10_000, 5*time.Second); plan != nil || detector.SplitBlockedReason() != test.expected {
-			t.Errorf("%s: plan after %v is %v with splitBlockedReason %q, expected %q", name, elapsed, plan, detector.SplitBlockedReason(), test.expected)
+			t.Errorf("%s: plan after %v exists: %v, with splitBlockedReason %q, expected %q", name, elapsed, plan != nil, detector.SplitBlockedReason(), test.expected)
 		}
 	}
 }

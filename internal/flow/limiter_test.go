@@ -1,0 +1,129 @@
+package flow
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	modelCapacity = 100e6
+	photoBytes    = 100_000
+)
+
+// queueModel is a FIFO resource behind a Limiter, simulated in steps of a millisecond.
+type queueModel struct {
+	limiter  *Limiter
+	random   *rand.Rand
+	now      time.Time
+	capacity float64 // In bytes per second.
+	// maxBodyTime bounds the random time from the admission of a request to its arrival in the queue.
+	maxBodyTime time.Duration
+
+	arrivalCounts map[time.Time]int
+	queue         []time.Time
+	servedBytes   float64 // Of the first request in the queue.
+}
+
+type modelResult struct {
+	goodputShare  float64
+	maxDelay      time.Duration
+	refusedCounts [2]int // By client.
+}
+
+func newQueueModel() *queueModel {
+	policy := newTestPolicy()
+	return &queueModel{
+		limiter: policy.NewLimiter(policy.SmallWrites), random: rand.New(rand.NewPCG(1, 2)),
+		now: time.Unix(1, 0), capacity: modelCapacity, arrivalCounts: map[time.Time]int{},
+	}
+}
+
+// run offers each client's load, as a multiple of modelCapacity.
+func (m *queueModel) run(duration time.Duration, loads ...float64) (result modelResult) {
+	const trialsPerStep = 16
+	for range duration / time.Millisecond {
+		m.now = m.now.Add(time.Millisecond)
+		for trial := range trialsPerStep * len(loads) {
+			client := trial % len(loads)
+			switch {
+			case m.random.Float64()*trialsPerStep >= loads[client]*modelCapacity/photoBytes/1000:
+			case errors.Is(m.limiter.Admit(m.now, Client(client), photoBytes), ErrStorageOverloaded):
+				result.refusedCounts[client]++
+			default:
+				bodyTime := time.Duration(m.random.Int64N(int64(m.maxBodyTime) + 1))
+				m.arrivalCounts[m.now.Add(bodyTime.Truncate(time.Millisecond))]++
+			}
+		}
+		for range m.arrivalCounts[m.now] {
+			m.queue = append(m.queue, m.now)
+		}
+		m.servedBytes = min(m.servedBytes+m.capacity/1000, float64(len(m.queue)*photoBytes))
+		for ; m.servedBytes >= photoBytes; m.servedBytes -= photoBytes {
+			delay := m.now.Sub(m.queue[0])
+			m.queue = m.queue[1:]
+			m.limiter.RecordCompletion(photoBytes)
+			m.limiter.RecordDelay(m.now, m.limiter.EstimateDelay(len(m.queue)*photoBytes, delay))
+			result.maxDelay = max(result.maxDelay, delay)
+			result.goodputShare += photoBytes / (m.capacity * duration.Seconds())
+		}
+	}
+	return result
+}
+
+func TestOverloadKeepsGoodputWithABoundedDelay(t *testing.T) {
+	for _, load := range []float64{1.2, 2, 8} {
+		for _, maxBodyTime := range []time.Duration{0, 4 * time.Second} {
+			model := newQueueModel()
+			model.maxBodyTime = maxBodyTime
+			model.run(time.Minute, load)
+			result := model.run(30*time.Second, load)
+			t.Logf("load %v with bodies of up to %v: %+v", load, maxBodyTime, result)
+			if result.goodputShare < 0.9 || result.maxDelay > 1500*time.Millisecond {
+				t.Error("expected a goodput share of at least 0.9 and a delay of at most 1.5s")
+			}
+		}
+	}
+}
+
+func TestOnlyAStandingQueueIsRefused(t *testing.T) {
+	model := newQueueModel()
+	for _, phase := range []struct {
+		name           string
+		duration       time.Duration
+		load, capacity float64
+	}{
+		{"nearly full load", 10 * time.Second, 0.97, modelCapacity},
+		{"a burst", 200 * time.Millisecond, 5, modelCapacity},
+		{"the backlog of the burst", 4 * time.Second, 0.5, modelCapacity},
+		{"a stall", 2 * time.Second, 0.5, 0},
+		{"the backlog of the stall", 4 * time.Second, 0.5, modelCapacity},
+		{"a stall at a high load", 2 * time.Second, 0.75, 0},
+		{"its backlog", 10 * time.Second, 0.75, modelCapacity},
+	} {
+		model.capacity = phase.capacity
+		if refusedCount := model.run(phase.duration, phase.load).refusedCounts[0]; refusedCount > 0 {
+			t.Errorf("%s: %d requests refused, expected none", phase.name, refusedCount)
+		}
+	}
+}
+
+func TestClientBelowItsShareIsNotRefused(t *testing.T) {
+	model := newQueueModel()
+	model.run(10*time.Second, 3, 0.2)
+	if result := model.run(20*time.Second, 3, 0.2); result.refusedCounts[1] > 0 || result.goodputShare < 0.99 || result.maxDelay > time.Second {
+		t.Fatalf("%+v, expected no refusal of client 1, full goodput and a delay of at most 1s", result)
+	}
+}
+
+func TestRefusalsEndSoonAfterTheCapacityReturns(t *testing.T) {
+	model := newQueueModel()
+	model.capacity = modelCapacity / 10
+	model.run(time.Minute, 0.8)
+	model.capacity = modelCapacity
+	model.run(4*time.Second, 0.8)
+	if refusedCount := model.run(3*time.Second, 0.8).refusedCounts[0]; refusedCount > 0 || model.limiter.IsOverloaded(model.now) {
+		t.Fatalf("%d requests refused after 4s, expected none and the end of the overload", refusedCount)
+	}
+}
