@@ -20,7 +20,7 @@ func defineRefusal(reason, message string) *Refusal {
 
 // Refusals for load.
 var (
-	ErrStorageOverloaded = defineRefusal("storage_overloaded", "the drives or the links to them are overloaded")
+	ErrStorageOverloaded = defineRefusal("storage_overloaded", "the path from the gateway to the drives is overloaded")
 	ErrReadsOverloaded   = defineRefusal("reads_overloaded", "reads overload the drives or the links from them")
 	ErrGatewayOverloaded = defineRefusal("gateway_overloaded", "the processors of the gateway are overloaded")
 	ErrRangeOverloaded   = defineRefusal("range_overloaded", "the index range of the key is overloaded")

@@ -28,6 +28,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
@@ -53,6 +54,7 @@ type Node struct {
 	identity    *identity.Resolver
 	logger      *slog.Logger
 	registry    *prometheus.Registry
+	flowPolicy  *flow.Policy
 	writerID    uint64
 	tlsConfig   *tls.Config    // of the S3 and admin listeners; nil for HTTP
 	faults      *faultInjector // nil outside a development cluster
@@ -182,7 +184,9 @@ func (n *Node) startClients() (err error) {
 	n.addCloser(n.Control.Close)
 	n.prober = newConnectivityProber(n.Transport, n.Control)
 	n.Drives = drive.NewClient(n.Transport)
+	n.flowPolicy = n.newFlowPolicy()
 	n.Index = index.NewClient(index.ClientConfig{
+		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
 	})
 	n.addCloser(n.Index.Close)

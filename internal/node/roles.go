@@ -7,13 +7,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -23,6 +23,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/maintenance/expiry"
 	"github.com/tristore/tristore/internal/maintenance/gc"
+	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/s3"
@@ -42,7 +43,7 @@ const (
 	objectBufferDivisor = 4
 	recordCacheDivisor  = 16
 	blockCacheDivisor   = 8
-	pacedQueueDivisor   = 32 // It is part of the object buffers.
+	pacedQueueDivisor   = 16 // The part of the object buffers that large records can occupy.
 	memTableDivisor     = 32
 	maxMemTableBytes    = 256 << 20
 )
@@ -157,7 +158,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	dependencies := n.buildExtentDependencies("client")
-	dependencies.Flow = n.newFlowPolicy()
+	dependencies.Flow = n.flowPolicy
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
@@ -167,7 +168,7 @@ func (n *Node) startGateway() error {
 	options := s3.Options{
 		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal,
-		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: dependencies.Flow,
+		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.cluster.S3.Domain != "" {
@@ -181,7 +182,8 @@ func (n *Node) startGateway() error {
 
 func (n *Node) newFlowPolicy() *flow.Policy {
 	flowConfig := flow.DefaultConfig()
-	flowConfig.Pacing.MaxQueuedBytes = int(n.divideMemory(pacedQueueDivisor))
+	// Two more records are in flight when the paced queue is at its limit.
+	flowConfig.Pacing.MaxQueuedBytes = int(n.divideMemory(pacedQueueDivisor)) - 2*format.MaxRecordSize
 	return flow.NewPolicy(flowConfig, n.registry)
 }
 

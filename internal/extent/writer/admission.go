@@ -32,9 +32,6 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	w := s.writer
 	s.progressTime = now
 	s.batcher.RecordLatency(now.Sub(acknowledged.closeTime))
-	if w.config.Background {
-		return
-	}
 	delay := s.estimateQueueDelayLocked(now.Sub(acknowledged.records[0].appendTime))
 	switch {
 	case !s.isBulk:
