@@ -23,7 +23,7 @@ type options struct {
 	devcluster.Options
 	gatewaysPerSite, indexNodesPerSite int
 	putRatePerGateway, sizeScale       float64
-	workload                           string
+	workload, rangeWriteLimit          string
 	idleWindow, warmUp, window         time.Duration
 }
 
@@ -37,6 +37,7 @@ func main() {
 	flag.IntVar(&o.indexNodesPerSite, "index-nodes-per-site", 4, "processes per site with the index and control roles")
 	flag.Float64Var(&o.putRatePerGateway, "rate", 300, "PUT/s per gateway")
 	flag.Float64Var(&o.sizeScale, "size-scale", 1, "factor of the object sizes")
+	flag.StringVar(&o.rangeWriteLimit, "range-write-limit", "4000", "the setting range_write_limit")
 	flag.StringVar(&o.workload, "workload", "main", "workload of tristore bench: main or put")
 	flag.DurationVar(&o.idleWindow, "idle-window", 0, "duration of a measurement without load, which precedes the warm-up")
 	flag.DurationVar(&o.warmUp, "warm-up", 4*time.Second, "duration of the load before the measurement")
@@ -53,6 +54,7 @@ func main() {
 func (o *options) assignRoles() error {
 	layout := o.Layout
 	layout.NodesPerSite += o.gatewaysPerSite + o.indexNodesPerSite
+	layout.Settings = map[string]string{"range_write_limit": o.rangeWriteLimit}
 	file, err := layout.BuildConfig()
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func measureUsage(ctx context.Context, c *harness.Cluster, unit string, action f
 	}
 	countPerUnit := func(name string) float64 { return (lastMetrics[name] - firstMetrics[name]) / unitCount }
 	log.Printf("replication: %.2f envelopes and %.2f log syncs per %s",
-		countPerUnit("tristore_replication_sent_envelopes_total"), countPerUnit("tristore_replication_log_sync_seconds_count"), unit)
+		countPerUnit(`tristore_replication_sent_envelopes_total{store="index"}`), countPerUnit(`tristore_replication_log_sync_seconds_count{store="index"}`), unit)
 	log.Printf("total: %.0f µs of CPU and %.2f shard syncs per %s",
 		totalMicroseconds, countPerUnit(syncCountMetric), unit)
 	return nil
