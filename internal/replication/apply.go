@@ -33,6 +33,11 @@ func (r *replica) startApply() bool {
 	if r.isApplying || r.isDiverged || len(r.committedEntries) == 0 {
 		return false
 	}
+	if r.canDeferApply() {
+		r.wake()
+		return false
+	}
+	r.lastApplyTick = r.host.tickCount
 	count := 0
 	for count < len(r.committedEntries) && hasApplicationCommands(r.committedEntries[count]) {
 		count++

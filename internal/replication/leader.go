@@ -36,6 +36,8 @@ type followerState struct {
 	isRegressed       bool
 	mayGetEmptyAppend bool
 	hasFailedTransfer bool
+	// isSecondary is set if a quorum of other followers answers sooner.
+	isSecondary bool
 }
 
 func newLeaderState() *leaderState {
@@ -60,6 +62,7 @@ func (r *replica) tickLeader() bool {
 	}
 	l := r.leader
 	isWaiting := r.contactLaggingFollowers()
+	r.selectSecondaryFollowers()
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 {
 			r.node.TransferLeader(r.id) // aborts the transfer

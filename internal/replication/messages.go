@@ -40,12 +40,25 @@ func (r *replica) rememberNode(replicaID uint64, nodeID uint32) {
 
 func (r *replica) send(toReplicaID uint64, message *pb.Message) {
 	if nodeID := r.findNodeID(toReplicaID); nodeID != 0 {
-		message.GroupId, message.FromReplicaId, message.ToReplicaId = r.groupID, r.id, toReplicaID
-		r.host.queueMessage(nodeID, message)
+		r.host.queueMessage(nodeID, r.addressMessage(toReplicaID, message))
 		if r.leaderID == 0 {
 			r.host.hasUrgentOutput = true
 		}
 	}
+}
+
+// sendDeferred is send for a message that waits for the next envelope to its recipient's store.
+func (r *replica) sendDeferred(toReplicaID uint64, message *pb.Message) {
+	if p := r.host.peers[r.findNodeID(toReplicaID)]; p != nil {
+		r.host.addToOutbox(p, r.addressMessage(toReplicaID, message))
+	}
+}
+
+func (r *replica) addressMessage(toReplicaID uint64, message *pb.Message) *pb.Message {
+	message.GroupId = r.groupID
+	message.FromReplicaId = r.id
+	message.ToReplicaId = toReplicaID
+	return message
 }
 
 // broadcast sends a message without fields to all other members.

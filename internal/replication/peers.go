@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -64,7 +65,9 @@ type peer struct {
 
 	outbox      pb.Envelope
 	outboxBytes int
-	hasOutput   bool
+	// hasOutput is set if the outbox has more than deferred messages.
+	hasOutput    bool
+	lastSendTime time.Time
 }
 
 func (h *Host) findOrAddPeer(nodeID uint32) *peer {
@@ -233,9 +236,14 @@ func (h *Host) queueMessage(nodeID uint32, message *pb.Message) {
 		return // addressed to a replica of an earlier store of this node
 	}
 	p := h.findOrAddPeer(nodeID)
+	h.markOutput(p)
+	h.addToOutbox(p, message)
+}
+
+// addToOutbox leaves message for the next envelope, without causing one.
+func (h *Host) addToOutbox(p *peer, message *pb.Message) {
 	p.outbox.Messages = append(p.outbox.Messages, message)
 	p.outboxBytes += estimateMessageSize(message)
-	h.markOutput(p)
 	if p.outboxBytes >= maxEnvelopeBytes {
 		h.sendEnvelope(p)
 	}
@@ -268,6 +276,7 @@ func (h *Host) sendEnvelope(p *peer) {
 	if p.outbox.Liveness != nil {
 		h.writeLatencyFields(p, p.outbox.Liveness)
 	}
+	p.lastSendTime = time.Now()
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.evidence.syncCount.Load()
 	// An envelope that cannot be sent is lost like one that the network drops.

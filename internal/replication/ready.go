@@ -36,8 +36,12 @@ func (r *replica) drainReady() {
 				r.attachVoteNonces(message.Responses)
 				r.persist(message, previous, previousLastIndex)
 			case raftpb.MsgStorageApply: // answered by finishApply
+			case raftpb.MsgApp, raftpb.MsgHeartbeat:
+				r.sendRaftMessage(message, r.canDeferRound(message.GetTo()))
+			case raftpb.MsgHeartbeatResp:
+				r.sendRaftMessage(message, len(ready.Entries) > 0 && r.host.canDeferReadResponse())
 			default:
-				r.sendRaftMessage(message)
+				r.sendRaftMessage(message, false)
 			}
 		}
 	}
@@ -66,7 +70,7 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 		case r.node == nil:
 			return
 		case response.GetTo() != r.id:
-			r.sendRaftMessage(response)
+			r.sendRaftMessage(response, false)
 		case response.GetType() == raftpb.MsgVoteResp:
 			r.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
 		case response.GetType() == raftpb.MsgPreVoteResp:
@@ -114,7 +118,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	r.publishStatus()
 }
 
-func (r *replica) sendRaftMessage(message *raftpb.Message) {
+func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 	encoded := &pb.Message{
 		RaftType: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
 		Index: message.GetIndex(), Commit: message.GetCommit(), Reject: message.GetReject(),
@@ -141,7 +145,11 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		encoded.Commit = r.hardState.commit
 	}
-	r.send(message.GetTo(), encoded)
+	if isDeferred {
+		r.sendDeferred(message.GetTo(), encoded)
+	} else {
+		r.send(message.GetTo(), encoded)
+	}
 }
 
 func decodeRaftMessage(message *pb.Message) *raftpb.Message {

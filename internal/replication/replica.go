@@ -86,6 +86,7 @@ type replica struct {
 	requestState
 	committedEntries  []*raftpb.Entry
 	isApplying        bool
+	lastApplyTick     uint64
 	pendingWriteCount int
 	// replicatedIndex is an index that all replicas have reached, according to the leader.
 	replicatedIndex uint64

@@ -27,6 +27,7 @@ type slownessState struct {
 	startTime        time.Time
 	lastSyncDuration time.Duration
 	lastSyncTick     uint64
+	medianRoundTrip  time.Duration
 	latency          time.Duration
 	slowTickCount    int
 	excuseEndTick    uint64
@@ -82,6 +83,7 @@ func (h *Host) detectSlowness() {
 		return
 	}
 	roundTrip := findMedian(roundTrips)
+	h.medianRoundTrip = roundTrip
 	h.latency = max(roundTrip, time.Duration(max(h.logStallTicks-1, 0))*tickInterval)
 	if h.pendingLogWriteCount > 0 || h.tickCount <= h.lastSyncTick+syncSampleTicks {
 		h.latency = max(h.latency, h.lastSyncDuration)
