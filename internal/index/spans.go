@@ -15,6 +15,9 @@ import (
 // maxConcurrentRanges bounds the ranges that a span-wide call works on at a time.
 const maxConcurrentRanges = 32
 
+// scanGrowthFactor multiplies the ranges that a scan reads at once after each round trip.
+const scanGrowthFactor = 4
+
 // visitRanges calls visit, concurrently, at least once for every range that overlaps span. visit
 // acts on the range that owns key, and returns that range's end as it was at the time.
 func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func(ctx context.Context, key []byte) (rangeEnd []byte, err error)) error {
@@ -41,35 +44,55 @@ func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func
 
 // scanPrefix reads the keys with prefix from cursor on, range by range, until consume returns a
 // cursor outside the prefix. The more ranges a scan has crossed, the more it reads at once, so that
-// sparse ranges do not cost a round trip each. A read ahead is used only if it starts at the cursor.
+// sparse ranges do not cost a round trip each. A read ahead is used, and waited for, only if it starts
+// at the cursor. A later page starts with one range, which usually fills it.
 func (c *Client) scanPrefix(
 	ctx context.Context, prefix, cursor []byte,
 	buildRead func(key []byte) *indexpb.Read, consume func(*indexpb.Read, *indexpb.Result) (next []byte, err error),
 ) error {
-	for readCount := 0; bytes.HasPrefix(cursor, prefix); {
-		var operations []*operation
-		span := indexkey.Span{Start: cursor, End: indexkey.PrefixEnd(prefix)}
-		for _, piece := range c.routes.divideSpan(span, min(max(1, readCount*(readCount-1)*2), maxConcurrentRanges)) {
-			operations = append(operations, &operation{key: piece.Start, read: buildRead(piece.Start)})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rangeCount := 1
+	if bytes.Equal(cursor, prefix) {
+		rangeCount = scanGrowthFactor
+	}
+	for bytes.HasPrefix(cursor, prefix) {
+		var reads []*scanRead
+		for _, piece := range c.routes.divideSpan(indexkey.Span{Start: cursor, End: indexkey.PrefixEnd(prefix)}, rangeCount) {
+			reads = append(reads, c.startScanRead(ctx, buildRead(piece.Start)))
 		}
-		if err := c.execute(ctx, operations...); err != nil {
-			return err
-		}
-		for _, op := range operations {
-			if !bytes.Equal(op.key, cursor) {
+		for _, read := range reads {
+			if !bytes.Equal(read.request.Key, cursor) {
 				continue
 			}
-			err := convertStatus(op.result.Status)
+			err := <-read.done
 			if err == nil {
-				cursor, err = consume(op.read, op.result)
+				cursor, err = consume(read.request, read.result)
 			}
 			if err != nil {
 				return err
 			}
-			readCount++
 		}
+		rangeCount = min(rangeCount*scanGrowthFactor, maxConcurrentRanges)
 	}
 	return nil
+}
+
+// scanRead is one read of a scan. Its result is valid after a receive from done.
+type scanRead struct {
+	request *indexpb.Read
+	result  *indexpb.Result
+	done    chan error
+}
+
+func (c *Client) startScanRead(ctx context.Context, request *indexpb.Read) *scanRead {
+	read := &scanRead{request: request, done: make(chan error, 1)}
+	go func() {
+		result, err := c.read(ctx, request)
+		read.result = result
+		read.done <- err
+	}()
+	return read
 }
 
 // visitKeyOwners is visitRanges for the ranges that own sortedKeys. visit acts on the range that
