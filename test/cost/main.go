@@ -24,6 +24,7 @@ type options struct {
 	gatewaysPerSite, indexNodesPerSite int
 	putRatePerGateway, sizeScale       float64
 	workload, rangeWriteLimit          string
+	pausesNode, pausesSite             bool
 	idleWindow, warmUp, window         time.Duration
 }
 
@@ -42,6 +43,8 @@ func main() {
 	flag.DurationVar(&o.idleWindow, "idle-window", 0, "duration of a measurement without load, which precedes the warm-up")
 	flag.DurationVar(&o.warmUp, "warm-up", 4*time.Second, "duration of the load before the measurement")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of the measured load")
+	flag.BoolVar(&o.pausesNode, "pause-node", false, "repeat the load while the busiest index leader is paused for half of -window")
+	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
 		if err := o.assignRoles(); err != nil {
 			return err
@@ -112,6 +115,11 @@ func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
 	})
 	if err != nil {
 		return err
+	}
+	if o.pausesNode || o.pausesSite {
+		if err := measurePause(ctx, c, load, o.pausesSite); err != nil {
+			return err
+		}
 	}
 	return c.CheckReadBack(ctx, load.Nodes)
 }
