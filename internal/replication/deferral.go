@@ -2,9 +2,7 @@ package replication
 
 import (
 	"cmp"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
@@ -27,9 +25,6 @@ const (
 	maxDeferredApplyBytes = 32 << 10
 )
 
-var xs = os.Getenv("X")
-var xA, xC, xT, xR = strings.Contains(xs, "A"), strings.Contains(xs, "C"), strings.Contains(xs, "T"), strings.Contains(xs, "R")
-
 // selectSecondaryFollowers marks the followers beyond the fastest quorum. They get several rounds
 // in one envelope, so a failure in that quorum delays a commit by about secondaryInterval.
 func (r *replica) selectSecondaryFollowers() {
@@ -41,11 +36,11 @@ func (r *replica) selectSecondaryFollowers() {
 		}
 		follower := r.leader.getFollower(member.ReplicaId)
 		follower.isSecondary = false
-		if follower.isCaughtUp && r.canLead(member) && !h.isPeerSilent(member.NodeId) {
+		if follower.isCaughtUp && r.canLead(member) && !h.isPeerSilent(member.NodeId) && h.tickCount >= h.peers[member.NodeId].returnEndTick {
 			candidates = append(candidates, member)
 		}
 	}
-	if !xT || h.medianRoundTrip < minDeferralRoundTrip {
+	if h.medianRoundTrip < minDeferralRoundTrip {
 		return
 	}
 	slices.SortFunc(candidates, func(a, b *pb.Replica) int {
@@ -85,14 +80,14 @@ func (r *replica) canDeferRound(followerID uint64) bool {
 // canDeferReadResponse reports whether the response to a read round can share the envelope that
 // acknowledges the entries of the same round.
 func (h *Host) canDeferReadResponse() bool {
-	return xC && h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.medianRoundTrip
+	return h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.medianRoundTrip
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
 // the next tick. A follower's rows serve only peeks.
 func (r *replica) canDeferApply() bool {
 	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
-	if !xA || !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount {
+	if !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount {
 		return false
 	}
 	byteCount := 0

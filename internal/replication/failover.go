@@ -122,8 +122,7 @@ func (h *Host) sendPing(p *peer) {
 	if p.isLive && p.pingTime.IsZero() {
 		p.pingTime = time.Now()
 		p.outbox.IsPing = true
-		h.markOutput(p)
-		h.hasUrgentOutput = true
+		h.markUrgentOutput(p)
 		h.startPingTimer()
 	}
 }

@@ -204,6 +204,7 @@ func (r *replica) startTransfer(successor *pb.Replica) {
 	r.leader.transferTicks, r.successorNodeID = livenessTimeoutTicks, successor.NodeId
 	r.leader.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
 	r.node.TransferLeader(successor.ReplicaId)
+	r.host.markUrgentOutput(r.host.peers[successor.NodeId]) // the transfer waits for its deferred entries
 	r.markDirty()
 	r.wake()
 }

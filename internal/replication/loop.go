@@ -128,9 +128,6 @@ func (h *Host) runEventLoop() {
 				break
 			}
 			interval := min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
-			if xR { // X
-				interval = min(max(h.commitLatency/2, h.config.BatchInterval), 14*time.Millisecond) // X
-			} // X
 			batchTimer.Reset(interval)
 			h.processReplicas()
 			h.flushOutput()

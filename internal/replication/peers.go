@@ -204,8 +204,7 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 		return
 	}
 	if envelope.IsPing {
-		h.markOutput(p)
-		h.hasUrgentOutput = true
+		h.markUrgentOutput(p)
 	}
 	if liveness := envelope.Liveness; liveness != nil {
 		p.declinesLeadership, p.payload = liveness.DeclinesLeadership, liveness.Payload
@@ -262,6 +261,12 @@ func (h *Host) markOutput(p *peer) {
 		p.hasOutput = true
 		h.peersWithOutput = append(h.peersWithOutput, p)
 	}
+}
+
+// markUrgentOutput sends p an envelope without waiting for the store's next round.
+func (h *Host) markUrgentOutput(p *peer) {
+	h.markOutput(p)
+	h.hasUrgentOutput = true
 }
 
 func (h *Host) sendEnvelopes() {

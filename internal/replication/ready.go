@@ -135,6 +135,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 		}
 		encoded.ReplicatedIndex = r.replicatedIndex
 		encoded.Nonce = r.log.findProposalID(encoded.Index)
+	case raftpb.MsgTimeoutNow:
+		r.host.hasUrgentOutput = true
 	case raftpb.MsgVote:
 		encoded.Nonce = r.election.Nonce()
 	case raftpb.MsgVoteResp:
