@@ -61,6 +61,7 @@ func (r *replica) tickLeader() bool {
 		return true
 	}
 	l := r.leader
+	r.updateFollowerProgress()
 	isWaiting := r.contactLaggingFollowers()
 	r.selectSecondaryFollowers()
 	if l.transferTicks > 0 {
@@ -81,8 +82,9 @@ func (r *replica) tickLeader() bool {
 	return isWaiting
 }
 
-func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
-	l, lastIndex, commitIndex := r.leader, r.log.lastIndex(), r.hardState.commit
+// updateFollowerProgress copies Raft's progress, and schedules the snapshots that it requires.
+func (r *replica) updateFollowerProgress() {
+	l, lastIndex := r.leader, r.log.lastIndex()
 	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID == r.id {
@@ -101,6 +103,10 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 			r.scheduleSnapshot(member)
 		}
 	})
+}
+
+func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
+	l, lastIndex, commitIndex := r.leader, r.log.lastIndex(), r.hardState.commit
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId == r.id || !r.host.isMemberLive(member) {
 			continue
@@ -218,6 +224,7 @@ func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 		if r == nil || r.leader == nil {
 			return
 		}
+		r.updateFollowerProgress()
 		if member := r.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
 			r.startTransfer(member)
 		}
