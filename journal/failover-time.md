@@ -1,12 +1,10 @@
-# Failover after a process ends
+# Failover time
 
-## Problem
+## After a process ends
 
 Killing the leader of the only busy range, at 1,500 PUT/s with 20 ms between sites, gave a PUT p99 of 1.6 to 1.7 s for the
 requests of that second. The logs showed that every node's redial was refused within 50 ms, and that the stores
 nevertheless waited for the full second of silence.
-
-## Options
 
 The highest PUT p99 of any second, in ms, on a machine shared with other work. No request failed.
 
@@ -19,5 +17,48 @@ The highest PUT p99 of any second, in ms, on a machine shared with other work. N
 With equal thresholds the stores' ticks are out of phase, so the first candidate often asked before the voters had
 given up the leader, and lost. The ordinary timeouts already have that asymmetry, 10 against 5.
 
-A shorter general timeout was not tried: silence of 300 ms also occurs on a loaded machine, and a refusal does not.
+A shorter general timeout was not tried then: silence of 300 ms also occurs on a loaded machine, and a refusal does not.
 The change does not help when a machine loses power, is paused or is cut off, because nothing answers the dial.
+
+## After silence
+
+One paused index machine, or a site cut, stopped nearly all PUTs for 1.4 s. Three timeouts of about a second ran side by side, so
+shortening one gains nothing: the stores' liveness, the gateway's attempt (1.3 s), and the extent writer's stall timeout.
+
+| Question | Rejected, by reasoning | Chosen |
+| --- | --- | --- |
+| How is silence found? | Faster heartbeats between all stores cost an idle cell five times its messages. | A busy leader's appends are its heartbeats. One ping follows the last of them. |
+| Which groups react? | All: a false suspicion would wake 10,000 idle ranges. | Those with a request in the last 2 s, or with a doubting client |
+| Which timeout? | A fixed one deposes every starved leader in turn. | Twice the decaying peak round trip of that peer, plus 50 ms. Heartbeats measure the stalls of stores that do not lead, too. |
+| What does the gateway do? | A shorter attempt timeout repeats the writes of an overloaded store. | It asks other replicas, and repeats only what has a new leader. |
+| When is a site gone? | A shorter drive timeout skips every slow disk. | When it lags behind both other sites on two nodes |
+
+`TestFailureAndReturnDelayNoRequestForLong` has 12 nodes in virtual time, 20 ms between sites, and 50 PUTs and GETs a second.
+A healthy PUT takes at most 70 ms there. The longest PUT and GET, in ms, one run each:
+
+| Mechanisms | Leader paused | Its site cut off |
+| --- | --- | --- |
+| **All three** | 346, 266 | 261, 252 |
+| Without pings between stores | 1,214, 1,134 | 1,223, 1,202 |
+| Without the gateway's monitor | 1,420, 1,354 | 1,591, 1,357 |
+| Without the site monitor | 307, 277 | 1,138, 281 |
+
+No request failed. In an earlier run of all five cases, after the return, the longest PUT took 71 ms and the longest GET 50 ms.
+
+Elections in 20 s of `TestAdverseConditionsCauseNoElectionStorm`, five runs: none at 70 ms between sites; none when 1% of the
+writes to a connection take 220 ms; one when some store is always stalled for 50 to 350 ms.
+
+### What was wrong at first
+
+- **Ranking candidates by group alone.** After a site cut, a candidate needs five of six votes, so nearly the longest log. If the leader's
+  last entries had missed the first candidates, a leader took 318 to 358 ms, and in one of 12 runs 1.7 s, probably because of a split vote and the ordinary
+  retry. Followers now report their positions when they suspect the leader, and retries count round trips: 197 to 238 ms in 80 runs.
+- **The same rule for control.** A control leader that arriving nodes had slowed by 150 ms was deposed, which makes all nodes arrive at the next one.
+  No object request waits for control, so it keeps the liveness timeout.
+
+### Reads without a leader
+
+Quorum reads were designed and not built. A replica would ask five confirmed voters for their last positions, and wait until it has applied the
+highest. Under writes that entry is uncommitted, so the read waits for a commit, and without a leader for the election. Avoiding that needs each voter
+to check the read's keys against its unapplied entries. Nine stores would also run read rounds, where three do now and share them with their appends.
+The gain would be one round trip for two thirds of the GETs, and 0.2 s in a failover.
