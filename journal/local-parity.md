@@ -63,7 +63,7 @@ requested per byte returned.
 | **18+18** | 1 | 9.7, 1.04 | 10.0, 1.06 | |
 | **54+42** | 20 | 5.8, 1.06 | 6.3, 1.16 | |
 
-The last column is from a temporary variant of the test. There, one unit in 30 has lost two slots of its triple, and needs `k` sources.
+The last row and column are from temporary variants of the test. In that column, one unit in 30 has lost two slots of its triple, and needs `k` sources.
 Consecutive data shards share a triple, so a read that spans both has already fetched one of its two sources.
 
 A hedge asks the triple first, and `k` other slots only if that is late too. Two slow drives in one triple thus cost a second hedge delay.
