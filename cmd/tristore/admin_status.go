@@ -171,16 +171,18 @@ func newCapacityCommand(flags *adminFlags) *cobra.Command {
 				uploadCount = "the first " + uploadCount
 			}
 			rows := newTable(output, "USE", "BYTES", "NOTE")
-			rows.addRow("live data", formatBytes(report.LiveBytes), fmt.Sprintf("%d sealed extents", report.SealedExtents))
+			rows.addRow("live data", formatBytes(report.LiveBytes), fmt.Sprintf("object bytes in %d sealed extents", report.SealedExtents))
+			rows.addRow("  to repack", formatBytes(report.RepackBacklogBytes), fmt.Sprintf("in %d extents", report.RepackBacklogExtents))
+			rows.addRow("padding", formatBytes(report.PaddingBytes), "with headers and checksums")
 			rows.addRow("garbage", formatBytes(report.GarbageBytes), "deleted data that awaits compaction")
-			rows.addRow("parity", formatBytes(report.ParityBytes), "of live data and garbage")
+			rows.addRow("parity", formatBytes(report.ParityBytes), "of live data, padding and garbage")
 			rows.addRow("quarantined", formatBytes(report.QuarantinedBytes), fmt.Sprintf("%d extents", report.QuarantinedExtents))
 			rows.addRow("open", formatBytes(report.OpenBytes), fmt.Sprintf("%d open extents, preallocation and files that await deletion", report.OpenExtents))
 			rows.addRow("all shards", formatBytes(report.ShardBytes), fmt.Sprintf("including %s of data in %s incomplete uploads", formatBytes(report.Uploads.Bytes), uploadCount))
 			rows.addRow("available", formatBytes(report.AvailableBytes), "of "+formatBytes(report.TotalBytes)+" online")
 			rows.flush()
 		},
-	}.attach(flags, &cobra.Command{Use: "capacity", Short: "Divide the drives' bytes into live data, parity and garbage"})
+	}.attach(flags, &cobra.Command{Use: "capacity", Short: "Divide the drives' bytes into live data, padding, parity and garbage"})
 }
 
 type progressReport struct {

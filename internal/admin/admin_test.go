@@ -109,7 +109,7 @@ func (f *fixture) verifyObjects() {
 func TestStatusFollowsFailuresDownToUnreadableData(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(f *fixture) {
 		status, site := call(f, adminapi.GetStatus, adminapi.Empty{}), f.Config.Nodes[0].Site
-		if status.Redundancy.MinimumMargin != 4 || status.Redundancy.MinimumSiteMargin != 2 || status.Index.VotersUp != 9 || status.Capacity.ParityBytes != status.Capacity.LiveBytes {
+		if status.Redundancy.MinimumMargin != 4 || status.Redundancy.MinimumSiteMargin != 2 || status.Index.VotersUp != 9 || status.Capacity.ParityBytes != status.Capacity.LiveBytes+status.Capacity.PaddingBytes {
 			f.t.Errorf("the healthy status is %+v", status)
 		}
 		siteVerdict := call(f, adminapi.CheckStop, adminapi.TargetRequest{Targets: []string{site}})

@@ -42,8 +42,9 @@ type AllocationRequest struct {
 	// RepackWidth, unless zero, admits only groups of that width that satisfy Map.AcceptsRepackedExtents.
 	// Other requests never get a wide group.
 	RepackWidth int
-	// NeedsHeadroom admits only groups whose drives are far from full.
+	// NeedsHeadroom admits only groups whose drives stay far from full after an extent of OutputBytes object bytes.
 	NeedsHeadroom bool
+	OutputBytes   uint64
 }
 
 // Seal is the final shape of an extent.

@@ -32,3 +32,25 @@ func (m *Map) AcceptsRepackedExtents(group *clusterpb.Group) bool {
 func (m *Map) FindFullSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, func(driveID uint64) bool { return m.Drives[driveID].GetFull() && m.IsDriveOnline(driveID) })
 }
+
+// CountRepackBacklog returns the object bytes and the extents of a group that will be rewritten when they are
+// due. It omits those that would only be merged. summary may be nil.
+func CountRepackBacklog(summary *clusterpb.GroupSummary) (byteCount, extentCount uint64) {
+	for _, class := range summary.GetClasses() {
+		if IsSealedData(class) && !class.Unrecoverable && class.RepackReason >= clusterpb.RepackReason_PACK {
+			byteCount += class.RecordBytes - min(class.GarbageBytes, class.RecordBytes)
+			extentCount += class.ExtentCount
+		}
+	}
+	return byteCount, extentCount
+}
+
+// CountIngestGroups returns the number of groups that are not wide.
+func (m *Map) CountIngestGroups() (groupCount int) {
+	for _, group := range m.Groups {
+		if !IsWideGroup(group) {
+			groupCount++
+		}
+	}
+	return groupCount
+}

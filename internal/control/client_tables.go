@@ -39,7 +39,7 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Allocate{Allocate: &controlpb.Allocation{
 		WriterId: request.WriterID, Count: uint32(request.Count), UseReserve: request.UseReserve,
 		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
-		RepackWidth: uint32(request.RepackWidth), NeedsHeadroom: request.NeedsHeadroom,
+		RepackWidth: uint32(request.RepackWidth), NeedsHeadroom: request.NeedsHeadroom, OutputBytes: request.OutputBytes,
 	}}})
 	return result.GetExtents(), err
 }

@@ -17,6 +17,7 @@ import (
 type serverMetrics struct {
 	isLeader                      prometheus.Gauge
 	nodesDown, siteDark, drives   *prometheus.GaugeVec
+	repackBacklog                 *prometheus.GaugeVec
 	backlog, writableGroups       *prometheus.GaugeVec
 	capacityBytes, availableBytes *prometheus.GaugeVec
 }
@@ -34,13 +35,14 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 		capacityBytes:  newVector("capacity_bytes", "Size of the online drives.", "site"),
 		availableBytes: newVector("available_bytes", "Available space of the online drives.", "site"),
 		backlog:        newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
+		repackBacklog:  newVector("repack_backlog_bytes", "Object bytes that await repacking, compaction or re-encoding."),
 		writableGroups: newVector("writable_groups", "Placement groups that can take new extents."),
 	}
 }
 
 func (s *serverMetrics) reset() {
 	s.isLeader.Set(0)
-	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.backlog, s.writableGroups, s.capacityBytes, s.availableBytes} {
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.backlog, s.repackBacklog, s.writableGroups, s.capacityBytes, s.availableBytes} {
 		vector.Reset()
 	}
 }
@@ -82,15 +84,18 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 			s.drives.WithLabelValues(strings.ToLower(name), strconv.FormatBool(isFull)).Set(driveCounts[driveClass{clusterpb.Drive_State(state), isFull}])
 		}
 	}
-	var backlogBlocks uint64
+	var backlogBlocks, repackBytes uint64
 	writableCount := 0
 	for _, group := range m.Groups {
 		summary := observation.Summaries[group.Id]
 		backlogBlocks += cluster.CountMissingBlocks(summary)
+		byteCount, _ := cluster.CountRepackBacklog(summary)
+		repackBytes += byteCount
 		if schedule.IsGroupWritable(m, group) {
 			writableCount++
 		}
 	}
 	s.backlog.WithLabelValues().Set(float64(backlogBlocks * drive.BlockSize))
+	s.repackBacklog.WithLabelValues().Set(float64(repackBytes))
 	s.writableGroups.WithLabelValues().Set(float64(writableCount))
 }

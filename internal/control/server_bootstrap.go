@@ -76,6 +76,9 @@ func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.No
 		Nodes:      s.config.Client.config.Seeds,
 		AccessKeys: s.config.AccessKeys,
 	}
+	if !initial.Header.Settings.HoldClusterVersion { // Otherwise a node that never starts would keep the baseline.
+		initial.Header.ClusterVersion = s.config.Client.config.Node.Binary.GetNewestVersion()
+	}
 	for _, name := range s.config.SiteNames {
 		initial.Header.Sites = append(initial.Header.Sites, &clusterpb.Site{Name: name})
 	}

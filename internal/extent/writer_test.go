@@ -329,18 +329,14 @@ func TestSiteOutageUsesTwoSitesWithoutControlAndEndsWithIt(t *testing.T) {
 }
 
 func TestWritesAreRefusedBelowDurabilityRule(t *testing.T) {
-	for name, test := range map[string]struct {
-		requireAllSites bool
-		isolated        []uint32
-	}{
-		"two sites":                     {false, []uint32{2, 5, 8, 11, 3, 6, 9, 12}},
-		"site and two drives":           {false, []uint32{2, 5, 8, 11, 3, 6}},
-		"site, with all sites required": {true, []uint32{2, 5, 8, 11}},
+	for name, isolated := range map[string][]uint32{
+		"two sites":           {2, 5, 8, 11, 3, 6, 9, 12},
+		"site and two drives": {2, 5, 8, 11, 3, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-				writer := f.startWriter(writerConfig{RequireAllSites: test.requireAllSites})
-				f.Network.Isolate(test.isolated...)
+				writer := f.startWriter(writerConfig{})
+				f.Network.Isolate(isolated...)
 				_, err := f.startWrite(writer.NewUpload(), 1000)()
 				extenttest.RequireError(t, err, extent.ErrUnavailable)
 				f.Network.Heal()
@@ -388,7 +384,7 @@ func TestStripeThatFullDrivesRefuseLeavesOnlyFilesOfEmptyExtents(t *testing.T) {
 				f.setLatency(nil)
 			}
 		}
-		_, err := f.startWrite(f.startWriter(writerConfig{Background: true}).NewUpload(), 1000)()
+		_, err := f.startWrite(f.startWriter(writerConfig{}).NewUpload(), 1000)()
 		extenttest.RequireError(t, err, extent.ErrNoSpace)
 		time.Sleep(5 * time.Second)
 		files, err := f.Client.ListShardFiles(t.Context(), slow.Address(), 1)
@@ -407,7 +403,9 @@ func TestSparesDoNotHoldTheCollectorBackInFullCluster(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(writerConfig{})
 		f.writeRecords(writer, 1000)
-		f.updateDrive(f.Nodes[0].Address().DriveID, func(entity *clusterpb.Drive) { entity.Full = true })
+		for _, node := range f.Nodes[:2] {
+			f.updateDrive(node.Address().DriveID, func(entity *clusterpb.Drive) { entity.Full = true })
+		}
 		f.updateHeader(func(header *clusterpb.Header) { header.Epoch = 9 })
 		time.Sleep(2 * cluster.Duration(f.Source.Map().Settings().ExtentMaxAgeMs))
 		extenttest.RequireEqual(t, "minimum epoch", writer.MinimumEpoch(), 9)
@@ -524,21 +522,6 @@ func TestPrepareCommitEvaluatesDurabilityAgainstCurrentMap(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		_, err = upload.PrepareCommit(t.Context())
 		extenttest.RequireNoError(t, err)
-	})
-}
-
-func TestBackgroundWriterAllocatesOnDemandAndKeepsChecksums(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		writer := f.startWriter(writerConfig{Background: true, RequireAllSites: true})
-		extenttest.RequireEqual(t, "extent count before a write", len(f.listRows()), 0)
-		original := f.writeSealedRecords(200_000)[0]
-		reader := f.startReader(readerConfig{Background: true})
-		record, err := reader.ReadRecord(t.Context(), original.DirectoryEntry)
-		extenttest.RequireNoError(t, err)
-		locator, err := writer.NewUpload().Append(record).Wait(t.Context())
-		extenttest.RequireNoError(t, err)
-		extenttest.RequireEqual(t, "checksum seed", locator.ChecksumSeed, original.Locator.ChecksumSeed)
-		f.requireReadable(reader, storedRecord{format.DirectoryEntry{Owner: original.Owner, Locator: locator}, original.data})
 	})
 }
 

@@ -95,15 +95,25 @@ func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 			capacity.QuarantinedExtents += class.ExtentCount
 			capacity.QuarantinedBytes += countShardBytes(class)
 		case clusterpb.Extent_SEALED:
-			garbageBytes := min(class.GarbageBytes, countDataBytes(class))
+			recordBytes := countDataBytes(class)
+			if class.RepackReason != clusterpb.RepackReason_UNASSESSED {
+				recordBytes = min(recordBytes, class.RecordBytes)
+			}
+			garbageBytes := min(class.GarbageBytes, recordBytes)
 			capacity.SealedExtents += class.ExtentCount
 			capacity.GarbageBytes += garbageBytes
-			capacity.LiveBytes += countDataBytes(class) - garbageBytes
+			capacity.LiveBytes += recordBytes - garbageBytes
+			capacity.PaddingBytes += countDataBytes(class) - recordBytes
 			capacity.ParityBytes += countShardBytes(class) - countDataBytes(class)
 		}
 	}
+	for _, summary := range s.summaries {
+		byteCount, extentCount := cluster.CountRepackBacklog(summary)
+		capacity.RepackBacklogBytes += byteCount
+		capacity.RepackBacklogExtents += extentCount
+	}
 	// The drives report less than the table holds while shards are missing or offline.
-	tableBytes := capacity.LiveBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes
+	tableBytes := capacity.LiveBytes + capacity.PaddingBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes
 	capacity.ShardBytes = max(capacity.ShardBytes, tableBytes)
 	capacity.OpenBytes = capacity.ShardBytes - tableBytes
 	return capacity

@@ -72,7 +72,7 @@ var (
 	driveShared = defineKind("DRIVES_SHARE_DEVICE", warning, "drives share a device and fail together",
 		"Mount each drive's own filesystem, or run 'tristore admin drain' on all but one drive of each device.")
 	driveSlow = defineKind("DRIVE_SLOW", warning, "drives answer slowly", "Check the hardware; 'tristore admin drain' takes a drive out of use.")
-	driveFull = defineKind("DRIVE_FULL", warning, "drives are full, and their groups take no writes",
+	driveFull = defineKind("DRIVE_FULL", warning, "drives are full, and their groups take writes only without that site, at twice the space or more",
 		"Add drives, or delete objects and lower quarantine_period. If bytes are free, check the inodes with df -i.")
 	spaceLow        = defineKind("SPACE_LOW", warning, "sites have less than 15% of their capacity available", "Add drives to every site.")
 	slotsUnassigned = defineKind("SLOTS_UNASSIGNED", warning, "placement groups have slots on failed or removed drives",

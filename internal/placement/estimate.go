@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tristore/tristore/internal/erasure"
@@ -9,8 +10,8 @@ import (
 
 // Scenario holds the assumptions of an Estimate.
 type Scenario struct {
-	GroupWidth int // 0 selects the default
-	DriveBytes uint64
+	GroupWidth, RepackGroupWidth int // 0 selects the default
+	DriveBytes                   uint64
 	// FailedDriveCount drives fail in two sites while the third is unavailable.
 	FailedDriveCount int
 	TrialCount       int
@@ -18,13 +19,16 @@ type Scenario struct {
 	RepairBytesPerSecond float64
 }
 
-// Estimate describes a topology whose drives are full.
+// Estimate describes a topology whose drives are full of repacked extents.
 type Estimate struct {
 	GroupWidth, GroupCount, CellCount int
 	RawBytes                          uint64
 	// UsableBytes is the data that the groups hold, in equal shares, when the first drive is full.
 	UsableBytes                uint64
 	FormulaRisk, SimulatedRisk Risk
+	// The groups that hold objects until they are repacked. Without wide groups, they are those above.
+	IngestWidth, IngestGroupCount int
+	IngestRisk                    Risk
 	// DriveRebuildTime restores one drive, and ScenarioRebuildTime the failed drives during the outage.
 	DriveRebuildTime, ScenarioRebuildTime time.Duration
 }
@@ -34,9 +38,12 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	if err := t.Validate(scenario.GroupWidth); err != nil {
 		return Estimate{}, err
 	}
-	width := scenario.GroupWidth
-	if width == 0 {
-		width = t.DefaultGroupWidth()
+	ingestWidth, width := t.ChooseGroupWidths(scenario.GroupWidth, scenario.RepackGroupWidth)
+	if err := ValidateRepackWidth(width); err != nil {
+		return Estimate{}, err
+	}
+	if !isWide(width) {
+		width = ingestWidth
 	}
 	var drives []Drive
 	var indexNodes []Node
@@ -51,11 +58,16 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 			indexNodes = append(indexNodes, node)
 		}
 	}
-	layout := NewLayout(drives, nil, random)
-	groups, err := layout.CreateGroups(1, layout.CountMissingGroups(width), width)
+	groups, err := NewLayout(drives, nil, random).CreateMissingGroups(ingestWidth, width)
 	if err != nil {
 		return Estimate{}, err
 	}
+	ingestCount := len(groups)
+	if isWide(width) {
+		groups = slices.DeleteFunc(groups, func(group Group) bool { return len(group.Drives) != width })
+		ingestCount -= len(groups)
+	}
+	layout := NewLayout(drives, groups, random)
 	var totalSize, maxGroupSize, maxDriveSize float64
 	for _, group := range groups {
 		totalSize, maxGroupSize = totalSize+group.computeSize(), max(maxGroupSize, group.computeSize())
@@ -77,6 +89,8 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	return Estimate{
 		GroupWidth: width, GroupCount: len(groups), CellCount: len(FormCells(indexNodes, 0)),
 		RawBytes: scenario.DriveBytes * uint64(len(drives)), UsableBytes: uint64(slotBytes * totalSize * float64(dataShards)),
+		IngestWidth: ingestWidth, IngestGroupCount: ingestCount,
+		IngestRisk:          ComputeRisk(erasure.DefaultGeometry(ingestWidth), ingestCount, liveDriveCount, failedDriveCount),
 		FormulaRisk:         ComputeRisk(geometry, len(groups), liveDriveCount, failedDriveCount),
 		SimulatedRisk:       layout.SimulateRisk(failedDriveCount, scenario.TrialCount, random),
 		DriveRebuildTime:    computeRebuildTime(1, len(drives)-1),

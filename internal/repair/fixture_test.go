@@ -24,6 +24,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -113,24 +114,17 @@ func (f *fixture) requireNoError(err error) {
 // writer then crashes.
 func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *storedExtent {
 	f.Helper()
-	writer := writer.New(writer.Config{WriterID: uint64(groupID), Dependencies: extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, groupID}, Drives: f.Client}})
-	stored, upload := &storedExtent{}, writer.NewUpload()
+	var records []format.Record
 	for index, size := range sizes {
 		data := buffer.Get(size)
 		_, _ = f.random.Read(data.Bytes)
-		locator, err := upload.Append(format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}).Wait(f.Context())
-		f.requireNoError(err)
-		stored.stripes = append(stored.stripes, locator)
+		records = append(records, format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint(index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
 	}
-	upload.Release()
-	time.Sleep(100 * time.Millisecond)
-	ctx, cancel := context.WithCancel(f.Context())
-	defer cancel()
-	if !isSealed {
-		cancel()
-	}
-	if err := writer.Close(ctx); isSealed {
-		f.requireNoError(err)
+	stored, dependencies := &storedExtent{}, extent.Dependencies{Source: f.Source, Table: singleGroupTable{f.table, groupID}, Drives: f.Client}
+	if group := f.Source.Map().Groups[groupID]; cluster.IsWideGroup(group) {
+		stored.stripes = f.packRecords(packer.New(dependencies, uint64(groupID)), len(group.DriveIds), records)
+	} else {
+		stored.stripes = f.writeRecords(writer.New(writer.Config{WriterID: uint64(groupID), Dependencies: dependencies}), isSealed, records)
 	}
 	last := stored.stripes[len(sizes)-1]
 	if slices.ContainsFunc(stored.stripes, func(locator *clusterpb.Locator) bool { return locator.ExtentId != last.ExtentId }) {
@@ -142,6 +136,41 @@ func (f *fixture) writeExtent(groupID uint32, isSealed bool, sizes ...int) *stor
 		stored.shards[slot] = f.readShard(f.FindNode(stored.Id, slot), stored, slot)
 	}
 	return stored
+}
+
+func (f *fixture) writeRecords(writer *writer.Writer, isSealed bool, records []format.Record) (locators []*clusterpb.Locator) {
+	upload := writer.NewUpload()
+	for _, record := range records {
+		locator, err := upload.Append(record).Wait(f.Context())
+		f.requireNoError(err)
+		locators = append(locators, locator)
+	}
+	upload.Release()
+	time.Sleep(100 * time.Millisecond)
+	ctx, cancel := context.WithCancel(f.Context())
+	defer cancel()
+	if !isSealed {
+		cancel()
+	}
+	if err := writer.Close(ctx); isSealed {
+		f.requireNoError(err)
+	}
+	return locators
+}
+
+func (f *fixture) packRecords(outputs *packer.Packer, width int, records []format.Record) (locators []*clusterpb.Locator) {
+	output, err := outputs.Open(f.Context(), cluster.AllocationRequest{RepackWidth: width})
+	f.requireNoError(err)
+	defer output.Close(f.Context())
+	for index := range records {
+		f.requireNoError(output.AppendStripe(f.Context(), records[index:index+1]))
+	}
+	f.requireNoError(output.Seal(f.Context()))
+	f.requireNoError(output.Verify(f.Context(), func(entry format.DirectoryEntry, _ []byte) error {
+		locators = append(locators, entry.Locator)
+		return nil
+	}))
+	return locators
 }
 
 // singleGroupTable makes a writer use one group.

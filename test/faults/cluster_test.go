@@ -57,7 +57,7 @@ type testCluster struct {
 	modelWorkload *apimodel.Workload
 }
 
-// startCluster starts 3 sites of 4 nodes with 3 drives each, or 4 for a wide code. The exit of a node that the test did not stop fails the test.
+// startCluster starts 3 sites of 4 nodes with 3 drives each, or more for a wide code. The exit of a node that the test did not stop fails the test.
 func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	c := &testCluster{t: t}
 	var err error
@@ -70,6 +70,10 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	layout := devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings}
 	if settings["group_width"] = fmt.Sprint(*groupWidth); *groupWidth > 12 {
 		layout.DrivesPerNode = 4
+	}
+	if *repackWidth > 0 {
+		settings["repack_group_width"] = fmt.Sprint(*repackWidth)
+		layout.DrivesPerNode = *repackWidth/12 + 2
 	}
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Layout:        layout,

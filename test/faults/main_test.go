@@ -19,6 +19,7 @@ var (
 	firstSeed     = flag.Uint64("faults.seed", 1, "seed of the first random fault schedule")
 	cellCount     = flag.Int("faults.cells", 1, "number of index cells; with 2, index-only nodes are added and ranges move between cells")
 	groupWidth    = flag.Int("faults.width", 12, "shards of each placement group: 12, 24 or 36, for the 6+6, 12+12 or 18+18 code")
+	repackWidth   = flag.Int("faults.repack-width", 0, "shards of the wide groups for repacked extents: 63, 96 or 144 (default: none)")
 	workDirectory = flag.String("faults.directory", "", "parent of the clusters' directories, in which those of failed tests are kept (default: a temporary directory)")
 )
 

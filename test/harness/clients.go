@@ -10,6 +10,7 @@ import (
 
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/bench/workload"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
@@ -25,6 +26,7 @@ type Load struct {
 	// Nodes receive the requests, if they are gateways.
 	Nodes     []devcluster.NodeDescription
 	Workload  string
+	Sizes     workload.Sizes // If set, they replace those of the workload.
 	SizeScale float64
 	Step      bench.Step
 	MaxBytes  int64
@@ -47,6 +49,9 @@ func (c *Cluster) RunLoad(ctx context.Context, load Load) (*result.Result, error
 	specification, err := workload.LookupPreset(load.Workload)
 	if err != nil {
 		return nil, err
+	}
+	if load.Sizes != nil {
+		specification.Sizes = load.Sizes
 	}
 	specification.SizeScale = load.SizeScale
 	specification.UniformReads = !load.HasZipfReads
@@ -89,4 +94,27 @@ func (c *Cluster) CheckReadBack(ctx context.Context, nodes []devcluster.NodeDesc
 		return fmt.Errorf("check history: %w", err)
 	}
 	return nil
+}
+
+// NewS3Client returns a client of the gateways among nodes. Its requests are not in the history.
+func (c *Cluster) NewS3Client(nodes []devcluster.NodeDescription) (*s3client.Client, error) {
+	target := c.buildTarget(nodes)
+	return s3client.New(s3client.Config{
+		Endpoints: target.Endpoints, Region: target.Region, Bucket: target.Bucket, AccessKey: target.AccessKey, SecretKey: target.SecretKey,
+		Timeout: clientTimeout, PartSize: partSize,
+	})
+}
+
+// ListWrittenSizes returns, by key, the size of the last acknowledged PUT in the history.
+func (c *Cluster) ListWrittenSizes() (map[string]int64, error) {
+	histories, err := history.Read(bytes.NewReader(c.history.Bytes()))
+	sizes := map[string]int64{}
+	for _, segment := range histories {
+		for _, operation := range segment.Operations {
+			if operation.Kind == history.Put && operation.Outcome == history.OK {
+				sizes[operation.Key] = operation.Version.Size
+			}
+		}
+	}
+	return sizes, err
 }

@@ -38,6 +38,10 @@ type fixture struct {
 
 // runWithCluster runs test on a cluster that collects within seconds. overrides are NAME=VALUE settings.
 func runWithCluster(t *testing.T, test func(t *testing.T, f *fixture), overrides ...string) {
+	runWithDrives(t, 1, test, overrides...)
+}
+
+func runWithDrives(t *testing.T, drivesPerNode int, test func(t *testing.T, f *fixture), overrides ...string) {
 	t.Parallel()
 	settings := map[string]string{
 		"extent_max_age": "10s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "2s",
@@ -50,7 +54,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, f *fixture), overrides
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
 		f.Cluster = testcluster.New(t, testcluster.Options{
-			Seed: 1, DrivesPerNode: 1, SiteRTT: 20 * time.Millisecond, Settings: settings, LogLevel: slog.LevelError,
+			Seed: 1, DrivesPerNode: drivesPerNode, SiteRTT: 20 * time.Millisecond, Settings: settings, LogLevel: slog.LevelError,
 			Hook: func(ctx context.Context, nodeIndex int, point fault.Point) {
 				if current := f.hook.Load(); current != nil {
 					(*current)(ctx, nodeIndex, point)

@@ -17,7 +17,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/node"
 )
 
 func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
@@ -28,19 +27,6 @@ func (s *scenario) listNodes(inStoppedSite bool) []devcluster.NodeDescription {
 func (s *scenario) computeDiskSpeed() drivefs.Speed {
 	speed := drivefs.HardDiskSpeed()
 	return drivefs.Speed{SeekTime: speed.SeekTime * time.Duration(s.diskSlowdown), BytesPerSecond: speed.BytesPerSecond / s.diskSlowdown}
-}
-
-func (s *scenario) setDiskSpeed(ctx context.Context, nodes []devcluster.NodeDescription, speed drivefs.Speed) error {
-	for _, member := range nodes {
-		faults := node.Faults{Drives: map[string]node.DriveFault{}}
-		for _, path := range member.Drives {
-			faults.Drives[path] = node.DriveFault{SeekTimeMs: speed.SeekTime.Milliseconds(), BytesPerSecond: speed.BytesPerSecond}
-		}
-		if err := s.SetFaults(ctx, member.Name, faults); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *scenario) signalStoppedSite(signal syscall.Signal) (err error) {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"strconv"
 	"time"
 
@@ -33,7 +34,7 @@ const (
 type options struct {
 	devcluster.Options
 	timing              string
-	width               int
+	width, repackWidth  int
 	failedDriveCount    int
 	preloadBytes        int64
 	extentBytes         int64
@@ -50,6 +51,7 @@ func main() {
 	harness.AddFlags(&o.Options, 12, 250)
 	flag.StringVar(&o.timing, "timing", timingAtOnce, "at-once, mid-rebuild or deferred")
 	flag.IntVar(&o.width, "width", 36, "slots per placement group: 36 is 18+18, 12 is 6+6")
+	flag.IntVar(&o.repackWidth, "repack-width", 0, "repack the preload into groups of 63, 96 or 144 slots before the faults; 0 does not repack")
 	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
 	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "object bytes to store before the faults; 0 stores until every group has data")
 	flag.Int64Var(&o.extentBytes, "extent-bytes", 32<<10, "extent size during the preload; small extents reach every group with few bytes")
@@ -67,5 +69,10 @@ func run(ctx context.Context, o options) error {
 		return fmt.Errorf("-timing is %q, expected %s, %s or %s", o.timing, timingAtOnce, timingMidRebuild, timingDeferred)
 	}
 	o.Settings = map[string]string{"group_width": strconv.Itoa(o.width), "extent_max_bytes": strconv.FormatInt(o.extentBytes, 10)}
+	if o.repackWidth > 0 {
+		maps.Copy(o.Settings, map[string]string{
+			"repack_group_width": strconv.Itoa(o.repackWidth), "extent_max_age": "5s", "epoch_interval": "1s", "collection_interval": "2s",
+		})
+	}
 	return harness.RunCluster(ctx, o.Options, func(c *harness.Cluster) error { return (&scenario{options: o, Cluster: c}).run(ctx) })
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"sync/atomic"
@@ -12,10 +13,11 @@ import (
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
-// extent size.
+// settings.
 func (s *scenario) preload(ctx context.Context) error {
 	const roundBytes = 32 << 20
 	var isFinished atomic.Bool
@@ -39,16 +41,22 @@ func (s *scenario) preload(ctx context.Context) error {
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
+	if s.repackWidth > 0 {
+		if err := s.repackPreload(ctx); err != nil {
+			return err
+		}
+	}
 	p, err := s.measureProgress(ctx, nil)
 	if err != nil {
 		return err
 	}
 	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.Control.Map().Drives), len(p.hasData), len(s.Control.Map().Groups), p.extentCount, p.storedBytes/1e6)
-	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		header := m.Header.CloneVT()
-		header.Settings.ExtentMaxBytes = cluster.DefaultSettings().ExtentMaxBytes
-		return &clusterpb.MapUpdate{Header: header}, nil
-	})
+	return s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": "1GiB", "extent_max_age": "10m", "epoch_interval": "30s", "collection_interval": "1m", "repack_age": "6h"})
+}
+
+func (s *scenario) repackPreload(ctx context.Context) error {
+	time.Sleep(settleTime) // The last extents are sealed.
+	return errors.Join(s.ChangeSettings(ctx, map[string]string{"repack_age": "1s"}), s.WaitUntilNoExtent(ctx, harness.MayAwaitRepacking))
 }
 
 // closeFilledGroups directs new extents to the empty groups, because writers otherwise keep a group for
@@ -61,7 +69,7 @@ func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Boo
 			return err
 		}
 		if err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-			shouldReopen = isFinished.Load() || len(p.hasData) == len(m.Groups) && len(m.Groups) > 0
+			shouldReopen = isFinished.Load() || len(p.hasData) == m.CountIngestGroups() && len(m.Groups) > 0
 			update := &clusterpb.MapUpdate{}
 			for groupID := range p.hasData {
 				group := m.Groups[groupID].CloneVT()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/bench"
 	"github.com/tristore/tristore/internal/bench/result"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/test/harness"
 )
 
@@ -58,7 +60,7 @@ func (s *scenario) run(ctx context.Context) error {
 		return err
 	}
 	if s.diskSlowdown > 0 {
-		if err := s.setDiskSpeed(ctx, s.Describe().Nodes, s.computeDiskSpeed()); err != nil {
+		if err := s.SetDiskSpeed(ctx, s.Describe().Nodes, s.computeDiskSpeed()); err != nil {
 			return err
 		}
 	}
@@ -90,7 +92,7 @@ func (s *scenario) run(ctx context.Context) error {
 	if err := s.measureRepair(ctx, startRepair); err != nil {
 		return errors.Join(readBackErr, err)
 	}
-	if err := s.setDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}); err != nil {
+	if err := s.SetDiskSpeed(ctx, s.listNodes(false), drivefs.Speed{}); err != nil {
 		return err
 	}
 	if readBackErr = errors.Join(readBackErr, s.CheckReadBack(ctx, s.listNodes(false))); readBackErr == nil {
@@ -110,7 +112,7 @@ func (s *scenario) computeRoofline() float64 {
 	const windowBytes = 1 << 20
 	speed := s.computeDiskSpeed()
 	operationSeconds := speed.SeekTime.Seconds() + windowBytes/float64(speed.BytesPerSecond)
-	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(s.width/2+1) * operationSeconds)
+	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(erasure.DefaultGeometry(cmp.Or(s.repackWidth, s.width)).DataShards()+1) * operationSeconds)
 }
 
 // runClients sends a workload to the gateways of the two live sites.

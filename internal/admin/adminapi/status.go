@@ -122,13 +122,15 @@ type MarginCount struct {
 	DataBytes   uint64 `json:"data_bytes"`
 }
 
-// Capacity divides the drives' bytes. ShardBytes is the sum of the five fields that follow it.
+// Capacity divides the drives' bytes. ShardBytes is the sum of the six fields that follow it.
 type Capacity struct {
 	TotalBytes     uint64 `json:"total_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`
 	ShardBytes     uint64 `json:"shard_bytes"`
-	// LiveBytes are the data shards of sealed extents, with headers and padding, less GarbageBytes.
-	LiveBytes        uint64 `json:"live_bytes"`
+	// LiveBytes are the object bytes in sealed extents. Until the collector has measured an extent, they include its padding.
+	LiveBytes uint64 `json:"live_bytes"`
+	// PaddingBytes are the rest of the data shards: padding, headers, record directories and checksums.
+	PaddingBytes     uint64 `json:"padding_bytes"`
 	GarbageBytes     uint64 `json:"garbage_bytes"`
 	ParityBytes      uint64 `json:"parity_bytes"`
 	QuarantinedBytes uint64 `json:"quarantined_bytes"`
@@ -138,6 +140,10 @@ type Capacity struct {
 	OpenExtents        uint64 `json:"open_extents"`
 	SealedExtents      uint64 `json:"sealed_extents"`
 	QuarantinedExtents uint64 `json:"quarantined_extents"`
+
+	// The object bytes and the extents that await repacking, compaction or re-encoding, whether or not they are due.
+	RepackBacklogBytes   uint64 `json:"repack_backlog_bytes"`
+	RepackBacklogExtents uint64 `json:"repack_backlog_extents"`
 }
 
 // Progress describes repair, or the slot moves of drains and rebalancing. Bytes are shard bytes.

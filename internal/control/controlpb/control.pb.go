@@ -342,8 +342,9 @@ type Allocation struct {
 	AvoidedGroupIds   []uint32               `protobuf:"varint,4,rep,packed,name=avoided_group_ids,json=avoidedGroupIds,proto3" json:"avoided_group_ids,omitempty"`
 	GroupIds          []uint32               `protobuf:"varint,5,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"` // Chosen by the leader: one per extent.
 	UseReserve        bool                   `protobuf:"varint,6,opt,name=use_reserve,json=useReserve,proto3" json:"use_reserve,omitempty"`
-	RepackWidth       uint32                 `protobuf:"varint,7,opt,name=repack_width,json=repackWidth,proto3" json:"repack_width,omitempty"` // This field and the next are those of cluster.AllocationRequest.
+	RepackWidth       uint32                 `protobuf:"varint,7,opt,name=repack_width,json=repackWidth,proto3" json:"repack_width,omitempty"` // The fields from here on are those of cluster.AllocationRequest.
 	NeedsHeadroom     bool                   `protobuf:"varint,8,opt,name=needs_headroom,json=needsHeadroom,proto3" json:"needs_headroom,omitempty"`
+	OutputBytes       uint64                 `protobuf:"varint,9,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -432,6 +433,13 @@ func (x *Allocation) GetNeedsHeadroom() bool {
 		return x.NeedsHeadroom
 	}
 	return false
+}
+
+func (x *Allocation) GetOutputBytes() uint64 {
+	if x != nil {
+		return x.OutputBytes
+	}
+	return 0
 }
 
 type Renewal struct {
@@ -1521,7 +1529,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renewB\v\n" +
-	"\toperation\"\xa3\x02\n" +
+	"\toperation\"\xc6\x02\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -1532,7 +1540,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vuse_reserve\x18\x06 \x01(\bR\n" +
 	"useReserve\x12!\n" +
 	"\frepack_width\x18\a \x01(\rR\vrepackWidth\x12%\n" +
-	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\"E\n" +
+	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\x12!\n" +
+	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\"E\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +

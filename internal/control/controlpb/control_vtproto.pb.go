@@ -140,6 +140,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.UseReserve = m.UseReserve
 	r.RepackWidth = m.RepackWidth
 	r.NeedsHeadroom = m.NeedsHeadroom
+	r.OutputBytes = m.OutputBytes
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -832,6 +833,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		return false
 	}
 	if this.NeedsHeadroom != that.NeedsHeadroom {
+		return false
+	}
+	if this.OutputBytes != that.OutputBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1694,6 +1698,11 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutputBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputBytes))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.NeedsHeadroom {
 		i--
@@ -3001,6 +3010,9 @@ func (m *Allocation) SizeVT() (n int) {
 	if m.NeedsHeadroom {
 		n += 2
 	}
+	if m.OutputBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4208,6 +4220,25 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsHeadroom = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutputBytes", wireType)
+			}
+			m.OutputBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutputBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,32 +22,34 @@ const (
 	// A drive has headroom for repacking while this fraction of it, or this many bytes, are available. Inputs
 	// stay for the quarantine, so repacking must stop well before clients find the drive full.
 	headroomFraction = 0.07
-	headroomBytes = 128 << 30
+	headroomBytes    = 128 << 30
 
 	// The weights of the terms of a group's cost. The load term has weight 1, and is 1 for a group
 	// whose drives have the mean number of open extents.
 	impairedSlotWeight = 2
 	fillWeight         = 100 // the term is limited to -0.5 to 0.5, so that empty drives do not attract every writer
 	sizeWeight         = 0.5
-	repackFillWeight = 10
+	repackFillWeight   = 10
 )
 
 type driveLoad struct {
 	openExtentCount int
 	fill            float64
 	slow            bool
-	hasHeadroom bool
+	// spareBytes were available beyond the headroom when the drive reported reportedBytes of shards.
+	// assignedBytes are the shards that the extent table and this allocator have put on it.
+	spareBytes, reportedBytes, assignedBytes float64
 }
 
 type writableGroup struct {
-	id            uint32
-	drives        []*driveLoad
-	impairedSlots int  // offline or slow, outside dark sites
-	isFull        bool // only the reserve of one of its drives is free
-	openExtentCount int
+	id                             uint32
+	drives                         []*driveLoad
+	impairedSlots                  int  // offline or slow, outside dark sites
+	isFull                         bool // only the reserve of one of its drives is free
+	openExtentCount                int
 	acceptsIngest, acceptsRepacked bool
-	fill          float64
-	slotBytes     float64 // divided by the group's relative size
+	fill                           float64
+	slotBytes                      float64 // divided by the group's relative size
 }
 
 // Allocator chooses the groups of new extents. It is valid for one map version, accounts for its
@@ -72,8 +74,11 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	loads := make(map[uint64]*driveLoad, len(o.Map.Drives))
 	for _, node := range o.Nodes {
 		for _, report := range node.Heartbeat.GetDrives() {
-			fill := 1 - float64(report.AvailableBytes)/float64(max(1, report.CapacityBytes))
-			loads[report.Id] = &driveLoad{slow: report.Slow, fill: fill, hasHeadroom: fill <= 1-headroomFraction || report.AvailableBytes >= headroomBytes}
+			available, capacity := float64(report.AvailableBytes), float64(max(1, report.CapacityBytes))
+			loads[report.Id] = &driveLoad{
+				slow: report.Slow, fill: 1 - available/capacity,
+				spareBytes: available - min(headroomFraction*capacity, headroomBytes), reportedBytes: float64(report.ShardBytes),
+			}
 		}
 	}
 	unavailableSites := o.Map.FindUnavailableSites()
@@ -87,6 +92,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			}
 			load := loads[driveID]
 			load.openExtentCount += openExtentCount
+			load.assignedBytes += countSealedBytes(summary, slot)
 			allocator.openSlotCount += openExtentCount
 			candidate.drives = append(candidate.drives, load)
 			candidate.fill += load.fill / float64(len(group.DriveIds))
@@ -128,19 +134,23 @@ func countOpenExtents(summary *clusterpb.GroupSummary) int {
 	return count
 }
 
-// IsGroupWritable reports whether clients' extents can be allocated in group.
+// IsGroupWritable reports whether clients' extents can be allocated in group. They omit a site with a full drive.
 func IsGroupWritable(m *cluster.Map, group *clusterpb.Group) bool {
-	return cluster.AcceptsExtents(group) && !cluster.IsWideGroup(group) && m.FindFullSlots(group).IsEmpty() &&
-		erasure.CanGroupAcknowledge(len(group.DriveIds), m.FindOnlineSlots(group))
+	available := m.FindOnlineSlots(group)
+	for slot := range m.FindFullSlots(group).All() {
+		available = available.OutsideSite(erasure.SlotSite(slot))
+	}
+	return cluster.AcceptsExtents(group) && !cluster.IsWideGroup(group) && erasure.CanGroupAcknowledge(len(group.DriveIds), available)
 }
-
 
 // admits reports whether request may get an extent in the group.
 func (g *writableGroup) admits(request *controlpb.Allocation) bool {
 	if request.RepackWidth == 0 {
 		return g.acceptsIngest
 	}
-	lacksHeadroom := request.NeedsHeadroom && slices.ContainsFunc(g.drives, func(load *driveLoad) bool { return !load.hasHeadroom })
+	lacksHeadroom := request.NeedsHeadroom && slices.ContainsFunc(g.drives, func(load *driveLoad) bool {
+		return load.spareBytes < max(0, load.assignedBytes-load.reportedBytes)+g.computeSlotBytes(float64(request.OutputBytes))
+	})
 	return g.acceptsRepacked && len(g.drives) == int(request.RepackWidth) && (!g.isFull || request.UseReserve) && !lacksHeadroom
 }
 
@@ -158,6 +168,7 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 		}
 		for _, load := range group.drives {
 			load.openExtentCount++
+			load.assignedBytes += group.computeSlotBytes(float64(request.OutputBytes))
 		}
 		a.openSlotCount += len(group.drives)
 		group.openExtentCount++
@@ -173,7 +184,7 @@ func (a *Allocator) findPreferredGroup(request *controlpb.Allocation, chosen []u
 			continue
 		}
 		if group.impairedSlots == a.fewestImpairedSlots && group.fill <= a.meanFill+preferredFillExcess &&
-			group.slotBytes <= a.meanSlotBytes+preferredExtentExcess*a.computeExtentSlotBytes(group) {
+			group.slotBytes <= a.meanSlotBytes+preferredExtentExcess*group.computeSlotBytes(a.extentMaxBytes) {
 			return group
 		}
 	}
@@ -214,7 +225,7 @@ func (a *Allocator) computeCost(group *writableGroup, request *controlpb.Allocat
 	if request.RepackWidth != 0 {
 		// A repacked extent stays for years, so only the balance of space matters. The logarithm keeps this cost below
 		// those of findCheapestGroup, and lets 1% of fill outweigh 10% of size.
-		return math.Log1p(group.slotBytes+float64(group.openExtentCount)*a.computeExtentSlotBytes(group)) + repackFillWeight*group.fill + impairedSlotWeight*float64(group.impairedSlots)
+		return math.Log1p(group.slotBytes+float64(group.openExtentCount)*group.computeSlotBytes(a.extentMaxBytes)) + repackFillWeight*group.fill + impairedSlotWeight*float64(group.impairedSlots)
 	}
 	openSlotCount := 0
 	for _, load := range group.drives {
@@ -227,7 +238,17 @@ func (a *Allocator) computeCost(group *writableGroup, request *controlpb.Allocat
 	return load + impairedSlotWeight*float64(group.impairedSlots) + fill + sizeWeight*size
 }
 
-// computeExtentSlotBytes returns what a full extent adds to each slot of group.
-func (a *Allocator) computeExtentSlotBytes(group *writableGroup) float64 {
-	return a.extentMaxBytes / float64(erasure.DefaultGeometry(len(group.drives)).DataShards())
+// computeSlotBytes returns what an extent of objectBytes adds to each slot.
+func (g *writableGroup) computeSlotBytes(objectBytes float64) float64 {
+	return objectBytes / float64(erasure.DefaultGeometry(len(g.drives)).DataShards())
+}
+
+// countSealedBytes returns what a slot holds of the group's sealed and quarantined extents.
+func countSealedBytes(summary *clusterpb.GroupSummary, slot int) (byteCount float64) {
+	for _, class := range summary.GetClasses() {
+		if class.BlockCount > 0 && erasure.Geometry(class.Geometry).Slots().Subtract(class.MissingSlots()).Contains(slot) {
+			byteCount += float64(class.BlockCount * drive.BlockSize)
+		}
+	}
+	return byteCount
 }

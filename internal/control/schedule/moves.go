@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -21,13 +21,7 @@ const (
 // CountPausableGroups returns how many groups may refuse new extents at once for one reason: a
 // fence or a move. The others continue to take writes.
 func CountPausableGroups(m *cluster.Map) int {
-	ingestCount := 0
-	for _, group := range m.Groups {
-		if !cluster.IsWideGroup(group) {
-			ingestCount++
-		}
-	}
-	return max(1, ingestCount/4)
+	return max(1, m.CountIngestGroups()/4)
 }
 
 // PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, starts moves that drain drives

@@ -391,7 +391,7 @@ func TestAllocator(t *testing.T) {
 	})
 	t.Run("only rewrites use full drives", func(t *testing.T) {
 		m := newModel(t, 4, 3)
-		for _, report := range m.Nodes[1].Heartbeat.Drives {
+		for _, report := range slices.Concat(m.Nodes[1].Heartbeat.Drives, m.Nodes[2].Heartbeat.Drives) { // In two sites.
 			report.Full = true
 		}
 		m.updateMembership()

@@ -105,13 +105,13 @@ function createProgress({ repair, moves, scrub }) {
 function createCapacity({ capacity }) {
   const parts = [
     ["blue", capacity.live_bytes, "Live data"],
-    ["purple", capacity.parity_bytes, "Parity"],
+    ["purple", capacity.parity_bytes + capacity.padding_bytes, "Parity and padding"],
     ["teal", capacity.open_bytes, "Open extents"],
     ["orange", capacity.garbage_bytes, "Garbage"],
     ["gray", capacity.quarantined_bytes, "Quarantined"],
   ];
   const rows = parts.map(([color, byteCount, label]) => [createLegendEntry(color, label), formatBytes(byteCount)]);
-  return [createBar(parts, capacity.shard_bytes), createTable(null, [...rows, ["Available", `${formatBytes(capacity.available_bytes)} of ${formatBytes(capacity.total_bytes)}`]])];
+  return [createBar(parts, capacity.shard_bytes), createTable(null, [...rows, ["To repack", formatBytes(capacity.repack_backlog_bytes)], ["Available", `${formatBytes(capacity.available_bytes)} of ${formatBytes(capacity.total_bytes)}`]])];
 }
 
 export function renderHealth(health) {

@@ -3,6 +3,7 @@ package format
 import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
@@ -60,4 +61,17 @@ func (c Checksums) Matches(data []byte) bool {
 		}
 	}
 	return true
+}
+
+// EstimateExpansion returns the bytes on drives per object byte, for objects with that mean size and keys
+// of 64 bytes: once they are repacked, and while each is alone in its stripes.
+func EstimateExpansion(geometry erasure.Geometry, objectSize uint64) (packed, alone float64) {
+	const keySize, extentBytes = 64, 1 << 30
+	recordSize := int(min(objectSize, MaxRecordSize))
+	share := fixedEntrySize + keySize + computeStoredSize(recordSize)
+	bytesPerBlock := float64(drive.BlockSize*geometry.Width()) / float64(recordSize)
+	_, extentBlocks := EstimatePackedSize(geometry, extentBytes)
+	// Sizes vary, so the last block of a unit is half empty on average.
+	unitBlocks := max(1, float64(computeHeaderSize(geometry)+share/geometry.DataShards())/drive.BlockPayloadSize+0.5)
+	return bytesPerBlock * float64(extentBlocks) * float64(share) / extentBytes, bytesPerBlock * unitBlocks
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -40,6 +42,8 @@ type Reader struct {
 	cache   *recordCache
 	damage  *damageReporter
 	metrics readerMetrics
+	// recoveryMemory is taken by readAllSlots.
+	recoveryMemory *semaphore.Weighted
 	// fastestRemoteRead is of the drives in other sites, in nanoseconds; zero before the first.
 	fastestRemoteRead atomic.Int64
 
@@ -55,6 +59,7 @@ func New(config Config) *Reader {
 	r.limiter = config.Flow.NewLimiter(config.Flow.Reads)
 	r.class = cmp.Or(config.Class, extent.SelectClass(config.Background))
 	r.metrics = newReaderMetrics(config.Registerer, r.class)
+	r.recoveryMemory = semaphore.NewWeighted(maxRecoveryBytes)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.damage = &damageReporter{reader: r, suspects: map[drive.Shard]struct{}{}}
 	return r
@@ -100,7 +105,6 @@ func (r *Reader) Read(ctx context.Context, locator *clusterpb.Locator, offset, l
 	}
 	return download.verified, nil
 }
-
 
 // readPayload gives consume a cursor over length payload bytes from offset. consume verifies them. If
 // it fails, or the needed blocks cannot be read, it is called again with the whole recovered stripe.

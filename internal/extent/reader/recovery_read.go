@@ -18,20 +18,32 @@ import (
 // backgroundReadTimeout allows for the wait behind other classes and for rate limits.
 const backgroundReadTimeout = time.Minute
 
+// maxRecoveryBytes bounds the blocks that a Reader holds from all slots at once. A repacked stripe has up to 55 MiB.
+const maxRecoveryBytes = 128 << 20
+
 // slotContents is everything that the drives of an extent have in one range of blocks.
 type slotContents struct {
-	extentID    uint64
-	geometry    erasure.Geometry
-	blocks      format.BlockRange
-	buffers     []*buffer.Buffer    // By slot; nil if the drive did not answer.
-	states      []drive.BlockStates // By slot, indexed from blocks.Start.
-	unreachable erasure.SlotSet
-	awaited     erasure.SlotSet // Slots with a former drive that did not answer and has not failed.
+	extentID      uint64
+	geometry      erasure.Geometry
+	blocks        format.BlockRange
+	buffers       []*buffer.Buffer    // By slot; nil if the drive did not answer.
+	states        []drive.BlockStates // By slot, indexed from blocks.Start.
+	unreachable   erasure.SlotSet
+	awaited       erasure.SlotSet // Slots with a former drive that did not answer and has not failed.
+	releaseMemory func()
 }
 
 // readAllSlots reads blocks from the medium of every reachable slot, whatever their state. If fewer
-// than k independent slots have all of them, it also reads the former drives of the others.
+// than k independent slots have all of them, it also reads the former drives of the others. The caller releases the
+// result before it calls the Reader again, because that call may wait for the memory.
 func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID uint64, geometry erasure.Geometry, blocks format.BlockRange) *slotContents {
+	contents := newSlotContents(extentID, geometry, blocks)
+	byteCount := min(int64(blocks.Count())*drive.BlockSize*int64(geometry.Width()), maxRecoveryBytes)
+	if r.recoveryMemory.Acquire(ctx, byteCount) != nil {
+		contents.unreachable = geometry.Slots()
+		return contents
+	}
+	contents.releaseMemory = sync.OnceFunc(func() { r.recoveryMemory.Release(byteCount) })
 	timeout := backgroundReadTimeout
 	if class == drive.ClassClient {
 		timeout = readTimeout
@@ -39,7 +51,6 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	clusterMap := r.config.Source.Map()
-	contents := newSlotContents(extentID, geometry, blocks)
 	extent.RunForSlots(geometry.Slots(), func(slot int) {
 		contents.addShard(ctx, r.config.Drives, class, drive.LocateShard(clusterMap, extentID, slot))
 	})
@@ -59,7 +70,7 @@ func (r *Reader) readAllSlots(ctx context.Context, class drive.Class, extentID u
 
 func newSlotContents(extentID uint64, geometry erasure.Geometry, blocks format.BlockRange) *slotContents {
 	return &slotContents{
-		extentID: extentID, geometry: geometry, blocks: blocks,
+		extentID: extentID, geometry: geometry, blocks: blocks, releaseMemory: func() {},
 		buffers: make([]*buffer.Buffer, geometry.Width()), states: make([]drive.BlockStates, geometry.Width()),
 	}
 }
@@ -123,10 +134,13 @@ func (c *slotContents) findValidSlots(block uint32) (valid erasure.SlotSet) {
 	return valid
 }
 
+// release is idempotent.
 func (c *slotContents) release() {
 	for _, result := range c.buffers {
 		result.Release()
 	}
+	clear(c.buffers)
+	c.releaseMemory()
 }
 
 // explainShortage returns the error for a block that is valid in too few slots. isSufficient tells whether

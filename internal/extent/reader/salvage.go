@@ -123,6 +123,7 @@ func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, heade
 		return nil
 	}
 
+	contents.release()
 	entries, err := (&stripeScanner{reader: r, row: row}).readDirectory(ctx, header)
 	for index := 0; err == nil && index < len(entries); index++ {
 		var record format.Record

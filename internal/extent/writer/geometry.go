@@ -27,40 +27,40 @@ func computePenalty(geometry erasure.Geometry, unavailable erasure.SlotSet) int 
 
 // geometrySelector chooses how a Writer would write to a group now, without a call to control.
 type geometrySelector struct {
-	health          *extent.DriveHealth
-	requireAllSites bool
-	mayUseReserve   bool // The I/O class may write to drives that are full for clients.
+	health *extent.DriveHealth
 }
 
-// assessGroup returns the slots to avoid, and whether a drive is full. A full drive is never skipped:
-// the backfill would have no space either.
-func (s geometrySelector) assessGroup(clusterMap *cluster.Map, driveIDs []uint64) (unavailable erasure.SlotSet, isFull bool) {
+// assessGroup returns the slots to avoid, and those whose drives are full. A full drive is never skipped,
+// because the backfill would have no space either. Only a geometry without its site can be written.
+func (s geometrySelector) assessGroup(clusterMap *cluster.Map, driveIDs []uint64) (unavailable, full erasure.SlotSet) {
 	slots := erasure.AllSlots(len(driveIDs))
-	unavailable, full := s.health.AssessSlots(clusterMap, driveIDs, slots)
+	unavailable, full = s.health.AssessSlots(clusterMap, driveIDs, slots)
 	for slot := range slots.Subtract(unavailable).All() {
-		if !s.mayUseReserve && clusterMap.Drives[driveIDs[slot]].Full {
+		if clusterMap.Drives[driveIDs[slot]].Full {
 			full = full.With(slot)
 		}
 	}
-	return unavailable, !full.IsEmpty()
+	return unavailable, full
+}
+
+func hasSpace(geometry erasure.Geometry, full erasure.SlotSet) bool {
+	return geometry.Slots().Intersect(full).IsEmpty()
 }
 
 // selectGeometry returns the best geometry for a new extent on driveIDs, and its penalty.
-func (s geometrySelector) selectGeometry(clusterMap *cluster.Map, driveIDs []uint64) (erasure.Geometry, int) {
-	unavailable, isFull := s.assessGroup(clusterMap, driveIDs)
-	if isFull {
-		return 0, noSpacePenalty
-	}
-	geometries := clusterMap.ListWriteGeometries(len(driveIDs))
-	best := geometries[0]
-	bestPenalty := computePenalty(best, unavailable)
-	if bestPenalty < twoSitePenalty || s.requireAllSites {
-		return best, bestPenalty
-	}
-	for _, geometry := range geometries[1:] {
-		if penalty := computePenalty(geometry, unavailable); penalty < bestPenalty {
+func (s geometrySelector) selectGeometry(clusterMap *cluster.Map, driveIDs []uint64) (best erasure.Geometry, bestPenalty int) {
+	unavailable, full := s.assessGroup(clusterMap, driveIDs)
+	bestPenalty = unwritablePenalty
+	for _, geometry := range clusterMap.ListWriteGeometries(len(driveIDs)) {
+		if penalty := computePenalty(geometry, unavailable); penalty < bestPenalty && hasSpace(geometry, full) {
 			best, bestPenalty = geometry, penalty
 		}
+		if bestPenalty < twoSitePenalty {
+			break
+		}
+	}
+	if bestPenalty == unwritablePenalty && !full.IsEmpty() {
+		return 0, noSpacePenalty
 	}
 	return best, bestPenalty
 }

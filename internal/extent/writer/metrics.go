@@ -13,8 +13,8 @@ type writerMetrics struct {
 	failovers, skippedUnits, twoSiteStripes, failedRecords prometheus.Counter
 }
 
-func newWriterMetrics(registerer prometheus.Registerer, class drive.Class) writerMetrics {
-	factory := extent.MetricFactory{Registerer: registerer, Class: class}
+func newWriterMetrics(registerer prometheus.Registerer) writerMetrics {
+	factory := extent.MetricFactory{Registerer: registerer, Class: drive.ClassClient}
 	return writerMetrics{
 		stripeRecords:  factory.NewHistogram("stripe_records", "Records in each stripe.", prometheus.ExponentialBuckets(1, 2, 11)),
 		stripeSeconds:  factory.NewHistogram("stripe_seconds", "Time from closing a stripe to its acknowledgment.", prometheus.ExponentialBuckets(0.001, 2, 14)),

@@ -71,9 +71,9 @@ func (e *openExtent) hasReachedLimit(clusterMap *cluster.Map, factor int64) bool
 
 // selectTargetsLocked returns the slots to which the next stripe would be sent, and whether they suffice.
 func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotSet, bool) {
-	unavailable, isFull := e.writer.selector.assessGroup(clusterMap, e.driveIDs)
+	unavailable, full := e.writer.selector.assessGroup(clusterMap, e.driveIDs)
 	targets := e.geometry.Slots().Subtract(unavailable.Union(e.missing))
-	return targets, !isFull && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
+	return targets, hasSpace(e.geometry, full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
 }
 
 // findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability.
@@ -93,7 +93,7 @@ func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.Sl
 // until it needs another check.
 func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	w := e.writer
-	unavailable, isFull := w.selector.assessGroup(clusterMap, e.driveIDs)
+	unavailable, full := w.selector.assessGroup(clusterMap, e.driveIDs)
 	if len(e.inFlight) > 0 {
 		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
 		first := e.inFlight[0]
@@ -105,9 +105,9 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	penalty := computePenalty(e.geometry, unavailable.Union(e.missing))
 	switch {
 	case e.isRetired:
-	case isFull || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
+	case !hasSpace(e.geometry, full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
 		e.retireLocked()
-	case e.hasReachedLimit(clusterMap, 1) && (w.config.Background || w.pool.hasSpare(clusterMap, unwritablePenalty)):
+	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, unwritablePenalty):
 		e.retireLocked()
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.

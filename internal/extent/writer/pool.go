@@ -57,12 +57,14 @@ type extentPool struct {
 	spares          []allocation // Oldest first.
 	allocatingEpoch uint64       // The map's epoch when the allocation in progress began, or zero.
 	demandTime      time.Time
+	offeredPenalty  int  // Of the best spare at the last wakeup for a stream.
 	isFull          bool // The last search found no group with space.
 
 	// Used only by run.
 	preferredGroups [preferredGroupCount][]uint32
 	allocationCount int
 	searchTime      time.Time
+	searchedPenalty int // Of the best spare at searchTime.
 }
 
 // findBestLocked returns the index of the spare with the lowest penalty, which is the oldest among equals.
@@ -84,7 +86,8 @@ func (p *extentPool) findBestLocked(clusterMap *cluster.Map) (index int, geometr
 func (p *extentPool) offerLocked(clusterMap *cluster.Map, limit int) (index int, geometry erasure.Geometry, ok bool) {
 	index, geometry, penalty := p.findBestLocked(clusterMap)
 	if penalty >= limit || penalty > 0 {
-		if time.Since(p.demandTime) >= allocationRetryInterval {
+		if time.Since(p.demandTime) >= allocationRetryInterval || penalty == unwritablePenalty && p.offeredPenalty < penalty {
+			p.offeredPenalty = penalty
 			p.demandTime = time.Now()
 			timing.Notify(p.wakeup)
 		}
@@ -179,13 +182,6 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 
 	p.mutex.Lock()
 	hasDemand := time.Since(p.demandTime) < demandPeriod
-	targetCount := spareExtentCount
-	if p.config.Background {
-		targetCount = 0
-		if hasDemand {
-			targetCount = 1
-		}
-	}
 	var useful []allocation
 	bestPenalty := unwritablePenalty
 	for _, spare := range p.spares {
@@ -198,7 +194,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	p.mutex.Unlock()
 
 	// Old spares stay until their replacements exist, so that writes continue while control is down.
-	isFilled := len(useful) >= targetCount
+	isFilled := len(useful) >= spareExtentCount
 	useful = useful[max(0, len(useful)-spareExtentCount):]
 	isOld := func(spare allocation) bool {
 		return !slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
@@ -207,10 +203,13 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	searchInterval := groupSearchInterval
 	if bestPenalty < unwritablePenalty {
 		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)
+	} else if p.searchedPenalty < unwritablePenalty { // Records wait for this search, which may find every group full.
+		searchInterval = 0
 	}
 	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < searchInterval) {
 		return nil, delay
 	}
+	p.searchedPenalty = bestPenalty
 	request, penalty := p.chooseGroups(clusterMap)
 	p.setFull(penalty == noSpacePenalty)
 	if penalty == noSpacePenalty {
@@ -225,7 +224,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 // chooseGroups returns a request for the next preferred group if that is healthy, and otherwise for the
 // healthiest groups of the map, together with their penalty.
 func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRequest, int) {
-	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1, UseReserve: p.config.Background}
+	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1}
 	rateGroup := func(group *clusterpb.Group) int {
 		if group == nil || !cluster.AcceptsExtents(group) || cluster.IsWideGroup(group) {
 			return unwritablePenalty

@@ -64,7 +64,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	}
 	if e.stream.isBulk {
 		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
-	} else if !w.config.Background {
+	} else {
 		w.pacer.RecordSmallStripe(now, s.payloadBytes)
 	}
 	e.nextBlock = s.blocks.End
@@ -91,7 +91,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 		}
 		shard, unit := e.shards[slot], units[slot]
 		startTime := w.health.StartRequest(shard.DriveID)
-		w.config.Drives.Append(w.class, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
+		w.config.Drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
 			w.health.FinishRequest(shard.DriveID, startTime, err)
 			s.handleResponse(slot, err)
 		})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
-	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/flow"
@@ -26,10 +25,6 @@ const (
 type Config struct {
 	extent.Dependencies
 	WriterID uint64
-	// Background selects the repair I/O class and allocates extents only on demand, for rewrites.
-	Background bool
-	// RequireAllSites refuses two-site geometries.
-	RequireAllSites bool
 }
 
 // Writer packs the records of concurrent uploads into stripes.
@@ -40,7 +35,6 @@ type Config struct {
 // its records and those of all later stripes return to the queue, and the extent is sealed before it.
 type Writer struct {
 	config   Config
-	class    drive.Class
 	health   *extent.DriveHealth
 	selector geometrySelector
 	pool     *extentPool
@@ -75,9 +69,8 @@ func New(config Config) *Writer {
 		leaseHolders: map[*Upload]struct{}{},
 		encoders:     map[erasure.Geometry]*erasure.Encoder{},
 	}
-	w.class = extent.SelectClass(config.Background)
-	w.metrics = newWriterMetrics(config.Registerer, w.class)
-	w.selector = geometrySelector{health: w.health, requireAllSites: config.RequireAllSites, mayUseReserve: config.Background}
+	w.metrics = newWriterMetrics(config.Registerer)
+	w.selector = geometrySelector{health: w.health}
 	w.pool = &extentPool{
 		config:    config,
 		selector:  w.selector,

@@ -51,15 +51,15 @@ func (r *repacker) repackDueExtents(ctx context.Context) error {
 		rows = slices.DeleteFunc(rows, func(row *clusterpb.Extent) bool { return slices.Contains(batch.Inputs, row) })
 		var readErr error
 		readErr, err = r.rewriteBatch(ctx, batch)
-		switch {
-		case errors.Is(err, cluster.ErrNoWritableGroup): // The drives lack headroom until a quarantine ends.
-			return inputErr
-		case err != nil:
+		if err != nil {
 			r.outputLimit = max(r.outputLimit/outputLimitFactor, minOutputLimit)
-		default:
-			r.outputLimit *= outputLimitFactor
-			inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
+			break
 		}
+		r.outputLimit *= outputLimitFactor
+		inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
+	}
+	if errors.Is(err, cluster.ErrNoWritableGroup) { // The drives lack headroom until a quarantine ends.
+		return inputErr
 	}
 	return errors.Join(inputErr, err)
 }

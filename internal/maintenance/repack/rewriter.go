@@ -82,6 +82,7 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 	if err := plan.mergeRecords(ctx, r.Index); err != nil {
 		return nil, err
 	}
+	request.OutputBytes = plan.recordBytes
 	output, err := r.packer.Open(ctx, request)
 	if err != nil {
 		return nil, err

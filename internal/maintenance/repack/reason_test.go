@@ -1,0 +1,94 @@
+package repack
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// buildMap returns a map with one healthy group of each width, with IDs from 1.
+func buildMap(t *testing.T, widths ...int) *cluster.Map {
+	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings(), ClusterVersion: uint32(release.Repacking)}}
+	for index, width := range widths {
+		group := &clusterpb.Group{Id: uint32(index + 1)}
+		for range width {
+			group.DriveIds = append(group.DriveIds, uint64(len(update.Drives)))
+			update.Drives = append(update.Drives, &clusterpb.Drive{Id: uint64(len(update.Drives))})
+		}
+		update.Groups = append(update.Groups, group)
+	}
+	clusterMap, err := cluster.NewEmptyMap().Apply(update)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return clusterMap
+}
+
+func TestOutputIsNeverPackedAgain(t *testing.T) {
+	random, data := rand.New(rand.NewPCG(1, 2)), make([]byte, format.MaxRecordSize)
+	for _, width := range []int{12, 24, 36, 63, 96, 144} {
+		clusterMap, geometry := buildMap(t, width), erasure.DefaultGeometry(width)
+		for range 300 {
+			var plan Plan
+			maxSize := format.MaxRecordSize >> random.IntN(12)
+			minSize := 1 + random.IntN(maxSize)
+			for index := range 1 + random.IntN(1<<random.IntN(11)) {
+				plan.AddRecord(format.DirectoryEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}})
+			}
+			row := &clusterpb.Extent{Geometry: uint32(geometry), RecordBytes: plan.recordBytes}
+			var contents Contents
+			for _, stripe := range plan.divideIntoStripes(format.ComputePackedPayloadLimit(geometry)) {
+				var records []format.Record
+				for _, record := range stripe {
+					records = append(records, format.Record{Owner: record.Owner, Data: &buffer.Buffer{Bytes: data[:record.countBytes()]}})
+				}
+				header, entries := format.PlanStripe(1, geometry, row.BlockCount, records)
+				row.BlockCount += header.BlockCount
+				for _, entry := range entries {
+					contents.AddRecord(entry)
+				}
+			}
+			if reason := ChooseReason(clusterMap, row, contents); reason > merge {
+				t.Fatalf("the output {%v} with geometry %v has the reason %v", row, geometry, reason)
+			}
+		}
+	}
+}
+
+func TestPlanAllocation(t *testing.T) {
+	const firstWideDrive = 12
+	for name, test := range map[string]struct {
+		modify   func(*cluster.Map)
+		expected [3]int // The widths for packing, re-encoding and compaction; zero is a pause.
+	}{
+		"healthy":       {func(*cluster.Map) {}, [3]int{63, 63, 63}},
+		"move":          {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
+		"rebuild":       {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
+		"failed drive":  {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
+		"setting":       {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
+		"older version": {func(m *cluster.Map) { m.Header.ClusterVersion = uint32(release.Baseline) }, [3]int{}},
+		"full drives": {func(m *cluster.Map) {
+			m.Drives[0].Full = true
+			m.Drives[firstWideDrive].Full = true
+		}, [3]int{0, 0, 63}},
+	} {
+		clusterMap := buildMap(t, 12, 63)
+		test.modify(clusterMap)
+		var actual [3]int
+		for index, reason := range []clusterpb.RepackReason{pack, reencode, compact} {
+			if request, ok := PlanAllocation(clusterMap, reason); ok {
+				actual[index] = request.RepackWidth
+			}
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the widths are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/test/harness"
+)
+
+const (
+	rewrittenBytesMetric = "tristore_gc_rewritten_bytes_total"
+	processorMetric      = "process_cpu_seconds_total"
+	clientLabels         = `{class="client",origin="client"}`
+)
+
+// measureMetrics returns the growth of every metric while action runs.
+func (s *scenario) measureMetrics(ctx context.Context, action func() error) (map[string]float64, time.Duration, error) {
+	initial, err := harness.SumMetrics(ctx, s.nodes)
+	if err != nil {
+		return nil, 0, err
+	}
+	start := time.Now()
+	if err := action(); err != nil {
+		return nil, 0, err
+	}
+	duration := time.Since(start)
+	growth, err := harness.SumMetrics(ctx, s.nodes)
+	for name := range growth {
+		growth[name] -= initial[name]
+	}
+	return growth, duration, err
+}
+
+// logSpace counts the allocated blocks of everything on the data drives.
+func (s *scenario) logSpace(ctx context.Context) error {
+	const statBlockSize = 512
+	var objectBytes, driveBytes int64
+	for _, size := range s.objectSizes {
+		objectBytes += size
+	}
+	status, err := s.Control.GetStatus(ctx)
+	for _, member := range s.nodes {
+		for _, directory := range member.Drives {
+			err = errors.Join(err, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+				if err == nil { // A file may be deleted meanwhile.
+					driveBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
+				}
+				return nil
+			}))
+		}
+	}
+	log.Printf("%d objects of %.0f MB take %.3f bytes per byte in %d extents", len(s.objectSizes), float64(objectBytes)/1e6,
+		float64(driveBytes)/float64(objectBytes), harness.CountExtents(status.GetGroups(), cluster.IsSealedData))
+	return err
+}
+
+// measureReads reads objects for their first time at hard-disk speed: a few at once, and then enough to saturate the drives.
+func (s *scenario) measureReads(ctx context.Context) error {
+	keyCount := min(len(s.objectSizes)/10, 1000) // There are three measurements of three times as many.
+	return errors.Join(s.SetDiskSpeed(ctx, s.nodes, drivefs.HardDiskSpeed()), s.readObjects(ctx, keyCount, 4),
+		s.readObjects(ctx, 2*keyCount, 2*len(s.Control.Map().Drives)), s.SetDiskSpeed(ctx, s.nodes, drivefs.Speed{}))
+}
+
+func (s *scenario) readObjects(ctx context.Context, keyCount, concurrency int) error {
+	if keyCount == 0 || keyCount > len(s.readKeys) {
+		return fmt.Errorf("%d unread objects of at most 1 MiB are too few to measure reads", len(s.readKeys))
+	}
+	client, err := s.NewS3Client(s.nodes)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	keys, latencies, objectBytes := s.readKeys[:keyCount], make([]time.Duration, keyCount), 0.0
+	s.readKeys = s.readKeys[keyCount:]
+	used, duration, err := s.measureMetrics(ctx, func() error {
+		var reads errgroup.Group
+		reads.SetLimit(concurrency)
+		for index, key := range keys {
+			objectBytes += float64(s.objectSizes[key])
+			reads.Go(func() error {
+				start := time.Now()
+				if response := client.Get(key); response.Outcome != history.OK {
+					return errors.Join(fmt.Errorf("GET %s has the outcome %v", key, response.Outcome), response.Err)
+				}
+				latencies[index] = time.Since(start)
+				return nil
+			})
+		}
+		return reads.Wait()
+	})
+	slices.Sort(latencies)
+	log.Printf("%d GETs, %d at once: %.0f per second, p50 %d ms, p99 %d ms, %.2f drive reads per GET, %.2f bytes read per byte",
+		keyCount, concurrency, float64(keyCount)/duration.Seconds(), latencies[keyCount/2].Milliseconds(), latencies[keyCount*99/100].Milliseconds(),
+		used["tristore_extent_shard_reads_total"+clientLabels]/float64(keyCount), used["tristore_extent_shard_read_bytes_total"+clientLabels]/objectBytes)
+	return err
+}
