@@ -55,6 +55,10 @@ type StripeConfig struct {
 	// From MinBulkSharingUploads concurrent uploads on, bulk records wait up to MaxBulkDelay for others.
 	MinBulkSharingUploads int
 	MaxBulkDelay          time.Duration
+	// Up to MaxJoinedBytes of bulk records join each small stripe, while those spend less than
+	// MaxJoinQueueDelay in queues. A bulk record waits up to MaxJoinDelay for that (journal/stripe-sharing.md).
+	MaxJoinedBytes                  int
+	MaxJoinQueueDelay, MaxJoinDelay time.Duration
 	// The windows bound the payload of a stream's unacknowledged stripes.
 	SmallWindowBytes, BulkWindowBytes int
 	// In an overload, a window is the throughput of OverloadWindow, and at least MinWindowBytes.
@@ -121,6 +125,7 @@ func DefaultConfig() Config {
 		Stripes: StripeConfig{
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
+			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 40 * ms, MaxJoinDelay: 250 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},
 		Pacing: PacingConfig{

@@ -11,7 +11,8 @@ const baseLatencyDrift = 1024
 // grows with congestion. A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
 // await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
-// full or one of its uploads has no more to add.
+// full or one of its uploads has no more to add. Beside a steady flow of small stripes, bulk records
+// that fill no stripe join those instead.
 type StripeBatcher struct {
 	config StripeConfig
 	isBulk bool
@@ -27,8 +28,10 @@ type StripeBatcher struct {
 type StripeQueue struct {
 	RecordCount      int
 	OldestAppendTime time.Time
-	// IsAwaited is set if one of their uploads has no more to add.
+	// IsAwaited is set if they are bulk records, and one of their uploads has no more to add.
 	IsAwaited bool
+	// CanJoin is set if the oldest is a bulk record that the next small stripe would take.
+	CanJoin bool
 }
 
 // NewStripeBatcher returns the batcher of a small or a bulk stream.
@@ -62,7 +65,11 @@ func (b *StripeBatcher) ComputeWindow(isOverloaded bool, bytesPerSecond float64)
 func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploadCount int) time.Duration {
 	config := &b.config
 	switch {
-	case b.isBulk && (queue.IsAwaited || peakUploadCount < config.MinBulkSharingUploads):
+	case b.isBulk && peakUploadCount < config.MinBulkSharingUploads:
+		return 0
+	case queue.CanJoin:
+		return queue.OldestAppendTime.Add(config.MaxJoinDelay).Sub(now)
+	case queue.IsAwaited:
 		return 0
 	case b.isBulk:
 		return queue.OldestAppendTime.Add(config.MaxBulkDelay).Sub(now)
@@ -71,6 +78,15 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
 	return b.closeTime.Add(min(baseInterval+b.QueueDelay(), config.MaxInterval)).Sub(now)
+}
+
+// ComputeJoinLimit returns the bytes of bulk records that the next small stripe may take. It is zero if
+// no such stripe is expected, or if links or drives are too slow for small records to wait for more bytes.
+func (b *StripeBatcher) ComputeJoinLimit(now time.Time) int {
+	if now.Sub(b.closeTime) >= b.config.MaxJoinDelay || b.QueueDelay() >= b.config.MaxJoinQueueDelay {
+		return 0
+	}
+	return b.config.MaxJoinedBytes
 }
 
 // RecordClose accounts for a new stripe on a group of width slots.

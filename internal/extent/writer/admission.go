@@ -43,7 +43,14 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 		// Bulk stripes also cause the delay of small ones, which would otherwise get all the refusals.
 		delay += w.small.estimateQueueDelayLocked(now.Sub(acknowledged.closeTime))
 	}
-	s.limiter.RecordCompletion(acknowledged.objectBytes)
+	joinedBytes := 0
+	for _, pending := range acknowledged.records {
+		if pending.isBulk && !s.isBulk {
+			joinedBytes += pending.objectBytes
+		}
+	}
+	w.bulk.limiter.RecordCompletion(joinedBytes)
+	s.limiter.RecordCompletion(acknowledged.objectBytes - joinedBytes)
 	s.limiter.RecordDelay(now, delay)
 }
 

@@ -65,7 +65,7 @@ func (s *stream) dispatchLocked() {
 			return // The maintenance loop tries again.
 		}
 		s.stopTimerLocked()
-		s.extent.appendStripeLocked(s.takeBatchLocked(stripeBytes), targets, now)
+		s.extent.appendStripeLocked(s.takeBatchLocked(now, stripeBytes), targets, now)
 	}
 }
 
@@ -76,6 +76,7 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 			RecordCount:      len(s.queue),
 			OldestAppendTime: s.queue[0].appendTime,
 			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
+			CanJoin:          s.isBulk && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
 		}
 		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
 	}
@@ -85,15 +86,28 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 	return delay
 }
 
-func (s *stream) takeBatchLocked(maxBytes int) []*PendingRecord {
-	count, payloadBytes := 1, s.queue[0].payloadShare
+// takeBatchLocked removes the records of the next stripe from the queues.
+func (s *stream) takeBatchLocked(now time.Time, maxBytes int) []*PendingRecord {
+	w := s.writer
+	batch, payloadBytes := s.takeRecordsLocked(max(maxBytes, s.queue[0].payloadShare))
+	// While a bulk stripe is being paced, it uses the share of the links that bulk records have.
+	if s.isBulk || w.pacer.ComputeDelay(now, 0) > 0 {
+		return batch
+	}
+	joined, _ := w.bulk.takeRecordsLocked(min(maxBytes-payloadBytes, s.batcher.ComputeJoinLimit(now)))
+	return append(batch, joined...)
+}
+
+// takeRecordsLocked removes the longest prefix of the queue whose payload is at most maxBytes.
+func (s *stream) takeRecordsLocked(maxBytes int) (records []*PendingRecord, payloadBytes int) {
+	count := 0
 	for ; count < len(s.queue) && payloadBytes+s.queue[count].payloadShare <= maxBytes; count++ {
 		payloadBytes += s.queue[count].payloadShare
 	}
-	batch := slices.Clone(s.queue[:count])
+	records = slices.Clone(s.queue[:count])
 	s.queue = slices.Delete(s.queue, 0, count)
 	s.queuedBytes -= payloadBytes
-	return batch
+	return records, payloadBytes
 }
 
 // prepareExtentLocked makes s.extent an extent that can acknowledge a stripe, and returns the slots to write.

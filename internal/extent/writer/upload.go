@@ -32,6 +32,7 @@ type Upload struct {
 // PendingRecord is a record that was appended to an Upload.
 type PendingRecord struct {
 	record       format.Record
+	objectBytes  int
 	payloadShare int
 	upload       *Upload
 	appendTime   time.Time
@@ -53,7 +54,7 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 		panic(fmt.Sprintf("extent: record of %d bytes with %d checksums and a key of %d bytes", size, len(record.Checksums.Chunks), len(record.Key)))
 	}
 	record.Data.Retain()
-	pending := &PendingRecord{record: record, payloadShare: format.ComputePayloadShare(record), upload: u, appendTime: time.Now(), done: make(chan struct{})}
+	pending := &PendingRecord{record: record, objectBytes: size, payloadShare: format.ComputePayloadShare(record), upload: u, appendTime: time.Now(), done: make(chan struct{})}
 
 	w := u.writer
 	w.mutex.Lock()
