@@ -21,6 +21,8 @@ const (
 	largeContentSize = 16 << 20
 	// maxRecordsInFlight bounds the records that one request writes or reads at a time.
 	maxRecordsInFlight = 8
+	// From minBatchHashUploads concurrent uploads on, their last records are hashed together.
+	minBatchHashUploads = 12
 )
 
 // storedContent is content that is durable and not yet referenced by the index.
@@ -42,6 +44,8 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	if err := s.admitUpload(address, content); err != nil {
 		return err
 	}
+	s.uploadCount.Add(1)
+	defer s.uploadCount.Add(-1)
 	writer := contentWriter{
 		store:  s,
 		upload: s.config.Writer.NewUpload(),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash"
+	"sync"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -51,7 +52,8 @@ type openRecord struct {
 type recordInFlight struct {
 	pending *writer.PendingRecord
 	memory  *flow.Reservation
-	hashed  chan struct{} // Nil if the record was hashed synchronously.
+	// finishHash returns once the record is hashed. It is nil if the record was hashed synchronously.
+	finishHash func()
 	// isWatched means that a goroutine releases memory as soon as the record is written.
 	isWatched bool
 }
@@ -224,7 +226,8 @@ func (w *contentWriter) reclaimMemory(ctx context.Context) {
 }
 
 // closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and,
-// unless the record is the last, the read of the next record.
+// unless the record is the last, the read of the next record. Under load, the last record is instead hashed
+// after the write, together with the other records of its stripe.
 func (w *contentWriter) closeRecord(isLast bool) {
 	data := w.open.data
 	if data == nil {
@@ -234,12 +237,20 @@ func (w *contentWriter) closeRecord(isLast bool) {
 	record := recordInFlight{pending: w.appendRecord(data), memory: w.open.memory}
 	w.open = openRecord{}
 	previous := w.hashed
-	if isLast {
+	switch {
+	case isLast && w.store.uploadCount.Load() >= minBatchHashUploads && w.store.md5Queue.CanBatch(len(data.Bytes)):
+		waitUntilHashed(previous)
+		job := w.store.md5Queue.Add(w.md5, data.Bytes)
+		record.finishHash = sync.OnceFunc(func() {
+			job.Wait()
+			data.Release()
+		})
+	case isLast:
 		hashRecord(w.md5, data, previous)
-	} else {
+	default:
 		hashed := make(chan struct{})
 		w.hashed = hashed
-		record.hashed = hashed
+		record.finishHash = func() { <-hashed }
 		go func() {
 			hashRecord(w.md5, data, previous)
 			close(hashed)
@@ -266,7 +277,9 @@ func waitUntilHashed(hashed chan struct{}) {
 }
 
 func (r recordInFlight) release() {
-	waitUntilHashed(r.hashed)
+	if r.finishHash != nil {
+		r.finishHash()
+	}
 	r.memory.Release()
 }
 

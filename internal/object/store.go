@@ -12,8 +12,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
@@ -66,6 +68,8 @@ type Store struct {
 	downloadMemory *flow.Memory
 	// writeMemory bounds the large buffers of writes to clients.
 	writeMemory *flow.MemoryPool
+	md5Queue    *md5batch.Queue
+	uploadCount atomic.Int64 // Of the uploads in storeAndCommit.
 }
 
 // NewStore returns a Store, which has no background work.
@@ -81,6 +85,7 @@ func NewStore(config Config) *Store {
 		// Downloads never wait for a large reservation: they read a shorter segment.
 		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
 		writeMemory:    flow.NewMemoryPool(quarter / 4),
+		md5Queue:       md5batch.NewQueue(),
 	}
 }
 
