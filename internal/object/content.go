@@ -85,11 +85,11 @@ func chooseRecordSize(contentSize, offset int64) int {
 	return int(recordSize)
 }
 
-// fillBuffer reads until output is full or body ends. Unlike io.ReadFull, it keeps a body's own
+// readAtLeast reads until it has minLength bytes or body ends. Unlike io.ReadAtLeast, it keeps a body's own
 // io.ErrUnexpectedEOF distinct from a clean end, and reports an error that accompanies the last bytes.
-func fillBuffer(body io.Reader, output []byte) (int, error) {
+func readAtLeast(body io.Reader, output []byte, minLength int) (int, error) {
 	length := 0
-	for length < len(output) {
+	for length < minLength {
 		count, err := body.Read(output[length:])
 		length += count
 		switch {

@@ -21,6 +21,9 @@ const (
 	slowGrowthFactor      = 2
 )
 
+// maxReadSize is the most that one read takes from a fast client.
+const maxReadSize = 256 << 10
+
 // contentWriter streams one body into records.
 //
 // chooseRecordSize divides the body into spans, and a span normally becomes one record. Its buffer grows
@@ -94,13 +97,11 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 
 // receiveBody reads the whole body, and returns its size.
 func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64, error) {
-	input := buffer.Get(flow.ConnectionBufferBytes)
-	defer input.Release()
 	var size int64
 	for isLast := content.Size == 0; !isLast; {
 		spanSize := chooseRecordSize(content.Size, size)
 		firstRecord := w.countRecords()
-		length, err := w.receiveSpan(ctx, content, input.Bytes, spanSize)
+		length, err := w.receiveSpan(ctx, content, spanSize)
 		size += int64(length)
 		switch {
 		case err != nil:
@@ -130,27 +131,45 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 
 func (w *contentWriter) countRecords() int { return len(w.locators) + len(w.inFlight) }
 
-// receiveSpan reads spanSize bytes through input, or fewer if the body ends.
-func (w *contentWriter) receiveSpan(ctx context.Context, content Content, input []byte, spanSize int) (int, error) {
+// receiveSpan reads spanSize bytes, or fewer if the body ends.
+func (w *contentWriter) receiveSpan(ctx context.Context, content Content, spanSize int) (int, error) {
 	length := 0
 	for length < spanSize {
-		input = input[:min(len(input), spanSize-length)]
-		count, err := w.transfer.WaitForClient(func() (int, error) { return fillBuffer(content.Body, input) })
-		if err != nil || count == 0 {
-			return length, err
-		}
-		if w.open.data == nil || w.open.length+count > len(w.open.data.Bytes) {
-			if err := w.ensureCapacity(ctx, count, spanSize-length); err != nil {
-				return length, err
-			}
-		}
-		w.open.length += copy(w.open.data.Bytes[w.open.length:], input[:count])
+		count, isAtEnd, err := w.receiveBuffer(ctx, content, spanSize-length)
 		length += count
-		if count < len(input) {
-			break
+		if err != nil || isAtEnd {
+			return length, err
 		}
 	}
 	return length, nil
+}
+
+// receiveBuffer waits for a connection buffer's worth of the span's remainingBytes, and adds them to the open
+// record. From a fast client it also takes the further bytes that have arrived. The buffer of that
+// read cannot be reclaimed, so it needs a reservation.
+func (w *contentWriter) receiveBuffer(ctx context.Context, content Content, remainingBytes int) (count int, isAtEnd bool, err error) {
+	minCount := min(remainingBytes, flow.ConnectionBufferBytes)
+	size := minCount
+	if size < remainingBytes && (w.isFast || w.open.data != nil && !w.open.isSlow) {
+		largeSize := min(remainingBytes, maxReadSize)
+		if memory := w.store.socketMemory.TryReserve(largeSize); memory != nil {
+			defer memory.Release()
+			size = largeSize
+		}
+	}
+	input := buffer.Get(size)
+	defer input.Release()
+	count, err = w.transfer.WaitForClient(func() (int, error) { return readAtLeast(content.Body, input.Bytes, minCount) })
+	if err != nil || count == 0 {
+		return 0, true, err
+	}
+	if w.open.data == nil || w.open.length+count > len(w.open.data.Bytes) {
+		if err := w.ensureCapacity(ctx, count, remainingBytes); err != nil {
+			return 0, true, err
+		}
+	}
+	w.open.length += copy(w.open.data.Bytes[w.open.length:], input.Bytes[:count])
+	return count, count < minCount, nil
 }
 
 // ensureCapacity grows the open record by at least count bytes, or starts another. The span has
@@ -165,7 +184,7 @@ func (w *contentWriter) ensureCapacity(ctx context.Context, count, remainingByte
 	}
 	capacity := remainingBytes
 	if !w.isFast {
-		capacity = min(capacity, initialRecordCapacity)
+		capacity = min(capacity, max(initialRecordCapacity, count))
 	}
 	memory, err := w.reserveMemory(ctx, capacity)
 	if err != nil {
@@ -178,9 +197,9 @@ func (w *contentWriter) ensureCapacity(ctx context.Context, count, remainingByte
 
 func (w *contentWriter) growRecord(ctx context.Context, minCapacity, maxCapacity int) (hasGrown bool, err error) {
 	var memory *flow.Reservation
-	capacity := min(fastGrowthFactor*len(w.open.data.Bytes), maxCapacity)
+	capacity := min(fastGrowthFactor*max(len(w.open.data.Bytes), minCapacity-w.open.length), maxCapacity)
 	if w.open.isSlow {
-		capacity = min(slowGrowthFactor*len(w.open.data.Bytes), maxCapacity, w.store.uploadMemory.SlowShare())
+		capacity = min(max(slowGrowthFactor*len(w.open.data.Bytes), minCapacity), maxCapacity, w.store.uploadMemory.SlowShare())
 		if capacity >= minCapacity {
 			memory = w.transfer.TryReserveSlow(capacity)
 		}

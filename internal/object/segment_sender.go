@@ -164,7 +164,7 @@ func (s *segmentSender) sendBuffer(ctx context.Context, w io.Writer, read *segme
 	size := min(read.unsent.length, flow.ConnectionBufferBytes)
 	if size < read.unsent.length && s.promptBytes >= smallRecordSize {
 		largeSize := min(read.unsent.length, reader.WriteSize)
-		if memory := s.store.writeMemory.TryReserve(largeSize); memory != nil {
+		if memory := s.store.socketMemory.TryReserve(largeSize); memory != nil {
 			defer memory.Release()
 			size = largeSize
 		}

@@ -66,8 +66,8 @@ type Store struct {
 	config         Config
 	uploadMemory   *flow.Memory
 	downloadMemory *flow.Memory
-	// writeMemory bounds the large buffers of writes to clients.
-	writeMemory *flow.MemoryPool
+	// socketMemory bounds the large buffers of reads from and writes to clients.
+	socketMemory *flow.MemoryPool
 	md5Queue    *md5batch.Queue
 	uploadCount atomic.Int64 // Of the uploads in storeAndCommit.
 }
@@ -84,7 +84,7 @@ func NewStore(config Config) *Store {
 		uploadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Large: largeBytes, Lookahead: quarter - largeBytes, Slow: quarter * 3 / 2}),
 		// Downloads never wait for a large reservation: they read a shorter segment.
 		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
-		writeMemory:    flow.NewMemoryPool(quarter / 4),
+		socketMemory:    flow.NewMemoryPool(quarter / 4),
 		md5Queue:       md5batch.NewQueue(),
 	}
 }
