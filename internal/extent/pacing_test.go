@@ -1,6 +1,7 @@
 package extent_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -81,4 +82,26 @@ func TestLargeRecordsJoinSmallStripesUnderLoad(t *testing.T) {
 		// No further small stripe follows.
 		f.writeRecordWithin(writer, minBulkRecordSize, flow.DefaultConfig().Stripes.MaxJoinDelay+oneRoundTrip)
 	})
+}
+
+func TestStripeIntervalUsesOnlyTheLatencyThatCommitsLeave(t *testing.T) {
+	const (
+		ms           = time.Millisecond
+		baseInterval = maxBaseInterval + 12*maxIntervalPerSlot
+	)
+	config := flow.DefaultConfig().Stripes
+	for _, test := range []struct{ commitLatency, minInterval, maxLatency time.Duration }{
+		{100 * ms, 70 * ms, config.TargetLatency + 5*ms},
+		{170 * ms, baseInterval - 2*ms, baseInterval + oneRoundTrip + 170*ms},
+	} {
+		runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+			stripeBlocks, latencies := f.startSmallUploads(t, f.startWriter(writerConfig{}), 6*time.Second, test.commitLatency)()
+			firstIndex := len(latencies) / 2
+			interval := 3 * time.Second / time.Duration(len(slices.Compact(stripeBlocks[firstIndex:])))
+			if latency := slices.Max(latencies[firstIndex:]); interval < test.minInterval || latency > test.maxLatency {
+				t.Errorf("commits of %v: stripe interval %v and latency %v, expected at least %v and at most %v",
+					test.commitLatency, interval, latency, test.minInterval, test.maxLatency)
+			}
+		})
+	}
 }

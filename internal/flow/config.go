@@ -48,6 +48,13 @@ type StripeConfig struct {
 	// MaxBaseInterval plus MaxIntervalPerSlot for each slot. The queue delay is added, up to MaxInterval.
 	BaseLatencyFactor                                int
 	MaxBaseInterval, MaxIntervalPerSlot, MaxInterval time.Duration
+	// The interval is extended while at most LateFraction of the small uploads take longer than
+	// TargetLatency from their append to their commit. The extension grows by ExtensionPerSecond, up to
+	// MaxExtension, and up to ExtensionFactor times the base latency beyond MinExtendedLatency
+	// (journal/stripe-sharing.md).
+	TargetLatency, ExtensionPerSecond, MaxExtension, MinExtendedLatency time.Duration
+	LateFraction                                                        float64
+	ExtensionFactor                                                     int
 	// At ReferenceWidth, a small stripe closes early when it holds half of the uploads.
 	ReferenceWidth int
 	// ConcurrencyPeriod is the time over which the peak number of uploads is taken.
@@ -124,6 +131,8 @@ func DefaultConfig() Config {
 
 		Stripes: StripeConfig{
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
+			TargetLatency: 200 * ms, LateFraction: 0.01, ExtensionPerSecond: 15 * ms,
+			MaxExtension: 60 * ms, ExtensionFactor: 6, MinExtendedLatency: 10 * ms,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
 			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 40 * ms, MaxJoinDelay: 250 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,

@@ -8,7 +8,7 @@ const baseLatencyDrift = 1024
 // StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
 //
 // Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval that
-// grows with congestion. A stripe closes earlier once it holds enough of the uploads that are likely to
+// grows with congestion, and further while uploads complete well within the latency objective. A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
 // await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
 // full or one of its uploads has no more to add. Beside a steady flow of small stripes, bulk records
@@ -22,6 +22,10 @@ type StripeBatcher struct {
 	closeTime     time.Time // Of the last stripe.
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
+
+	extension time.Duration // Of the interval.
+	// The uploads that have committed since closeTime, and those of them that exceeded TargetLatency.
+	commitCount, lateCommitCount int
 }
 
 // StripeQueue describes the records that wait for a stripe and do not fill it.
@@ -77,7 +81,7 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 		return 0
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
-	return b.closeTime.Add(min(baseInterval+b.QueueDelay(), config.MaxInterval)).Sub(now)
+	return b.closeTime.Add(min(baseInterval+b.QueueDelay(), config.MaxInterval) + b.extension).Sub(now)
 }
 
 // ComputeJoinLimit returns the bytes of bulk records that the next small stripe may take. It is zero if
@@ -91,9 +95,34 @@ func (b *StripeBatcher) ComputeJoinLimit(now time.Time) int {
 
 // RecordClose accounts for a new stripe on a group of width slots.
 func (b *StripeBatcher) RecordClose(now time.Time, width, payloadBytes int) {
+	b.updateExtension(now.Sub(b.closeTime))
 	b.width = width
 	b.inFlightBytes += payloadBytes
 	b.closeTime = now
+}
+
+// RecordCommit reports the time from the append of an upload's only record to the end of its commit.
+func (b *StripeBatcher) RecordCommit(latency time.Duration) {
+	b.commitCount++
+	if latency > b.config.TargetLatency {
+		b.lateCommitCount++
+	}
+}
+
+// updateExtension applies the commits of the last elapsed time. The extension is steady when LateFraction
+// of them are late, so it falls far faster than it grows: if all are late, one stripe removes it.
+func (b *StripeBatcher) updateExtension(elapsed time.Duration) {
+	if b.commitCount == 0 {
+		return
+	}
+	config := &b.config
+	lateFraction := float64(b.lateCommitCount) / float64(b.commitCount)
+	growth := float64(config.ExtensionPerSecond) * min(elapsed, config.TargetLatency).Seconds()
+	extension := b.extension + time.Duration(growth*(1-lateFraction/config.LateFraction))
+	limit := min(config.MaxExtension, time.Duration(config.ExtensionFactor)*(b.baseLatency-config.MinExtendedLatency))
+	b.extension = max(0, min(extension, limit))
+	b.commitCount = 0
+	b.lateCommitCount = 0
 }
 
 // RecordFinish accounts for a stripe that was acknowledged or aborted.

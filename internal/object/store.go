@@ -68,8 +68,8 @@ type Store struct {
 	downloadMemory *flow.Memory
 	// socketMemory bounds the large buffers of reads from and writes to clients.
 	socketMemory *flow.MemoryPool
-	md5Queue    *md5batch.Queue
-	uploadCount atomic.Int64 // Of the uploads in storeAndCommit.
+	md5Queue     *md5batch.Queue
+	uploadCount  atomic.Int64 // Of the uploads in storeAndCommit.
 }
 
 // NewStore returns a Store, which has no background work.
@@ -84,7 +84,7 @@ func NewStore(config Config) *Store {
 		uploadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Large: largeBytes, Lookahead: quarter - largeBytes, Slow: quarter * 3 / 2}),
 		// Downloads never wait for a large reservation: they read a shorter segment.
 		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
-		socketMemory:    flow.NewMemoryPool(quarter / 4),
+		socketMemory:   flow.NewMemoryPool(quarter / 4),
 		md5Queue:       md5batch.NewQueue(),
 	}
 }

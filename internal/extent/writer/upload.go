@@ -19,6 +19,7 @@ type Upload struct {
 	// Guarded by writer.mutex.
 	stripes      []*stripe // Those that hold its acknowledged records.
 	epoch        uint64    // The minimum of their extents.
+	appendTime   time.Time // Of its last record.
 	isCounted    bool      // It is included in writer.uploads.
 	isSlow       bool      // MarkSlow was called.
 	isBulk       bool      // It has appended a large record. The rest of the object follows that one.
@@ -60,6 +61,7 @@ func (u *Upload) Append(record format.Record) *PendingRecord {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	u.pendingCount++
+	u.appendTime = pending.appendTime
 	if w.isClosed || u.isReleased {
 		pending.complete(nil, extent.ErrClosed)
 		return pending
@@ -139,7 +141,11 @@ func (u *Upload) Release() {
 	if u.isCounted && !u.isReleased {
 		u.writer.uploads.Remove()
 	}
-	u.stripes, u.isReleased = nil, true
+	if u.isCommitting && !u.isBulk && len(u.stripes) == 1 {
+		u.writer.small.batcher.RecordCommit(time.Since(u.appendTime))
+	}
+	u.stripes = nil
+	u.isReleased = true
 	if u.pendingCount > 0 {
 		for _, stream := range u.writer.listStreams() {
 			stream.failReleasedLocked()
