@@ -45,6 +45,8 @@ func main() {
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of the measured load")
 	flag.BoolVar(&o.pausesNode, "pause-node", false, "repeat the load while the busiest index leader is paused for half of -window")
 	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
+	o.NodeBandwidth = new(config.Size)
+	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
 		if err := o.assignRoles(); err != nil {
 			return err
