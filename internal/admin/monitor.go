@@ -62,7 +62,8 @@ func (s *Service) RunMonitor(ctx context.Context, registerer prometheus.Register
 	var collector statusCollector
 	registerer.MustRegister(&collector)
 	for timing.Sleep(ctx, monitorInterval) {
-		if s.isControlLeader() {
+		// A node can win an election before it has received its first map.
+		if s.isControlLeader() && s.Control.Map().Version != 0 {
 			collector.latest.Store(new(s.takeSnapshot(ctx).DescribeStatus()))
 		} else {
 			collector.latest.Store(nil)
