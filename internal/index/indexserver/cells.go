@@ -17,6 +17,8 @@ const (
 	getLoadTimeout = time.Second
 	// sampledCellCount other cells are compared with this one in each round.
 	sampledCellCount = 3
+	// Sizes are estimated in whole table blocks. Smaller differences than this would move ranges back and forth.
+	minSizeDifference = 256 << 10
 )
 
 // cellLoad is the report of one store of a cell, all of whose stores hold the same ranges.
@@ -130,7 +132,7 @@ func (s *Server) moveBySize(replicas []replication.ReplicaStatus, ranges []measu
 	const maxCandidateCount = 64
 	maxBytes, replicaCount := float64(s.config.Source.Map().Settings().RangeMaxBytes), len(replicas)
 	plan := newMovePlan(float64(s.size.byteCount.Load()), targets, func(target cellLoad) float64 { return float64(target.SizeBytes) })
-	if lowest := plan.findLowestAmount(); lowest >= min(minTargetShare*plan.ownAmount, plan.ownAmount-maxBytes) {
+	if lowest := plan.findLowestAmount(); lowest >= min(minTargetShare*plan.ownAmount, plan.ownAmount-max(maxBytes, minSizeDifference)) {
 		return nil
 	}
 	busyLoad := s.computeBusyLoad()
