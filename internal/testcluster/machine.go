@@ -26,6 +26,8 @@ type Disks struct {
 type machine struct {
 	disks   Disks
 	running *node.Node // nil while the node starts, stops or is stopped
+	// stopping is the node during its graceful shutdown.
+	stopping atomic.Pointer[node.Node]
 	// indexErrors is the error injector of the running node's index filesystem.
 	indexErrors *atomic.Pointer[errorfs.InjectorFunc]
 	// cancelHooks ends the context of the running node's hook calls.
@@ -40,6 +42,9 @@ func (c *Cluster) Node(index int) *node.Node {
 	defer c.mutex.Unlock()
 	return c.machines[index].running
 }
+
+// StoppingNode returns a node that is in its graceful shutdown, or nil. Its replicas still take part in Raft.
+func (c *Cluster) StoppingNode(index int) *node.Node { return c.machines[index].stopping.Load() }
 
 // Disks returns the current filesystems of a node. A crash replaces them.
 func (c *Cluster) Disks(index int) Disks {
@@ -162,7 +167,7 @@ func (c *Cluster) Kill(indexes ...int) {
 
 // Shutdown stops nodes gracefully, and waits for them.
 func (c *Cluster) Shutdown(indexes ...int) {
-	c.stop(indexes, func(int, uint32) {}, func(running *node.Node) {
+	c.stop(indexes, func(index int, _ uint32) { c.machines[index].stopping.Store(c.machines[index].running) }, func(running *node.Node) {
 		if err := running.Shutdown(drainTimeout); err != nil {
 			c.t.Error(err)
 		}
@@ -186,6 +191,7 @@ func (c *Cluster) stop(indexes []int, disconnect func(index int, nodeID uint32),
 		go func() {
 			defer close(stopped)
 			end(running)
+			m.stopping.Store(nil)
 		}()
 	}
 }

@@ -49,6 +49,11 @@ func (s *simulation) trackWitnesses(ctx context.Context) {
 	for timing.Sleep(ctx, linkSampleInterval) {
 		for _, role := range replicatedRoles {
 			hosts, _ := listHosts(s.cluster, role)
+			for index, member := range s.cluster.Config.Nodes {
+				if host := findHost(s.cluster.StoppingNode(index), role); host != nil && host.Err() == nil {
+					hosts[member.ID()] = host
+				}
+			}
 			for _, member := range s.cluster.Config.Nodes {
 				s.sampleLinks(role, member.ID(), hosts)
 			}
