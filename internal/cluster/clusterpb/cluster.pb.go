@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Versioning int32
+
+const (
+	Versioning_VERSIONING_OFF       Versioning = 0 // Versioning was never configured.
+	Versioning_VERSIONING_ENABLED   Versioning = 1
+	Versioning_VERSIONING_SUSPENDED Versioning = 2
+)
+
+// Enum value maps for Versioning.
+var (
+	Versioning_name = map[int32]string{
+		0: "VERSIONING_OFF",
+		1: "VERSIONING_ENABLED",
+		2: "VERSIONING_SUSPENDED",
+	}
+	Versioning_value = map[string]int32{
+		"VERSIONING_OFF":       0,
+		"VERSIONING_ENABLED":   1,
+		"VERSIONING_SUSPENDED": 2,
+	}
+)
+
+func (x Versioning) Enum() *Versioning {
+	p := new(Versioning)
+	*p = x
+	return p
+}
+
+func (x Versioning) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Versioning) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (Versioning) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+}
+
+func (x Versioning) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Versioning.Descriptor instead.
+func (Versioning) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // RepackReason is why the records of a sealed extent should move, as of its last measurement.
 type RepackReason int32
 
@@ -66,11 +115,11 @@ func (x RepackReason) String() string {
 }
 
 func (RepackReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (RepackReason) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
 }
 
 func (x RepackReason) Number() protoreflect.EnumNumber {
@@ -79,7 +128,7 @@ func (x RepackReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepackReason.Descriptor instead.
 func (RepackReason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 type Node_State int32
@@ -115,11 +164,11 @@ func (x Node_State) String() string {
 }
 
 func (Node_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (Node_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
 }
 
 func (x Node_State) Number() protoreflect.EnumNumber {
@@ -167,11 +216,11 @@ func (x Drive_State) String() string {
 }
 
 func (Drive_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (Drive_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
 }
 
 func (x Drive_State) Number() protoreflect.EnumNumber {
@@ -216,11 +265,11 @@ func (x Group_State) String() string {
 }
 
 func (Group_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (Group_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
 }
 
 func (x Group_State) Number() protoreflect.EnumNumber {
@@ -262,11 +311,11 @@ func (x Bucket_State) String() string {
 }
 
 func (Bucket_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (Bucket_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
 }
 
 func (x Bucket_State) Number() protoreflect.EnumNumber {
@@ -311,11 +360,11 @@ func (x Extent_State) String() string {
 }
 
 func (Extent_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[6].Descriptor()
 }
 
 func (Extent_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[6]
 }
 
 func (x Extent_State) Number() protoreflect.EnumNumber {
@@ -324,7 +373,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1776,8 +1825,14 @@ type Bucket struct {
 	CreatedMs       int64                  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	State           Bucket_State           `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Bucket_State" json:"state,omitempty"`
 	CorsXml         []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields need release.Versioning.
+	Versioning                  Versioning       `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRules              []*LifecycleRule `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
+	ConfigurationVersion        uint64           `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
+	AppliedConfigurationVersion uint64           `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
+	Tags                        []*Tag           `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1859,6 +1914,234 @@ func (x *Bucket) GetCorsXml() []byte {
 	return nil
 }
 
+func (x *Bucket) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_OFF
+}
+
+func (x *Bucket) GetLifecycleRules() []*LifecycleRule {
+	if x != nil {
+		return x.LifecycleRules
+	}
+	return nil
+}
+
+func (x *Bucket) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Bucket) GetAppliedConfigurationVersion() uint64 {
+	if x != nil {
+		return x.AppliedConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Bucket) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Tag) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Tag) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// LifecycleRule expires the versions and uploads that match its filter. A zero action field is absent.
+type LifecycleRule struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Id                      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Enabled                 bool                   `protobuf:"varint,2,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	HasFilterElement        bool                   `protobuf:"varint,3,opt,name=has_filter_element,json=hasFilterElement,proto3" json:"has_filter_element,omitempty"` // The XML form has the prefix in a Filter element.
+	Prefix                  string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Tags                    []*Tag                 `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty"`
+	SizeGreaterThan         *uint64                `protobuf:"varint,6,opt,name=size_greater_than,json=sizeGreaterThan,proto3,oneof" json:"size_greater_than,omitempty"`
+	SizeLessThan            *uint64                `protobuf:"varint,7,opt,name=size_less_than,json=sizeLessThan,proto3,oneof" json:"size_less_than,omitempty"`
+	ExpirationDays          uint32                 `protobuf:"varint,8,opt,name=expiration_days,json=expirationDays,proto3" json:"expiration_days,omitempty"`
+	ExpirationDateMs        *int64                 `protobuf:"varint,9,opt,name=expiration_date_ms,json=expirationDateMs,proto3,oneof" json:"expiration_date_ms,omitempty"`
+	ExpiresDeleteMarkers    *bool                  `protobuf:"varint,10,opt,name=expires_delete_markers,json=expiresDeleteMarkers,proto3,oneof" json:"expires_delete_markers,omitempty"`
+	NoncurrentDays          uint32                 `protobuf:"varint,11,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
+	NewerNoncurrentVersions uint32                 `protobuf:"varint,12,opt,name=newer_noncurrent_versions,json=newerNoncurrentVersions,proto3" json:"newer_noncurrent_versions,omitempty"`
+	UploadDays              uint32                 `protobuf:"varint,13,opt,name=upload_days,json=uploadDays,proto3" json:"upload_days,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *LifecycleRule) Reset() {
+	*x = LifecycleRule{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleRule) ProtoMessage() {}
+
+func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
+func (*LifecycleRule) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LifecycleRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetHasFilterElement() bool {
+	if x != nil {
+		return x.HasFilterElement
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *LifecycleRule) GetSizeGreaterThan() uint64 {
+	if x != nil && x.SizeGreaterThan != nil {
+		return *x.SizeGreaterThan
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetSizeLessThan() uint64 {
+	if x != nil && x.SizeLessThan != nil {
+		return *x.SizeLessThan
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpirationDays() uint32 {
+	if x != nil {
+		return x.ExpirationDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpirationDateMs() int64 {
+	if x != nil && x.ExpirationDateMs != nil {
+		return *x.ExpirationDateMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetExpiresDeleteMarkers() bool {
+	if x != nil && x.ExpiresDeleteMarkers != nil {
+		return *x.ExpiresDeleteMarkers
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetNoncurrentDays() uint32 {
+	if x != nil {
+		return x.NoncurrentDays
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetNewerNoncurrentVersions() uint32 {
+	if x != nil {
+		return x.NewerNoncurrentVersions
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetUploadDays() uint32 {
+	if x != nil {
+		return x.UploadDays
+	}
+	return 0
+}
+
 type AccessKey struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
@@ -1880,7 +2163,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2175,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2188,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -1991,7 +2274,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2286,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2299,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Scope) GetBucket() string {
@@ -2083,7 +2366,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2378,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2391,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -2266,7 +2549,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2561,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2574,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -2349,7 +2632,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2644,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2657,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -2470,7 +2753,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2765,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2778,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -2558,7 +2841,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2853,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2866,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -2764,7 +3047,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xff\x01\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xab\x04\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2773,11 +3056,42 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\x05 \x01(\x03R\tcreatedMs\x124\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x1e.tristore.cluster.Bucket.StateR\x05state\x12\x19\n" +
-	"\bcors_xml\x18\a \x01(\fR\acorsXml\" \n" +
+	"\bcors_xml\x18\a \x01(\fR\acorsXml\x12<\n" +
+	"\n" +
+	"versioning\x18\b \x01(\x0e2\x1c.tristore.cluster.VersioningR\n" +
+	"versioning\x12H\n" +
+	"\x0flifecycle_rules\x18\t \x03(\v2\x1f.tristore.cluster.LifecycleRuleR\x0elifecycleRules\x123\n" +
+	"\x15configuration_version\x18\n" +
+	" \x01(\x04R\x14configurationVersion\x12B\n" +
+	"\x1dapplied_configuration_version\x18\v \x01(\x04R\x1bappliedConfigurationVersion\x12)\n" +
+	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"\xc1\x02\n" +
+	"\aDELETED\x10\x01\"-\n" +
+	"\x03Tag\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xfe\x04\n" +
+	"\rLifecycleRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aenabled\x18\x02 \x01(\bR\aenabled\x12,\n" +
+	"\x12has_filter_element\x18\x03 \x01(\bR\x10hasFilterElement\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12)\n" +
+	"\x04tags\x18\x05 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12/\n" +
+	"\x11size_greater_than\x18\x06 \x01(\x04H\x00R\x0fsizeGreaterThan\x88\x01\x01\x12)\n" +
+	"\x0esize_less_than\x18\a \x01(\x04H\x01R\fsizeLessThan\x88\x01\x01\x12'\n" +
+	"\x0fexpiration_days\x18\b \x01(\rR\x0eexpirationDays\x121\n" +
+	"\x12expiration_date_ms\x18\t \x01(\x03H\x02R\x10expirationDateMs\x88\x01\x01\x129\n" +
+	"\x16expires_delete_markers\x18\n" +
+	" \x01(\bH\x03R\x14expiresDeleteMarkers\x88\x01\x01\x12'\n" +
+	"\x0fnoncurrent_days\x18\v \x01(\rR\x0enoncurrentDays\x12:\n" +
+	"\x19newer_noncurrent_versions\x18\f \x01(\rR\x17newerNoncurrentVersions\x12\x1f\n" +
+	"\vupload_days\x18\r \x01(\rR\n" +
+	"uploadDaysB\x14\n" +
+	"\x12_size_greater_thanB\x11\n" +
+	"\x0f_size_less_thanB\x15\n" +
+	"\x13_expiration_date_msB\x19\n" +
+	"\x17_expires_delete_markers\"\xc1\x02\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2856,7 +3170,12 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes*X\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes*R\n" +
+	"\n" +
+	"Versioning\x12\x12\n" +
+	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +
+	"\x12VERSIONING_ENABLED\x10\x01\x12\x18\n" +
+	"\x14VERSIONING_SUSPENDED\x10\x02*X\n" +
 	"\fRepackReason\x12\x0e\n" +
 	"\n" +
 	"UNASSESSED\x10\x00\x12\b\n" +
@@ -2878,68 +3197,75 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(RepackReason)(0),       // 0: tristore.cluster.RepackReason
-	(Node_State)(0),         // 1: tristore.cluster.Node.State
-	(Drive_State)(0),        // 2: tristore.cluster.Drive.State
-	(Group_State)(0),        // 3: tristore.cluster.Group.State
-	(Bucket_State)(0),       // 4: tristore.cluster.Bucket.State
-	(Extent_State)(0),       // 5: tristore.cluster.Extent.State
-	(*MapUpdate)(nil),       // 6: tristore.cluster.MapUpdate
-	(*Header)(nil),          // 7: tristore.cluster.Header
-	(*DanglingEntries)(nil), // 8: tristore.cluster.DanglingEntries
-	(*Site)(nil),            // 9: tristore.cluster.Site
-	(*Settings)(nil),        // 10: tristore.cluster.Settings
-	(*Node)(nil),            // 11: tristore.cluster.Node
-	(*Binary)(nil),          // 12: tristore.cluster.Binary
-	(*Roles)(nil),           // 13: tristore.cluster.Roles
-	(*Drive)(nil),           // 14: tristore.cluster.Drive
-	(*DriveReport)(nil),     // 15: tristore.cluster.DriveReport
-	(*Group)(nil),           // 16: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 17: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 18: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 19: tristore.cluster.Cell
-	(*Bucket)(nil),          // 20: tristore.cluster.Bucket
-	(*AccessKey)(nil),       // 21: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 22: tristore.cluster.Scope
-	(*Extent)(nil),          // 23: tristore.cluster.Extent
-	(*GroupSummary)(nil),    // 24: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 25: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 26: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 27: tristore.cluster.ExtentBytes
+	(Versioning)(0),         // 0: tristore.cluster.Versioning
+	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
+	(Node_State)(0),         // 2: tristore.cluster.Node.State
+	(Drive_State)(0),        // 3: tristore.cluster.Drive.State
+	(Group_State)(0),        // 4: tristore.cluster.Group.State
+	(Bucket_State)(0),       // 5: tristore.cluster.Bucket.State
+	(Extent_State)(0),       // 6: tristore.cluster.Extent.State
+	(*MapUpdate)(nil),       // 7: tristore.cluster.MapUpdate
+	(*Header)(nil),          // 8: tristore.cluster.Header
+	(*DanglingEntries)(nil), // 9: tristore.cluster.DanglingEntries
+	(*Site)(nil),            // 10: tristore.cluster.Site
+	(*Settings)(nil),        // 11: tristore.cluster.Settings
+	(*Node)(nil),            // 12: tristore.cluster.Node
+	(*Binary)(nil),          // 13: tristore.cluster.Binary
+	(*Roles)(nil),           // 14: tristore.cluster.Roles
+	(*Drive)(nil),           // 15: tristore.cluster.Drive
+	(*DriveReport)(nil),     // 16: tristore.cluster.DriveReport
+	(*Group)(nil),           // 17: tristore.cluster.Group
+	(*FormerDrive)(nil),     // 18: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),        // 19: tristore.cluster.SlotMove
+	(*Cell)(nil),            // 20: tristore.cluster.Cell
+	(*Bucket)(nil),          // 21: tristore.cluster.Bucket
+	(*Tag)(nil),             // 22: tristore.cluster.Tag
+	(*LifecycleRule)(nil),   // 23: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),       // 24: tristore.cluster.AccessKey
+	(*Scope)(nil),           // 25: tristore.cluster.Scope
+	(*Extent)(nil),          // 26: tristore.cluster.Extent
+	(*GroupSummary)(nil),    // 27: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 28: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 29: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 30: tristore.cluster.ExtentBytes
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	7,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	11, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	14, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	16, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	19, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	20, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	21, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	9,  // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	10, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	8,  // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	13, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	1,  // 11: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	12, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	2,  // 13: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	3,  // 14: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	18, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	17, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	4,  // 17: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	22, // 18: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	5,  // 19: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	0,  // 20: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	25, // 21: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	5,  // 22: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	0,  // 23: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	12, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	15, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	17, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	20, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	21, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	24, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	10, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	11, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	9,  // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	14, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	2,  // 11: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	13, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	3,  // 13: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	4,  // 14: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	19, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	18, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	5,  // 17: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	0,  // 18: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	23, // 19: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	22, // 20: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	22, // 21: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	25, // 22: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	6,  // 23: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	1,  // 24: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	28, // 25: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	6,  // 26: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	1,  // 27: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -2947,13 +3273,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   22,
+			NumEnums:      7,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

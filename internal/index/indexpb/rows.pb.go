@@ -89,8 +89,13 @@ type Object struct {
 	UploadId          []byte                 `protobuf:"bytes,12,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // CompleteUpload sets it.
 	Parts             []*ObjectPart          `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
 	MetadataVersionId uint64                 `protobuf:"fixed64,14,opt,name=metadata_version_id,json=metadataVersionId,proto3" json:"metadata_version_id,omitempty"` // Zero until a copy onto itself replaces the metadata; then random.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The next fields need release.Versioning. The range sets version_number and has_version_id.
+	Tags           []*clusterpb.Tag `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	VersionNumber  uint64           `protobuf:"varint,21,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // Orders the versions of a key. Zero if written before versioning was configured.
+	HasVersionId   bool             `protobuf:"varint,22,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"`  // version_id is the S3 version ID. Otherwise this is the key's null version.
+	IsDeleteMarker bool             `protobuf:"varint,23,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -221,6 +226,34 @@ func (x *Object) GetMetadataVersionId() uint64 {
 	return 0
 }
 
+func (x *Object) GetTags() []*clusterpb.Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Object) GetVersionNumber() uint64 {
+	if x != nil {
+		return x.VersionNumber
+	}
+	return 0
+}
+
+func (x *Object) GetHasVersionId() bool {
+	if x != nil {
+		return x.HasVersionId
+	}
+	return false
+}
+
+func (x *Object) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
 type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -343,6 +376,7 @@ type Upload struct {
 	Headers           []*Header              `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	ChecksumAlgorithm uint32                 `protobuf:"varint,5,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumType      uint32                 `protobuf:"varint,6,opt,name=checksum_type,json=checksumType,proto3" json:"checksum_type,omitempty"`
+	Tags              []*clusterpb.Tag       `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -417,6 +451,13 @@ func (x *Upload) GetChecksumType() uint32 {
 		return x.ChecksumType
 	}
 	return 0
+}
+
+func (x *Upload) GetTags() []*clusterpb.Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
 }
 
 // Part is the row of one part of an incomplete upload.
@@ -801,11 +842,117 @@ func (x *TimeFloor) GetEpoch() uint64 {
 	return 0
 }
 
+// BucketConfiguration is one range's copy of the settings that decide what a mutation does.
+type BucketConfiguration struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
+	Versioning        clusterpb.Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	HasLifecycleRules bool                   `protobuf:"varint,3,opt,name=has_lifecycle_rules,json=hasLifecycleRules,proto3" json:"has_lifecycle_rules,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BucketConfiguration) Reset() {
+	*x = BucketConfiguration{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketConfiguration) ProtoMessage() {}
+
+func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
+func (*BucketConfiguration) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BucketConfiguration) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BucketConfiguration) GetVersioning() clusterpb.Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return clusterpb.Versioning(0)
+}
+
+func (x *BucketConfiguration) GetHasLifecycleRules() bool {
+	if x != nil {
+		return x.HasLifecycleRules
+	}
+	return false
+}
+
+// VersionNumber is an Object.version_number: the target of a lookup row, or the last one that a range assigned.
+type VersionNumber struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionNumber) Reset() {
+	*x = VersionNumber{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionNumber) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionNumber) ProtoMessage() {}
+
+func (x *VersionNumber) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionNumber.ProtoReflect.Descriptor instead.
+func (*VersionNumber) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VersionNumber) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\x8a\x04\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xac\x05\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -824,7 +971,11 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\blocators\x18\v \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x12\x1b\n" +
 	"\tupload_id\x18\f \x01(\fR\buploadId\x120\n" +
 	"\x05parts\x18\r \x03(\v2\x1a.tristore.index.ObjectPartR\x05parts\x12.\n" +
-	"\x13metadata_version_id\x18\x0e \x01(\x06R\x11metadataVersionId\"2\n" +
+	"\x13metadata_version_id\x18\x0e \x01(\x06R\x11metadataVersionId\x12)\n" +
+	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12%\n" +
+	"\x0eversion_number\x18\x15 \x01(\x04R\rversionNumber\x12$\n" +
+	"\x0ehas_version_id\x18\x16 \x01(\bR\fhasVersionId\x12(\n" +
+	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
@@ -832,14 +983,15 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"ObjectPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\xf1\x01\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\x9c\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12!\n" +
 	"\finitiated_ms\x18\x02 \x01(\x03R\vinitiatedMs\x12!\n" +
 	"\fcontent_type\x18\x03 \x01(\tR\vcontentType\x120\n" +
 	"\aheaders\x18\x04 \x03(\v2\x16.tristore.index.HeaderR\aheaders\x12-\n" +
 	"\x12checksum_algorithm\x18\x05 \x01(\rR\x11checksumAlgorithm\x12#\n" +
-	"\rchecksum_type\x18\x06 \x01(\rR\fchecksumType\"\x88\x02\n" +
+	"\rchecksum_type\x18\x06 \x01(\rR\fchecksumType\x12)\n" +
+	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\"\x88\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -872,7 +1024,15 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\":\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epochB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9d\x01\n" +
+	"\x13BucketConfiguration\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
+	"\n" +
+	"versioning\x18\x02 \x01(\x0e2\x1c.tristore.cluster.VersioningR\n" +
+	"versioning\x12.\n" +
+	"\x13has_lifecycle_rules\x18\x03 \x01(\bR\x11hasLifecycleRules\"'\n" +
+	"\rVersionNumber\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06numberB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
 var (
 	file_internal_index_indexpb_rows_proto_rawDescOnce sync.Once
@@ -887,34 +1047,41 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
-	(BucketMarker_State)(0),   // 0: tristore.index.BucketMarker.State
-	(*Object)(nil),            // 1: tristore.index.Object
-	(*Header)(nil),            // 2: tristore.index.Header
-	(*ObjectPart)(nil),        // 3: tristore.index.ObjectPart
-	(*Upload)(nil),            // 4: tristore.index.Upload
-	(*Part)(nil),              // 5: tristore.index.Part
-	(*BucketMarker)(nil),      // 6: tristore.index.BucketMarker
-	(*WriterResults)(nil),     // 7: tristore.index.WriterResults
-	(*ResultRecord)(nil),      // 8: tristore.index.ResultRecord
-	(*EpochFloor)(nil),        // 9: tristore.index.EpochFloor
-	(*TimeFloor)(nil),         // 10: tristore.index.TimeFloor
-	(*clusterpb.Locator)(nil), // 11: tristore.cluster.Locator
+	(BucketMarker_State)(0),     // 0: tristore.index.BucketMarker.State
+	(*Object)(nil),              // 1: tristore.index.Object
+	(*Header)(nil),              // 2: tristore.index.Header
+	(*ObjectPart)(nil),          // 3: tristore.index.ObjectPart
+	(*Upload)(nil),              // 4: tristore.index.Upload
+	(*Part)(nil),                // 5: tristore.index.Part
+	(*BucketMarker)(nil),        // 6: tristore.index.BucketMarker
+	(*WriterResults)(nil),       // 7: tristore.index.WriterResults
+	(*ResultRecord)(nil),        // 8: tristore.index.ResultRecord
+	(*EpochFloor)(nil),          // 9: tristore.index.EpochFloor
+	(*TimeFloor)(nil),           // 10: tristore.index.TimeFloor
+	(*BucketConfiguration)(nil), // 11: tristore.index.BucketConfiguration
+	(*VersionNumber)(nil),       // 12: tristore.index.VersionNumber
+	(*clusterpb.Locator)(nil),   // 13: tristore.cluster.Locator
+	(*clusterpb.Tag)(nil),       // 14: tristore.cluster.Tag
+	(clusterpb.Versioning)(0),   // 15: tristore.cluster.Versioning
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
 	2,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	11, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	13, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
 	3,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	2,  // 3: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	11, // 4: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
-	0,  // 5: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	7,  // 6: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
+	2,  // 4: tristore.index.Upload.headers:type_name -> tristore.index.Header
+	14, // 5: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
+	13, // 6: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	0,  // 7: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
+	7,  // 8: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	15, // 9: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -928,7 +1095,7 @@ func file_internal_index_indexpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,12 @@ const (
 	Status_WRONG_OWNER    Status = 11 // The store does not lead the range of the key.
 	Status_OVERLOADED     Status = 12
 	Status_UNKNOWN        Status = 13 // This attempt may have had an effect, or may still have one.
+	// The next three are successes.
+	Status_CREATED_VERSION      Status = 20
+	Status_CREATED_NULL_VERSION Status = 21
+	Status_DELETED_MARKER       Status = 22
+	Status_BUCKET_VERSIONED     Status = 23 // The mutation had no effect, because it lacks the new version that the bucket requires.
+	Status_STALE_CONFIGURATION  Status = 24
 )
 
 // Enum value maps for Status.
@@ -60,22 +66,32 @@ var (
 		11: "WRONG_OWNER",
 		12: "OVERLOADED",
 		13: "UNKNOWN",
+		20: "CREATED_VERSION",
+		21: "CREATED_NULL_VERSION",
+		22: "DELETED_MARKER",
+		23: "BUCKET_VERSIONED",
+		24: "STALE_CONFIGURATION",
 	}
 	Status_value = map[string]int32{
-		"OK":                0,
-		"NOT_FOUND":         1,
-		"CONDITION_FAILED":  2,
-		"NO_SUCH_UPLOAD":    3,
-		"PART_CHANGED":      4,
-		"ALREADY_COMPLETED": 5,
-		"BUCKET_DELETED":    6,
-		"BELOW_EPOCH_FLOOR": 7,
-		"BELOW_WATERMARK":   8,
-		"INVALID":           9,
-		"BUCKET_CLOSING":    10,
-		"WRONG_OWNER":       11,
-		"OVERLOADED":        12,
-		"UNKNOWN":           13,
+		"OK":                   0,
+		"NOT_FOUND":            1,
+		"CONDITION_FAILED":     2,
+		"NO_SUCH_UPLOAD":       3,
+		"PART_CHANGED":         4,
+		"ALREADY_COMPLETED":    5,
+		"BUCKET_DELETED":       6,
+		"BELOW_EPOCH_FLOOR":    7,
+		"BELOW_WATERMARK":      8,
+		"INVALID":              9,
+		"BUCKET_CLOSING":       10,
+		"WRONG_OWNER":          11,
+		"OVERLOADED":           12,
+		"UNKNOWN":              13,
+		"CREATED_VERSION":      20,
+		"CREATED_NULL_VERSION": 21,
+		"DELETED_MARKER":       22,
+		"BUCKET_VERSIONED":     23,
+		"STALE_CONFIGURATION":  24,
 	}
 )
 
@@ -118,12 +134,16 @@ const (
 	Mutation_ABORT_UPLOAD           Mutation_Kind = 6
 	Mutation_REPLACE_METADATA       Mutation_Kind = 7
 	Mutation_RELOCATE               Mutation_Kind = 8
+	Mutation_DELETE_VERSION         Mutation_Kind = 12
+	Mutation_SET_TAGS               Mutation_Kind = 13
+	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
 	Mutation_DECIDE_BUCKET_DELETION Mutation_Kind = 35
 	Mutation_FINISH_BUCKET_DELETION Mutation_Kind = 36
 	Mutation_RECORD_SPLIT           Mutation_Kind = 37 // row is a SplitRecord.
+	Mutation_CONFIGURE_BUCKET       Mutation_Kind = 48
 	// The leader executes the last two, which are never part of a command.
 	Mutation_SPLIT Mutation_Kind = 38
 	Mutation_MOVE  Mutation_Kind = 39
@@ -141,12 +161,16 @@ var (
 		6:  "ABORT_UPLOAD",
 		7:  "REPLACE_METADATA",
 		8:  "RELOCATE",
+		12: "DELETE_VERSION",
+		13: "SET_TAGS",
+		14: "EXPIRE",
 		32: "RAISE_EPOCH_FLOOR",
 		33: "BEGIN_BUCKET_DELETION",
 		34: "CLOSE_BUCKET",
 		35: "DECIDE_BUCKET_DELETION",
 		36: "FINISH_BUCKET_DELETION",
 		37: "RECORD_SPLIT",
+		48: "CONFIGURE_BUCKET",
 		38: "SPLIT",
 		39: "MOVE",
 	}
@@ -160,12 +184,16 @@ var (
 		"ABORT_UPLOAD":           6,
 		"REPLACE_METADATA":       7,
 		"RELOCATE":               8,
+		"DELETE_VERSION":         12,
+		"SET_TAGS":               13,
+		"EXPIRE":                 14,
 		"RAISE_EPOCH_FLOOR":      32,
 		"BEGIN_BUCKET_DELETION":  33,
 		"CLOSE_BUCKET":           34,
 		"DECIDE_BUCKET_DELETION": 35,
 		"FINISH_BUCKET_DELETION": 36,
 		"RECORD_SPLIT":           37,
+		"CONFIGURE_BUCKET":       48,
 		"SPLIT":                  38,
 		"MOVE":                   39,
 	}
@@ -198,6 +226,58 @@ func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type Expiry_Action int32
+
+const (
+	Expiry_CURRENT_VERSION    Expiry_Action = 0
+	Expiry_NONCURRENT_VERSION Expiry_Action = 1
+	Expiry_DELETE_MARKER      Expiry_Action = 2 // One that is the only version of its key.
+	Expiry_UPLOAD             Expiry_Action = 3
+)
+
+// Enum value maps for Expiry_Action.
+var (
+	Expiry_Action_name = map[int32]string{
+		0: "CURRENT_VERSION",
+		1: "NONCURRENT_VERSION",
+		2: "DELETE_MARKER",
+		3: "UPLOAD",
+	}
+	Expiry_Action_value = map[string]int32{
+		"CURRENT_VERSION":    0,
+		"NONCURRENT_VERSION": 1,
+		"DELETE_MARKER":      2,
+		"UPLOAD":             3,
+	}
+)
+
+func (x Expiry_Action) Enum() *Expiry_Action {
+	p := new(Expiry_Action)
+	*p = x
+	return p
+}
+
+func (x Expiry_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Expiry_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_index_indexpb_service_proto_enumTypes[2].Descriptor()
+}
+
+func (Expiry_Action) Type() protoreflect.EnumType {
+	return &file_internal_index_indexpb_service_proto_enumTypes[2]
+}
+
+func (x Expiry_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Expiry_Action.Descriptor instead.
+func (Expiry_Action) EnumDescriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Read_Kind int32
 
 const (
@@ -210,20 +290,22 @@ const (
 	Read_SCAN_REFERENCES Read_Kind = 6
 	Read_GET_EPOCH_FLOOR Read_Kind = 7
 	Read_BUCKET_STATE    Read_Kind = 8 // The marker of the bucket of key, and whether the range has objects in that bucket.
+	Read_LIST_VERSIONS   Read_Kind = 16
 )
 
 // Enum value maps for Read_Kind.
 var (
 	Read_Kind_name = map[int32]string{
-		0: "UNSPECIFIED",
-		1: "GET",
-		2: "REFERENCES",
-		3: "GET_UPLOAD",
-		4: "LIST_OBJECTS",
-		5: "LIST_UPLOADS",
-		6: "SCAN_REFERENCES",
-		7: "GET_EPOCH_FLOOR",
-		8: "BUCKET_STATE",
+		0:  "UNSPECIFIED",
+		1:  "GET",
+		2:  "REFERENCES",
+		3:  "GET_UPLOAD",
+		4:  "LIST_OBJECTS",
+		5:  "LIST_UPLOADS",
+		6:  "SCAN_REFERENCES",
+		7:  "GET_EPOCH_FLOOR",
+		8:  "BUCKET_STATE",
+		16: "LIST_VERSIONS",
 	}
 	Read_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -235,6 +317,7 @@ var (
 		"SCAN_REFERENCES": 6,
 		"GET_EPOCH_FLOOR": 7,
 		"BUCKET_STATE":    8,
+		"LIST_VERSIONS":   16,
 	}
 )
 
@@ -249,11 +332,11 @@ func (x Read_Kind) String() string {
 }
 
 func (Read_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_index_indexpb_service_proto_enumTypes[2].Descriptor()
+	return file_internal_index_indexpb_service_proto_enumTypes[3].Descriptor()
 }
 
 func (Read_Kind) Type() protoreflect.EnumType {
-	return &file_internal_index_indexpb_service_proto_enumTypes[2]
+	return &file_internal_index_indexpb_service_proto_enumTypes[3]
 }
 
 func (x Read_Kind) Number() protoreflect.EnumNumber {
@@ -262,7 +345,7 @@ func (x Read_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Read_Kind.Descriptor instead.
 func (Read_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type RangeLoad_KeyPattern int32
@@ -298,11 +381,11 @@ func (x RangeLoad_KeyPattern) String() string {
 }
 
 func (RangeLoad_KeyPattern) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_index_indexpb_service_proto_enumTypes[3].Descriptor()
+	return file_internal_index_indexpb_service_proto_enumTypes[4].Descriptor()
 }
 
 func (RangeLoad_KeyPattern) Type() protoreflect.EnumType {
-	return &file_internal_index_indexpb_service_proto_enumTypes[3]
+	return &file_internal_index_indexpb_service_proto_enumTypes[4]
 }
 
 func (x RangeLoad_KeyPattern) Number() protoreflect.EnumNumber {
@@ -311,7 +394,7 @@ func (x RangeLoad_KeyPattern) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeLoad_KeyPattern.Descriptor instead.
 func (RangeLoad_KeyPattern) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type SplitRecord_Reason int32
@@ -350,11 +433,11 @@ func (x SplitRecord_Reason) String() string {
 }
 
 func (SplitRecord_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_index_indexpb_service_proto_enumTypes[4].Descriptor()
+	return file_internal_index_indexpb_service_proto_enumTypes[5].Descriptor()
 }
 
 func (SplitRecord_Reason) Type() protoreflect.EnumType {
-	return &file_internal_index_indexpb_service_proto_enumTypes[4]
+	return &file_internal_index_indexpb_service_proto_enumTypes[5]
 }
 
 func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
@@ -363,7 +446,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -374,7 +457,7 @@ type Mutation struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                              // For RAISE_EPOCH_FLOOR, the floor.
-	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                   // An Object, Upload or Part in its stored form.
+	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                   // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
 	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                       // Absent from an unconditional PUT or DELETE.
 	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                              // The mutation was delayed or sent before, so it is backlog and not new load.
 	Ambiguous     bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                      // An earlier attempt has an unknown outcome, which a refusal would not resolve.
@@ -485,14 +568,18 @@ type Arguments struct {
 	Parts      []*PartVersion         `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	VersionId  uint64                 `protobuf:"fixed64,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The logs of earlier releases have these two fields in place of relocations.
-	OldLocator    *clusterpb.Locator `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
-	NewLocator    *clusterpb.Locator `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
-	Marker        *BucketMarker      `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
-	SplitKeys     [][]byte           `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
-	SplitReason   SplitRecord_Reason `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
-	CellId        uint32             `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	IfVersion     *ObjectVersion     `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	Relocations   []*Relocation      `protobuf:"bytes,30,rep,name=relocations,proto3" json:"relocations,omitempty"`
+	OldLocator    *clusterpb.Locator   `protobuf:"bytes,7,opt,name=old_locator,json=oldLocator,proto3" json:"old_locator,omitempty"`
+	NewLocator    *clusterpb.Locator   `protobuf:"bytes,8,opt,name=new_locator,json=newLocator,proto3" json:"new_locator,omitempty"`
+	Marker        *BucketMarker        `protobuf:"bytes,9,opt,name=marker,proto3" json:"marker,omitempty"`
+	SplitKeys     [][]byte             `protobuf:"bytes,10,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"` // Ascending; those outside the range are ignored.
+	SplitReason   SplitRecord_Reason   `protobuf:"varint,11,opt,name=split_reason,json=splitReason,proto3,enum=tristore.index.SplitRecord_Reason" json:"split_reason,omitempty"`
+	CellId        uint32               `protobuf:"varint,12,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	IfVersion     *ObjectVersion       `protobuf:"bytes,13,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	Relocations   []*Relocation        `protobuf:"bytes,30,rep,name=relocations,proto3" json:"relocations,omitempty"`
+	Selector      *VersionSelector     `protobuf:"bytes,40,opt,name=selector,proto3" json:"selector,omitempty"` // Absent for the current version.
+	Tags          []*clusterpb.Tag     `protobuf:"bytes,41,rep,name=tags,proto3" json:"tags,omitempty"`
+	Configuration *BucketConfiguration `protobuf:"bytes,42,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	Expiry        *Expiry              `protobuf:"bytes,43,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +712,140 @@ func (x *Arguments) GetRelocations() []*Relocation {
 	return nil
 }
 
+func (x *Arguments) GetSelector() *VersionSelector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *Arguments) GetTags() []*clusterpb.Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Arguments) GetConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Arguments) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// VersionSelector is an S3 version ID.
+type VersionSelector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasVersionId  bool                   `protobuf:"varint,1,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"` // Unset for the null version.
+	VersionId     uint64                 `protobuf:"fixed64,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionSelector) Reset() {
+	*x = VersionSelector{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionSelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionSelector) ProtoMessage() {}
+
+func (x *VersionSelector) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionSelector.ProtoReflect.Descriptor instead.
+func (*VersionSelector) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VersionSelector) GetHasVersionId() bool {
+	if x != nil {
+		return x.HasVersionId
+	}
+	return false
+}
+
+func (x *VersionSelector) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+// Expiry is the action of a lifecycle rule. It applies only under the configuration that has the rule.
+type Expiry struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Action               Expiry_Action          `protobuf:"varint,1,opt,name=action,proto3,enum=tristore.index.Expiry_Action" json:"action,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Expiry) GetAction() Expiry_Action {
+	if x != nil {
+		return x.Action
+	}
+	return Expiry_CURRENT_VERSION
+}
+
+func (x *Expiry) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 // Relocation replaces consecutive locators of one row by a locator of the same bytes.
 type Relocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -636,7 +857,7 @@ type Relocation struct {
 
 func (x *Relocation) Reset() {
 	*x = Relocation{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +869,7 @@ func (x *Relocation) String() string {
 func (*Relocation) ProtoMessage() {}
 
 func (x *Relocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +882,7 @@ func (x *Relocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
 func (*Relocation) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relocation) GetOldLocators() []*clusterpb.Locator {
@@ -689,7 +910,7 @@ type ETag struct {
 
 func (x *ETag) Reset() {
 	*x = ETag{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +922,7 @@ func (x *ETag) String() string {
 func (*ETag) ProtoMessage() {}
 
 func (x *ETag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +935,7 @@ func (x *ETag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ETag.ProtoReflect.Descriptor instead.
 func (*ETag) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ETag) GetDigest() []byte {
@@ -742,7 +963,7 @@ type ObjectVersion struct {
 
 func (x *ObjectVersion) Reset() {
 	*x = ObjectVersion{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +975,7 @@ func (x *ObjectVersion) String() string {
 func (*ObjectVersion) ProtoMessage() {}
 
 func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +988,7 @@ func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
 func (*ObjectVersion) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ObjectVersion) GetVersionId() uint64 {
@@ -794,7 +1015,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1027,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1040,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -849,7 +1070,7 @@ type WriterBatch struct {
 
 func (x *WriterBatch) Reset() {
 	*x = WriterBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1082,7 @@ func (x *WriterBatch) String() string {
 func (*WriterBatch) ProtoMessage() {}
 
 func (x *WriterBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1095,7 @@ func (x *WriterBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterBatch.ProtoReflect.Descriptor instead.
 func (*WriterBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriterBatch) GetWriterId() uint64 {
@@ -917,14 +1138,19 @@ type Read struct {
 	UploadId        []byte                 `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // For LIST_UPLOADS, the uploads of key up to this one are skipped.
 	AfterPartNumber uint32                 `protobuf:"varint,7,opt,name=after_part_number,json=afterPartNumber,proto3" json:"after_part_number,omitempty"`
 	// For REFERENCES and SCAN_REFERENCES: if not empty, selects the locators in these extents. Sorted.
-	ExtentIds     []uint64 `protobuf:"fixed64,8,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExtentIds []uint64         `protobuf:"fixed64,8,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	Selector  *VersionSelector `protobuf:"bytes,20,opt,name=selector,proto3" json:"selector,omitempty"` // For GET. Absent for the current version.
+	// The remaining fields are for LIST_VERSIONS.
+	BelowVersionNumber *uint64 `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
+	NeedsHistory       bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
+	IncludesLocators   bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1162,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1175,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetKind() Read_Kind {
@@ -1008,6 +1234,34 @@ func (x *Read) GetExtentIds() []uint64 {
 	return nil
 }
 
+func (x *Read) GetSelector() *VersionSelector {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *Read) GetBelowVersionNumber() uint64 {
+	if x != nil && x.BelowVersionNumber != nil {
+		return *x.BelowVersionNumber
+	}
+	return 0
+}
+
+func (x *Read) GetNeedsHistory() bool {
+	if x != nil {
+		return x.NeedsHistory
+	}
+	return false
+}
+
+func (x *Read) GetIncludesLocators() bool {
+	if x != nil {
+		return x.IncludesLocators
+	}
+	return false
+}
+
 type ReadBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reads         []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
@@ -1018,7 +1272,7 @@ type ReadBatch struct {
 
 func (x *ReadBatch) Reset() {
 	*x = ReadBatch{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1284,7 @@ func (x *ReadBatch) String() string {
 func (*ReadBatch) ProtoMessage() {}
 
 func (x *ReadBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1297,7 @@ func (x *ReadBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatch.ProtoReflect.Descriptor instead.
 func (*ReadBatch) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadBatch) GetReads() []*Read {
@@ -1063,7 +1317,7 @@ func (x *ReadBatch) GetRelayToNodeId() uint32 {
 type Result struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Status        Status                   `protobuf:"varint,1,opt,name=status,proto3,enum=tristore.index.Status" json:"status,omitempty"`
-	Row           []byte                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"` // GET: the stored Object. LIST_OBJECTS: encoded summaries.
+	Row           []byte                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"` // GET: the stored Object, or a delete marker with NOT_FOUND. LIST_OBJECTS: encoded summaries.
 	Released      []*clusterpb.ExtentBytes `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
 	Details       *Details                 `protobuf:"bytes,4,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1072,7 +1326,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1338,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1351,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetStatus() Status {
@@ -1131,24 +1385,26 @@ func (x *Result) GetDetails() *Details {
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index key at which a scan or a span-wide command continues. Empty at the end of the index.
-	NextKey       []byte               `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	EpochFloor    uint64               `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	Marker        *BucketMarker        `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
-	HasObjects    bool                 `protobuf:"varint,4,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
-	Locators      []*clusterpb.Locator `protobuf:"bytes,5,rep,name=locators,proto3" json:"locators,omitempty"`
-	Upload        *Upload              `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
-	Parts         []*Part              `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	Uploads       []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Keys          []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Route         *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                              // GET_EPOCH_FLOOR.
-	ModifiedMs    int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextKey                []byte               `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	EpochFloor             uint64               `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	Marker                 *BucketMarker        `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	HasObjects             bool                 `protobuf:"varint,4,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
+	Locators               []*clusterpb.Locator `protobuf:"bytes,5,rep,name=locators,proto3" json:"locators,omitempty"`
+	Upload                 *Upload              `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	Parts                  []*Part              `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Uploads                []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Keys                   []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                              // GET_EPOCH_FLOOR.
+	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
+	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
+	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1416,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1429,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Details) GetNextKey() []byte {
@@ -1253,6 +1509,81 @@ func (x *Details) GetModifiedMs() int64 {
 	return 0
 }
 
+func (x *Details) GetVersions() []*ListedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Details) GetNextBelowVersionNumber() uint64 {
+	if x != nil && x.NextBelowVersionNumber != nil {
+		return *x.NextBelowVersionNumber
+	}
+	return 0
+}
+
+// ListedVersion is a version or, if object is absent, a common prefix.
+type ListedVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // An object key.
+	Object        *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"` // Its summary, tags and version fields.
+	IsLatest      bool                   `protobuf:"varint,3,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedVersion) Reset() {
+	*x = ListedVersion{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedVersion) ProtoMessage() {}
+
+func (x *ListedVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
+func (*ListedVersion) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListedVersion) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListedVersion) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *ListedVersion) GetIsLatest() bool {
+	if x != nil {
+		return x.IsLatest
+	}
+	return false
+}
+
 // ListedUpload is an upload or, if upload is absent, a common prefix.
 type ListedUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1264,7 +1595,7 @@ type ListedUpload struct {
 
 func (x *ListedUpload) Reset() {
 	*x = ListedUpload{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1607,7 @@ func (x *ListedUpload) String() string {
 func (*ListedUpload) ProtoMessage() {}
 
 func (x *ListedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1620,7 @@ func (x *ListedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedUpload.ProtoReflect.Descriptor instead.
 func (*ListedUpload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListedUpload) GetKey() string {
@@ -1315,14 +1646,15 @@ type KeyReferences struct {
 	Uploads  []*Upload              `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"` // Only upload_id and initiated_ms are set.
 	// The parts have too many locators for one page, and locators has none of them. A scan that selects
 	// extents never omits parts.
-	PartsOmitted  bool `protobuf:"varint,5,opt,name=parts_omitted,json=partsOmitted,proto3" json:"parts_omitted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartsOmitted   bool `protobuf:"varint,5,opt,name=parts_omitted,json=partsOmitted,proto3" json:"parts_omitted,omitempty"`
+	HistoryOmitted bool `protobuf:"varint,6,opt,name=history_omitted,json=historyOmitted,proto3" json:"history_omitted,omitempty"` // As parts_omitted, for the noncurrent versions.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyReferences) Reset() {
 	*x = KeyReferences{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1666,7 @@ func (x *KeyReferences) String() string {
 func (*KeyReferences) ProtoMessage() {}
 
 func (x *KeyReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[12]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1679,7 @@ func (x *KeyReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReferences.ProtoReflect.Descriptor instead.
 func (*KeyReferences) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{12}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyReferences) GetBucketId() uint64 {
@@ -1385,6 +1717,13 @@ func (x *KeyReferences) GetPartsOmitted() bool {
 	return false
 }
 
+func (x *KeyReferences) GetHistoryOmitted() bool {
+	if x != nil {
+		return x.HistoryOmitted
+	}
+	return false
+}
+
 // Response has one result per mutation or read, and the store's routes for WRONG_OWNER results
 // and for the ranges in which a scan continues.
 type Response struct {
@@ -1399,7 +1738,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1750,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[13]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1763,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{13}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1468,7 +1807,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1819,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[14]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1832,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{14}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1533,7 +1872,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1884,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[15]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1897,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{15}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetRangeId() uint64 {
@@ -1621,7 +1960,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1972,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[16]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1985,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{16}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRequest) GetKeys() [][]byte {
@@ -1672,7 +2011,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +2023,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[17]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +2036,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{17}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -1726,7 +2065,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2077,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[18]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2090,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{18}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -1838,7 +2177,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2189,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[19]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2202,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{19}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -1918,7 +2257,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2269,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2282,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -1969,7 +2308,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2320,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2333,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -2036,7 +2375,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xdf\x04\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xa3\x05\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2047,7 +2386,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
 	"\tambiguous\x18\b \x01(\bR\tambiguous\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
-	"modifiedMs\"\xbb\x02\n" +
+	"modifiedMs\"\xff\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2058,15 +2397,20 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fCOMPLETE_UPLOAD\x10\x05\x12\x10\n" +
 	"\fABORT_UPLOAD\x10\x06\x12\x14\n" +
 	"\x10REPLACE_METADATA\x10\a\x12\f\n" +
-	"\bRELOCATE\x10\b\x12\x15\n" +
+	"\bRELOCATE\x10\b\x12\x12\n" +
+	"\x0eDELETE_VERSION\x10\f\x12\f\n" +
+	"\bSET_TAGS\x10\r\x12\n" +
+	"\n" +
+	"\x06EXPIRE\x10\x0e\x12\x15\n" +
 	"\x11RAISE_EPOCH_FLOOR\x10 \x12\x19\n" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
 	"\x16DECIDE_BUCKET_DELETION\x10#\x12\x1a\n" +
 	"\x16FINISH_BUCKET_DELETION\x10$\x12\x10\n" +
-	"\fRECORD_SPLIT\x10%\x12\t\n" +
+	"\fRECORD_SPLIT\x10%\x12\x14\n" +
+	"\x10CONFIGURE_BUCKET\x100\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\x92\x05\n" +
+	"\x04MOVE\x10'\"\xf5\x06\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2088,7 +2432,24 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\acell_id\x18\f \x01(\rR\x06cellId\x12<\n" +
 	"\n" +
 	"if_version\x18\r \x01(\v2\x1d.tristore.index.ObjectVersionR\tifVersion\x12<\n" +
-	"\vrelocations\x18\x1e \x03(\v2\x1a.tristore.index.RelocationR\vrelocations\"\x86\x01\n" +
+	"\vrelocations\x18\x1e \x03(\v2\x1a.tristore.index.RelocationR\vrelocations\x12;\n" +
+	"\bselector\x18( \x01(\v2\x1f.tristore.index.VersionSelectorR\bselector\x12)\n" +
+	"\x04tags\x18) \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12I\n" +
+	"\rconfiguration\x18* \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12.\n" +
+	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\"V\n" +
+	"\x0fVersionSelector\x12$\n" +
+	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x02 \x01(\x06R\tversionId\"\xca\x01\n" +
+	"\x06Expiry\x125\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x1d.tristore.index.Expiry.ActionR\x06action\x123\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\"T\n" +
+	"\x06Action\x12\x13\n" +
+	"\x0fCURRENT_VERSION\x10\x00\x12\x16\n" +
+	"\x12NONCURRENT_VERSION\x10\x01\x12\x11\n" +
+	"\rDELETE_MARKER\x10\x02\x12\n" +
+	"\n" +
+	"\x06UPLOAD\x10\x03\"\x86\x01\n" +
 	"\n" +
 	"Relocation\x12<\n" +
 	"\fold_locators\x18\x01 \x03(\v2\x19.tristore.cluster.LocatorR\voldLocators\x12:\n" +
@@ -2110,7 +2471,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
-	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x9e\x03\n" +
+	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x90\x05\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -2120,7 +2481,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12*\n" +
 	"\x11after_part_number\x18\a \x01(\rR\x0fafterPartNumber\x12\x1d\n" +
 	"\n" +
-	"extent_ids\x18\b \x03(\x06R\textentIds\"\xa0\x01\n" +
+	"extent_ids\x18\b \x03(\x06R\textentIds\x12;\n" +
+	"\bselector\x18\x14 \x01(\v2\x1f.tristore.index.VersionSelectorR\bselector\x125\n" +
+	"\x14below_version_number\x18\x15 \x01(\x04H\x00R\x12belowVersionNumber\x88\x01\x01\x12#\n" +
+	"\rneeds_history\x18\x16 \x01(\bR\fneedsHistory\x12+\n" +
+	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\"\xb3\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -2132,7 +2497,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fLIST_UPLOADS\x10\x05\x12\x13\n" +
 	"\x0fSCAN_REFERENCES\x10\x06\x12\x13\n" +
 	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
-	"\fBUCKET_STATE\x10\b\"`\n" +
+	"\fBUCKET_STATE\x10\b\x12\x11\n" +
+	"\rLIST_VERSIONS\x10\x10B\x17\n" +
+	"\x15_below_version_number\"`\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
 	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\"\xb8\x01\n" +
@@ -2140,7 +2507,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xe8\x03\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x81\x05\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2156,16 +2523,24 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05route\x18\n" +
 	" \x01(\v2\x15.tristore.index.RouteR\x05route\x12\x1f\n" +
 	"\vmodified_ms\x18\v \x01(\x03R\n" +
-	"modifiedMs\"P\n" +
+	"modifiedMs\x129\n" +
+	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
+	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01B\x1c\n" +
+	"\x1a_next_below_version_number\"n\n" +
+	"\rListedVersion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x06object\x18\x02 \x01(\v2\x16.tristore.index.ObjectR\x06object\x12\x1b\n" +
+	"\tis_latest\x18\x03 \x01(\bR\bisLatest\"P\n" +
 	"\fListedUpload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xcc\x01\n" +
+	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xf5\x01\n" +
 	"\rKeyReferences\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
-	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\"\xc8\x01\n" +
+	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\x12'\n" +
+	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xc8\x01\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
@@ -2234,7 +2609,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\xf3\x02\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -2251,7 +2626,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vWRONG_OWNER\x10\v\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\f\x12\v\n" +
-	"\aUNKNOWN\x10\rB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
+	"\aUNKNOWN\x10\r\x12\x13\n" +
+	"\x0fCREATED_VERSION\x10\x14\x12\x18\n" +
+	"\x14CREATED_NULL_VERSION\x10\x15\x12\x12\n" +
+	"\x0eDELETED_MARKER\x10\x16\x12\x14\n" +
+	"\x10BUCKET_VERSIONED\x10\x17\x12\x17\n" +
+	"\x13STALE_CONFIGURATION\x10\x18B5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
 var (
 	file_internal_index_indexpb_service_proto_rawDescOnce sync.Once
@@ -2265,87 +2645,102 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 	return file_internal_index_indexpb_service_proto_rawDescData
 }
 
-var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
-	(Read_Kind)(0),                // 2: tristore.index.Read.Kind
-	(RangeLoad_KeyPattern)(0),     // 3: tristore.index.RangeLoad.KeyPattern
-	(SplitRecord_Reason)(0),       // 4: tristore.index.SplitRecord.Reason
-	(*Mutation)(nil),              // 5: tristore.index.Mutation
-	(*Arguments)(nil),             // 6: tristore.index.Arguments
-	(*Relocation)(nil),            // 7: tristore.index.Relocation
-	(*ETag)(nil),                  // 8: tristore.index.ETag
-	(*ObjectVersion)(nil),         // 9: tristore.index.ObjectVersion
-	(*PartVersion)(nil),           // 10: tristore.index.PartVersion
-	(*WriterBatch)(nil),           // 11: tristore.index.WriterBatch
-	(*Read)(nil),                  // 12: tristore.index.Read
-	(*ReadBatch)(nil),             // 13: tristore.index.ReadBatch
-	(*Result)(nil),                // 14: tristore.index.Result
-	(*Details)(nil),               // 15: tristore.index.Details
-	(*ListedUpload)(nil),          // 16: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 17: tristore.index.KeyReferences
-	(*Response)(nil),              // 18: tristore.index.Response
-	(*RangeLoad)(nil),             // 19: tristore.index.RangeLoad
-	(*Route)(nil),                 // 20: tristore.index.Route
-	(*LookupRequest)(nil),         // 21: tristore.index.LookupRequest
-	(*RangeStatusList)(nil),       // 22: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 23: tristore.index.RangeStatus
-	(*SplitRecord)(nil),           // 24: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 25: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 26: tristore.index.StoreLoad
-	nil,                           // 27: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 28: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 29: tristore.index.BucketMarker
-	(*clusterpb.ExtentBytes)(nil), // 30: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 31: tristore.index.Upload
-	(*Part)(nil),                  // 32: tristore.index.Part
+	(Expiry_Action)(0),            // 2: tristore.index.Expiry.Action
+	(Read_Kind)(0),                // 3: tristore.index.Read.Kind
+	(RangeLoad_KeyPattern)(0),     // 4: tristore.index.RangeLoad.KeyPattern
+	(SplitRecord_Reason)(0),       // 5: tristore.index.SplitRecord.Reason
+	(*Mutation)(nil),              // 6: tristore.index.Mutation
+	(*Arguments)(nil),             // 7: tristore.index.Arguments
+	(*VersionSelector)(nil),       // 8: tristore.index.VersionSelector
+	(*Expiry)(nil),                // 9: tristore.index.Expiry
+	(*Relocation)(nil),            // 10: tristore.index.Relocation
+	(*ETag)(nil),                  // 11: tristore.index.ETag
+	(*ObjectVersion)(nil),         // 12: tristore.index.ObjectVersion
+	(*PartVersion)(nil),           // 13: tristore.index.PartVersion
+	(*WriterBatch)(nil),           // 14: tristore.index.WriterBatch
+	(*Read)(nil),                  // 15: tristore.index.Read
+	(*ReadBatch)(nil),             // 16: tristore.index.ReadBatch
+	(*Result)(nil),                // 17: tristore.index.Result
+	(*Details)(nil),               // 18: tristore.index.Details
+	(*ListedVersion)(nil),         // 19: tristore.index.ListedVersion
+	(*ListedUpload)(nil),          // 20: tristore.index.ListedUpload
+	(*KeyReferences)(nil),         // 21: tristore.index.KeyReferences
+	(*Response)(nil),              // 22: tristore.index.Response
+	(*RangeLoad)(nil),             // 23: tristore.index.RangeLoad
+	(*Route)(nil),                 // 24: tristore.index.Route
+	(*LookupRequest)(nil),         // 25: tristore.index.LookupRequest
+	(*RangeStatusList)(nil),       // 26: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 27: tristore.index.RangeStatus
+	(*SplitRecord)(nil),           // 28: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 29: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 30: tristore.index.StoreLoad
+	nil,                           // 31: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 32: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 33: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),         // 34: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),   // 35: tristore.index.BucketConfiguration
+	(*clusterpb.ExtentBytes)(nil), // 36: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 37: tristore.index.Upload
+	(*Part)(nil),                  // 38: tristore.index.Part
+	(*Object)(nil),                // 39: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
-	6,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
-	8,  // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
-	10, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	28, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	28, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	29, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
-	4,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
-	9,  // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
-	7,  // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
-	28, // 10: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	28, // 11: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
-	5,  // 12: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	2,  // 13: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	12, // 14: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 15: tristore.index.Result.status:type_name -> tristore.index.Status
-	30, // 16: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	15, // 17: tristore.index.Result.details:type_name -> tristore.index.Details
-	29, // 18: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	28, // 19: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	31, // 20: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	32, // 21: tristore.index.Details.parts:type_name -> tristore.index.Part
-	16, // 22: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	17, // 23: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	20, // 24: tristore.index.Details.route:type_name -> tristore.index.Route
-	31, // 25: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	28, // 26: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	31, // 27: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	14, // 28: tristore.index.Response.results:type_name -> tristore.index.Result
-	20, // 29: tristore.index.Response.routes:type_name -> tristore.index.Route
-	19, // 30: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	3,  // 31: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	23, // 32: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	20, // 33: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	24, // 34: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	4,  // 35: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	24, // 36: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	27, // 37: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	7,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
+	11, // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
+	13, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
+	32, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	32, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	33, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	5,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
+	12, // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
+	10, // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
+	8,  // 10: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
+	34, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
+	35, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
+	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
+	2,  // 14: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
+	32, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	32, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	6,  // 17: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	3,  // 18: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 19: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	15, // 20: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 21: tristore.index.Result.status:type_name -> tristore.index.Status
+	36, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	18, // 23: tristore.index.Result.details:type_name -> tristore.index.Details
+	33, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	32, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	37, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	38, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
+	20, // 28: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	21, // 29: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	24, // 30: tristore.index.Details.route:type_name -> tristore.index.Route
+	19, // 31: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	39, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	37, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	32, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	37, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 36: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 37: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 38: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 39: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	27, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 41: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	28, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	5,  // 43: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	28, // 44: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	31, // 45: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2354,13 +2749,15 @@ func file_internal_index_indexpb_service_proto_init() {
 		return
 	}
 	file_internal_index_indexpb_rows_proto_init()
+	file_internal_index_indexpb_service_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_index_indexpb_service_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   23,
+			NumEnums:      6,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,4 @@
+package release
+
+// Versioning adds object versions, tags and lifecycle rules.
+const Versioning = LocalParity
