@@ -60,6 +60,21 @@ library for chunked coding, URLs and token validation, and is fuzzed against `ht
 ends. There is no HTTP/2; all nine tested clients use HTTP/1.1 when it is not offered. A request does not notice that its client has
 left until it reads or writes; the object layer's timeouts bound that work.
 
+## The main job and phones
+
+The rule was to delete `http1` unless it gains 10% on the main job, or a required behavior needs it. For the comparison, `Serve` passed
+its listener to an `http.Server` without rate limits. CPU of the gateway's node per operation at 500 PUT/s over HTTPS, three alternating
+runs of 2 s, at a load average near 100:
+
+| Clients | `net/http`, µs | `http1`, µs |
+| --- | --- | --- |
+| Main job | 1,815, 1,775, 1,771 | 1,809, 1,617, 1,531 |
+| Phones, 160 KB at 400 KB/s | 2,505, 2,325, 2,912 | 2,708, 2,701, 2,692 |
+
+The medians differ by 9% for `http1` on the main job, and by 7% for `net/http` with phones; the ranges overlap in both. Speed therefore
+does not justify `http1`, pending a run on a quiet machine. It stays because `net/http` answers an unknown `Expect` and a malformed request
+before any handler runs, and has no hook for either.
+
 ## Listing pages
 
 Responses are built by appending. A page of 1,000 keys takes 166 µs, against 1,746 µs with `encoding/xml`

@@ -41,7 +41,8 @@ Two fast clients, 32 MiB, HTTP, three alternating runs, MB/s:
 | GET | 2,771, 1,975, 2,735 | 2,908, 2,743, 2,406 |
 | PUT | 972, 1,037, 1,055 | 825, 997, 1,004 |
 
-PUT loses about 4%, probably to reads of 16 KiB and one more copy. The changes were not measured one by one.
+PUT loses about 4%, probably to reads of 16 KiB and one more copy. Fast clients are now read in larger pieces, which this table predates.
+The changes were not measured one by one.
 
 Gateway CPU per PUT of 160 KB at 400 PUT/s, in µs:
 
