@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.Settings, error) {
@@ -33,6 +33,9 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		changesRepacking := header.Settings.RepackAgeMs != m.Settings().RepackAgeMs || header.Settings.RepackGroupWidth != m.Settings().RepackGroupWidth
 		if changesRepacking && !m.Supports(release.Repacking) {
 			return nil, fmt.Errorf("%w: the repack settings need cluster version %d, and the cluster is at %d", errInvalid, release.Repacking, m.ClusterVersion())
+		}
+		if header.Settings.CheckpointPeriodMs != m.Settings().CheckpointPeriodMs && !m.Supports(release.MetadataRecovery) {
+			return nil, fmt.Errorf("%w: checkpoint_period needs cluster version %d, and the cluster is at %d", errInvalid, release.MetadataRecovery, m.ClusterVersion())
 		}
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})

@@ -45,6 +45,8 @@ type AllocationRequest struct {
 	// NeedsHeadroom admits only groups whose drives stay far from full after an extent of OutputBytes object bytes.
 	NeedsHeadroom bool
 	OutputBytes   uint64
+	// Kind needs release.MetadataRecovery unless it is ObjectExtent.
+	Kind ExtentKind
 }
 
 // Seal is the final shape of an extent.

@@ -26,7 +26,8 @@ func DefaultSettings() *clusterpb.Settings {
 		CompactionGarbagePercent: 30,
 		VoterReplacementDelayMs:  (20 * time.Second).Milliseconds(),
 		MaxConcurrentMoves:       256,
-		RepackAgeMs: (6 * time.Hour).Milliseconds(),
+		CheckpointPeriodMs:       (7 * day).Milliseconds(),
+		RepackAgeMs:              (6 * time.Hour).Milliseconds(),
 	}
 }
 

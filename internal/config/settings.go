@@ -23,8 +23,8 @@ const (
 	sizeMarker     = "bytes"
 )
 
-// repackAgeName names a duration that is zero in a cluster of an earlier version, and cannot be set to zero.
-const repackAgeName = "repack_age"
+// isGatedDuration reports whether the named duration is zero in a cluster of an earlier version. It cannot be set to zero.
+func isGatedDuration(name string) bool { return name == "repack_age" || name == "checkpoint_period" }
 
 // Setting is the name of a run-time setting and its value, in the syntax that SetSetting accepts.
 type Setting struct {
@@ -63,7 +63,7 @@ func SetSetting(settings *clusterpb.Settings, name, text string) error {
 			if err != nil {
 				return fmt.Errorf("setting %s: %w", name, err)
 			}
-			if setting.Name == repackAgeName && value.Int() <= 0 {
+			if isGatedDuration(setting.Name) && value.Int() <= 0 {
 				return fmt.Errorf("setting %s must be at least %v", name, time.Millisecond)
 			}
 			message.Set(field, value)
@@ -108,7 +108,7 @@ func ValidateSettings(settings *clusterpb.Settings) error {
 	fields := message.Descriptor().Fields()
 	for i := range fields.Len() {
 		name, isDuration := strings.CutSuffix(fields.Get(i).TextName(), durationSuffix)
-		if isDuration && name != "quarantine_period" && name != repackAgeName && message.Get(fields.Get(i)).Int() <= 0 {
+		if isDuration && name != "quarantine_period" && !isGatedDuration(name) && message.Get(fields.Get(i)).Int() <= 0 {
 			v.report("setting %s must be at least %v", name, time.Millisecond)
 		}
 	}

@@ -101,6 +101,22 @@ func newVersionError(m *cluster.Map, supported release.Range) error {
 
 // getCommandCallers returns who may request command. An operation that is not listed is open to no node.
 func getCommandCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers {
+	return getOperationCallers(m, command) | getRecoveryExtentCallers(command)
+}
+
+// getRecoveryExtentCallers lets the stores write recovery extents, and control end their retention.
+func getRecoveryExtentCallers(command *controlpb.Command) rpc.Callers {
+	switch {
+	case cluster.ExtentKind(command.GetAllocate().GetKind()) != cluster.ObjectExtent, cluster.IsRecoveryExtent(command.GetSeal().GetId()):
+		return rpc.IndexNodes | rpc.ControlNodes
+	case cluster.IsRecoveryExtent(command.GetUpdate().GetId()):
+		return rpc.ControlNodes
+	default:
+		return rpc.AdminOnly
+	}
+}
+
+func getOperationCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers {
 	switch operation := command.Operation.(type) {
 	case *controlpb.Command_ChangeMap:
 		return getMapChangeCallers(m, operation.ChangeMap)

@@ -47,6 +47,8 @@ type Report struct {
 	Drives []*clusterpb.DriveReport
 	// MinimumEpoch is the lowest epoch of the writer's open or uncommitted extents, or zero.
 	MinimumEpoch uint64
+	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
+	RecoveryLagMs int64
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	Contradiction                controlpb.Contradiction

@@ -99,6 +99,7 @@ func (c *Client) sendHeartbeat() error {
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()
 		request.Drives = report.Drives
+		request.RecoveryLagMs = report.RecoveryLagMs
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)
 		if report.MinimumEpoch != 0 {

@@ -1,14 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -30,7 +31,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		header.ControlNodes = schedule.PlanControlVoters(observation)
 		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) {
 			header.ContradictedNodes = nodeIDs
-			header.DeletionsSuspendedReason = reason
+			header.DeletionsSuspendedReason = cmp.Or(reason, header.RecoveryHold)
 		}
 		if time.Since(epochStart) >= cluster.Duration(current.Settings.EpochIntervalMs) {
 			l.advanceEpoch(header)
@@ -42,6 +43,9 @@ func (l *leader) runMembership(ctx context.Context) {
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
 		if release.Version(header.ClusterVersion) >= release.Repacking && header.Settings.RepackAgeMs == 0 {
 			header.Settings.RepackAgeMs = cluster.DefaultSettings().RepackAgeMs
+		}
+		if release.Version(header.ClusterVersion) >= release.MetadataRecovery && header.Settings.CheckpointPeriodMs == 0 {
+			header.Settings.CheckpointPeriodMs = cluster.DefaultSettings().CheckpointPeriodMs
 		}
 		if !header.EqualVT(current) {
 			change.Header = header

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -48,7 +49,11 @@ func annotateError(shard Shard, err error) error {
 func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
 	request := newShardRequest(class, shard, firstBlock, 0)
 	request.Generation = generation
-	appendMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(_ *rpc.Empty, _ rpc.Payload, err error) {
+	method := appendMethod
+	if cluster.IsRecoveryExtent(shard.ExtentID) {
+		method = appendRecoveryMethod
+	}
+	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(_ *rpc.Empty, _ rpc.Payload, err error) {
 		done(annotateError(shard, err))
 	})
 }

@@ -20,6 +20,7 @@ var (
 	trimMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](407, "drive.Trim", rpc.StorageNodes)
 	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles", rpc.StorageNodes)
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups", rpc.StorageNodes)
+	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
 	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync", rpc.StorageNodes)
 	verifyAndFoldMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](450, "drive.VerifyAndFold", rpc.StorageNodes)
 )
@@ -67,6 +68,7 @@ func handleGroupMethod[Response rpc.Message](
 
 func (s *Service) registerHandlers() {
 	appendMethod.HandleInline(s.config.Transport, s.handleAppend)
+	appendRecoveryMethod.HandleInline(s.config.Transport, s.handleRecoveryAppend)
 	handleShardMethod(s, readMethod, handleRead)
 	handleShardMethod(s, readAvailableMethod, handleReadAvailable)
 	handleShardMethod(s, verifyMethod, func(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
@@ -105,6 +107,16 @@ func (s *Service) registerHandlers() {
 		groupIDs, err := target.listGroups()
 		return &drivepb.GroupList{GroupIds: groupIDs}, err
 	})
+}
+
+// handleRecoveryAppend keeps the index and control roles from writing to the extents of objects.
+func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+	if err := checkRecoveryExtent(request.ExtentId); err != nil {
+		serverCall.Payload.Release()
+		serverCall.Fail(err)
+		return
+	}
+	s.handleAppend(request, serverCall)
 }
 
 // handleAppend runs on the connection's goroutine. It hands the receive buffer to the file's queue.

@@ -524,8 +524,12 @@ type Header struct {
 	// For each share of the index ranges, the time up to which every due audit is complete.
 	AuditedUntilMs  []int64            `protobuf:"varint,30,rep,packed,name=audited_until_ms,json=auditedUntilMs,proto3" json:"audited_until_ms,omitempty"`
 	DanglingEntries []*DanglingEntries `protobuf:"bytes,31,rep,name=dangling_entries,json=danglingEntries,proto3" json:"dangling_entries,omitempty"` // Sorted by first_key.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Groups whose last checkpoint began before this time write another, whatever the period.
+	CheckpointRequestedMs int64 `protobuf:"varint,40,opt,name=checkpoint_requested_ms,json=checkpointRequestedMs,proto3" json:"checkpoint_requested_ms,omitempty"`
+	// Describes the last metadata recovery until an operator releases it. Deletions are suspended meanwhile.
+	RecoveryHold  string `protobuf:"bytes,41,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -663,6 +667,20 @@ func (x *Header) GetDanglingEntries() []*DanglingEntries {
 	return nil
 }
 
+func (x *Header) GetCheckpointRequestedMs() int64 {
+	if x != nil {
+		return x.CheckpointRequestedMs
+	}
+	return 0
+}
+
+func (x *Header) GetRecoveryHold() string {
+	if x != nil {
+		return x.RecoveryHold
+	}
+	return ""
+}
+
 // DanglingEntries counts the locators that one audit found to address no stored record. The next
 // audit that covers first_key replaces it.
 type DanglingEntries struct {
@@ -786,6 +804,7 @@ type Settings struct {
 	MaxConcurrentMoves       uint32                 `protobuf:"varint,20,opt,name=max_concurrent_moves,json=maxConcurrentMoves,proto3" json:"max_concurrent_moves,omitempty"`                   // Slots copied at once for drains and rebalancing; zero pauses both.
 	HoldClusterVersion       bool                   `protobuf:"varint,21,opt,name=hold_cluster_version,json=holdClusterVersion,proto3" json:"hold_cluster_version,omitempty"`                   // Keeps the cluster version, so that an upgrade can be rolled back.
 	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
+	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
@@ -971,6 +990,13 @@ func (x *Settings) GetHoldClusterVersion() bool {
 func (x *Settings) GetRepackAgeMs() int64 {
 	if x != nil {
 		return x.RepackAgeMs
+	}
+	return 0
+}
+
+func (x *Settings) GetCheckpointPeriodMs() int64 {
+	if x != nil {
+		return x.CheckpointPeriodMs
 	}
 	return 0
 }
@@ -2621,6 +2647,7 @@ type ExtentClass struct {
 	MissingSlotsHigh []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
 	CopiedMoveId     uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
 	Unrecoverable    bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	IsRecovery       bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
 	RepackReason     RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	ExtentCount      uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
 	BlockCount       uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
@@ -2698,6 +2725,13 @@ func (x *ExtentClass) GetCopiedMoveId() uint64 {
 func (x *ExtentClass) GetUnrecoverable() bool {
 	if x != nil {
 		return x.Unrecoverable
+	}
+	return false
+}
+
+func (x *ExtentClass) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
 	}
 	return false
 }
@@ -2900,7 +2934,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\xb4\x05\n" +
+	" \x01(\bR\flacksSecrets\"\x91\x06\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -2918,12 +2952,14 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12contradicted_nodes\x18\f \x03(\rR\x11contradictedNodes\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12(\n" +
 	"\x10audited_until_ms\x18\x1e \x03(\x03R\x0eauditedUntilMs\x12L\n" +
-	"\x10dangling_entries\x18\x1f \x03(\v2!.tristore.cluster.DanglingEntriesR\x0fdanglingEntries\"D\n" +
+	"\x10dangling_entries\x18\x1f \x03(\v2!.tristore.cluster.DanglingEntriesR\x0fdanglingEntries\x126\n" +
+	"\x17checkpoint_requested_ms\x18( \x01(\x03R\x15checkpointRequestedMs\x12#\n" +
+	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\"D\n" +
 	"\x0fDanglingEntries\x12\x1b\n" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\b\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xec\b\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -2948,7 +2984,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x1avoter_replacement_delay_ms\x18\x13 \x01(\x03R\x17voterReplacementDelayMs\x120\n" +
 	"\x14max_concurrent_moves\x18\x14 \x01(\rR\x12maxConcurrentMoves\x120\n" +
 	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x12\"\n" +
-	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x12,\n" +
+	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
+	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\"\xb3\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
@@ -3145,7 +3182,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xd6\x03\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xf7\x03\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -3153,7 +3190,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x12missing_slots_high\x18\n" +
 	" \x03(\x06R\x10missingSlotsHigh\x12$\n" +
 	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
-	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12C\n" +
+	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12\x1f\n" +
+	"\vis_recovery\x18\x14 \x01(\bR\n" +
+	"isRecovery\x12C\n" +
 	"\rrepack_reason\x18\v \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +

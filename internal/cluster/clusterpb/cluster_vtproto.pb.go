@@ -97,6 +97,8 @@ func (m *Header) CloneVT() *Header {
 	r.TombstoneFloor = m.TombstoneFloor
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.ClusterVersion = m.ClusterVersion
+	r.CheckpointRequestedMs = m.CheckpointRequestedMs
+	r.RecoveryHold = m.RecoveryHold
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -203,6 +205,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MaxConcurrentMoves = m.MaxConcurrentMoves
 	r.HoldClusterVersion = m.HoldClusterVersion
 	r.RepackAgeMs = m.RepackAgeMs
+	r.CheckpointPeriodMs = m.CheckpointPeriodMs
 	r.RepackGroupWidth = m.RepackGroupWidth
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -686,6 +689,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.MissingSlotsLow = m.MissingSlotsLow
 	r.CopiedMoveId = m.CopiedMoveId
 	r.Unrecoverable = m.Unrecoverable
+	r.IsRecovery = m.IsRecovery
 	r.RepackReason = m.RepackReason
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
@@ -975,6 +979,12 @@ func (this *Header) EqualVT(that *Header) bool {
 			}
 		}
 	}
+	if this.CheckpointRequestedMs != that.CheckpointRequestedMs {
+		return false
+	}
+	if this.RecoveryHold != that.RecoveryHold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1099,6 +1109,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.RepackGroupWidth != that.RepackGroupWidth {
+		return false
+	}
+	if this.CheckpointPeriodMs != that.CheckpointPeriodMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1913,6 +1926,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 	if this.RepackReason != that.RepackReason {
 		return false
 	}
+	if this.IsRecovery != that.IsRecovery {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2146,6 +2162,22 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecoveryHold) > 0 {
+		i -= len(m.RecoveryHold)
+		copy(dAtA[i:], m.RecoveryHold)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecoveryHold)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.CheckpointRequestedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointRequestedMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.DanglingEntries) > 0 {
 		for iNdEx := len(m.DanglingEntries) - 1; iNdEx >= 0; iNdEx-- {
@@ -2416,6 +2448,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckpointPeriodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointPeriodMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RepackGroupWidth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackGroupWidth))
@@ -4028,6 +4067,18 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecovery {
+		i--
+		if m.IsRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RepackReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
 		i--
@@ -4339,6 +4390,13 @@ func (m *Header) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CheckpointRequestedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointRequestedMs))
+	}
+	l = len(m.RecoveryHold)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4448,6 +4506,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.RepackGroupWidth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackGroupWidth))
+	}
+	if m.CheckpointPeriodMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointPeriodMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5087,6 +5148,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.RepackReason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
+	}
+	if m.IsRecovery {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6025,6 +6089,57 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointRequestedMs", wireType)
+			}
+			m.CheckpointRequestedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointRequestedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryHold", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecoveryHold = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6698,6 +6813,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepackGroupWidth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointPeriodMs", wireType)
+			}
+			m.CheckpointPeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointPeriodMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10871,6 +11005,26 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -345,6 +345,7 @@ type Allocation struct {
 	RepackWidth       uint32                 `protobuf:"varint,7,opt,name=repack_width,json=repackWidth,proto3" json:"repack_width,omitempty"` // The fields from here on are those of cluster.AllocationRequest.
 	NeedsHeadroom     bool                   `protobuf:"varint,8,opt,name=needs_headroom,json=needsHeadroom,proto3" json:"needs_headroom,omitempty"`
 	OutputBytes       uint64                 `protobuf:"varint,9,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
+	Kind              uint32                 `protobuf:"varint,20,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Allocation) GetNeedsHeadroom() bool {
 func (x *Allocation) GetOutputBytes() uint64 {
 	if x != nil {
 		return x.OutputBytes
+	}
+	return 0
+}
+
+func (x *Allocation) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
 	}
 	return 0
 }
@@ -886,8 +894,10 @@ type HeartbeatRequest struct {
 	ClusterTimeNs   int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
 	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
+	RecoveryLagMs int64 `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1002,6 +1012,13 @@ func (x *HeartbeatRequest) GetIndexMountPoint() string {
 		return x.IndexMountPoint
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetRecoveryLagMs() int64 {
+	if x != nil {
+		return x.RecoveryLagMs
+	}
+	return 0
 }
 
 type MapRequest struct {
@@ -1529,7 +1546,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
 	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renewB\v\n" +
-	"\toperation\"\xc6\x02\n" +
+	"\toperation\"\xda\x02\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -1541,7 +1558,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"useReserve\x12!\n" +
 	"\frepack_width\x18\a \x01(\rR\vrepackWidth\x12%\n" +
 	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\x12!\n" +
-	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\"E\n" +
+	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\x12\x12\n" +
+	"\x04kind\x18\x14 \x01(\rR\x04kind\"E\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +
@@ -1584,7 +1602,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x82\x04\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xaa\x04\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1601,7 +1619,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fcluster_time_ns\x18\n" +
 	" \x01(\x10R\rclusterTimeNs\x12E\n" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
-	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\"N\n" +
+	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
+	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +

@@ -141,6 +141,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.RepackWidth = m.RepackWidth
 	r.NeedsHeadroom = m.NeedsHeadroom
 	r.OutputBytes = m.OutputBytes
+	r.Kind = m.Kind
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -350,6 +351,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterTimeNs = m.ClusterTimeNs
 	r.Contradiction = m.Contradiction
 	r.IndexMountPoint = m.IndexMountPoint
+	r.RecoveryLagMs = m.RecoveryLagMs
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -838,6 +840,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 	if this.OutputBytes != that.OutputBytes {
 		return false
 	}
+	if this.Kind != that.Kind {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1154,6 +1159,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.IndexMountPoint != that.IndexMountPoint {
+		return false
+	}
+	if this.RecoveryLagMs != that.RecoveryLagMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1699,6 +1707,13 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.OutputBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputBytes))
 		i--
@@ -2243,6 +2258,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryLagMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.IndexMountPoint) > 0 {
 		i -= len(m.IndexMountPoint)
@@ -3013,6 +3035,9 @@ func (m *Allocation) SizeVT() (n int) {
 	if m.OutputBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputBytes))
 	}
+	if m.Kind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3237,6 +3262,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	l = len(m.IndexMountPoint)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4235,6 +4263,25 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutputBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5488,6 +5535,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IndexMountPoint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryLagMs", wireType)
+			}
+			m.RecoveryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,10 @@ func ReadExtent(reader Reader, extentID uint64) (*clusterpb.Extent, error) {
 }
 
 func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocation) (*controlpb.Result, error) {
+	kind := cluster.ExtentKind(allocation.Kind)
+	if kind > cluster.CatalogExtent {
+		return reject(controlpb.Result_INVALID, "extent kind is %d, expected at most %d", kind, cluster.CatalogExtent), nil
+	}
 	result := &controlpb.Result{}
 	for _, groupID := range allocation.GroupIds {
 		group := m.workingMap.Groups[groupID]
@@ -29,7 +33,7 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 		}
 		m.counters.LastExtentSequence++
 		row := &clusterpb.Extent{
-			Id:              cluster.ExtentID(groupID, m.counters.LastExtentSequence),
+			Id:              kind.MakeExtentID(groupID, m.counters.LastExtentSequence),
 			Epoch:           m.workingMap.Header.Epoch,
 			GroupGeneration: group.Generation,
 			WriterId:        allocation.WriterId,

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -24,7 +24,7 @@ const (
 	garbageIndex    workIndex = 'g' // percentage of live bytes
 	quarantineIndex workIndex = 'q' // time of the quarantine
 	scrubIndex      workIndex = 's' // time of the seal or of the last scrub
-	repackIndex workIndex = 'r' // time of the seal; 0 if the reason is urgent
+	repackIndex     workIndex = 'r' // time of the seal; 0 if the reason is urgent
 )
 
 var errStopScan = errors.New("scan stopped")
@@ -41,9 +41,11 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 	case clusterpb.Extent_QUARANTINED:
 		addKey(quarantineIndex, row.QuarantinedMs)
 	case clusterpb.Extent_SEALED:
-		if cluster.NeedsReencoding(row) {
+		switch {
+		case cluster.IsRecoveryExtent(row.Id): // Package backup ends its retention.
+		case cluster.NeedsReencoding(row):
 			addKey(judgmentIndex, 0)
-		} else {
+		default:
 			addKey(judgmentIndex, row.JudgedMs)
 		}
 		if row.GarbageBytes > 0 && row.RecordBytes > 0 {

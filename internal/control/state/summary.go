@@ -24,7 +24,8 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	summary := m.getMutableSummary(row.Id)
 	class := &clusterpb.ExtentClass{
 		State: row.State, Geometry: row.Geometry,
-		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable, RepackReason: row.RepackReason,
+		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable, IsRecovery: cluster.IsRecoveryExtent(row.Id),
+		RepackReason: row.RepackReason,
 	}
 	class.SetMissingSlots(row.MissingSlots())
 	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
@@ -46,10 +47,14 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
 		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId), cmp.Compare(a.RepackReason, b.RepackReason))
+	return cmp.Or(order, compareBooleans(a.Unrecoverable, b.Unrecoverable), compareBooleans(a.IsRecovery, b.IsRecovery))
+}
+
+func compareBooleans(a, b bool) int {
 	switch {
-	case order != 0 || a.Unrecoverable == b.Unrecoverable:
-		return order
-	case a.Unrecoverable:
+	case a == b:
+		return 0
+	case a:
 		return 1
 	default:
 		return -1

@@ -30,7 +30,7 @@ const (
 func planAction(row *clusterpb.Extent, now time.Time, quarantinePeriod time.Duration) action {
 	age := now.Sub(time.UnixMilli(row.GetQuarantinedMs()))
 	switch {
-	case row.GetState() == clusterpb.Extent_SEALED:
+	case row.GetState() == clusterpb.Extent_SEALED && !cluster.IsRecoveryExtent(row.Id):
 		return actionReclaim
 	case row.GetState() != clusterpb.Extent_QUARANTINED:
 		return actionNone
@@ -71,6 +71,9 @@ func (c *collector) restartQuarantine(ctx context.Context, row *clusterpb.Extent
 // endQuarantine repeats the proof that nothing refers to an extent. It leaves one that has become
 // undecodable to the search of the whole index.
 func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) error {
+	if cluster.IsRecoveryExtent(row.Id) { // No index row refers to it, and newer checkpoints have replaced it.
+		return c.deleteExtent(ctx, row.Id)
+	}
 	measured, err := c.measureLiveBytes(ctx, row, nil)
 	if err == nil {
 		return c.deleteOrRestore(ctx, row, measured)

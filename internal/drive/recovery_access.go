@@ -1,0 +1,112 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+var (
+	inventoryMethod    = rpc.NewMethod[drivepb.InventoryRequest, drivepb.Inventory](421, "drive.ListInventory", rpc.IndexNodes|rpc.ControlNodes)
+	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes)
+)
+
+// recoveryAccess lists shard files and reads those of recovery extents. It uses the directories directly,
+// because drives open only after control has a leader. It never writes.
+type recoveryAccess struct {
+	directories []drivefs.FS
+	// listedDrives maps the ID of each drive that an inventory has reported to its drivefs.FS.
+	listedDrives sync.Map
+}
+
+// ServeRecoveryAccess registers the methods that a metadata recovery needs.
+func ServeRecoveryAccess(transport *rpc.Transport, directories []drivefs.FS) {
+	access := &recoveryAccess{directories: directories}
+	inventoryMethod.Handle(transport, access.listInventory)
+	readRecoveryMethod.HandleWithPayload(transport, access.readBlocks)
+}
+
+func checkRecoveryExtent(extentID uint64) error {
+	if !cluster.IsRecoveryExtent(extentID) {
+		return fmt.Errorf("%w: extent %016x is not a recovery extent", ErrInvalidRequest, extentID)
+	}
+	return nil
+}
+
+// listInventory omits the drives that fail. The erasure code makes up for them.
+func (a *recoveryAccess) listInventory(_ context.Context, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
+	inventory := &drivepb.Inventory{}
+	for _, filesystem := range a.directories {
+		loaded, _, err := loadSuperblock(filesystem)
+		if err != nil {
+			continue
+		}
+		a.listedDrives.Store(loaded.driveID, filesystem)
+		inventory.Drives = append(inventory.Drives,
+			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: selectShardFiles(filesystem, request)})
+	}
+	return inventory, nil
+}
+
+// selectShardFiles omits the directories that cannot be listed.
+func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile) {
+	groups, _ := filesystem.List(shardsDirectory)
+	for _, group := range groups {
+		groupID, err := strconv.ParseUint(group.Name, 10, 32)
+		if err != nil {
+			continue
+		}
+		entries, _ := filesystem.List(formatGroupDirectory(uint32(groupID)))
+		for _, entry := range entries {
+			key, isValid := parseShardFileName(uint32(groupID), entry.Name)
+			isSelected := slices.Contains(request.Kinds, uint32(cluster.GetExtentKind(key.extentID)))
+			if isValid && isSelected && cluster.GetExtentSequence(key.extentID) > request.AfterSequence {
+				files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
+			}
+		}
+	}
+	return files
+}
+
+func (a *recoveryAccess) readBlocks(_ context.Context, request *drivepb.ShardRequest, _ rpc.Payload) (*rpc.Empty, rpc.Payload, error) {
+	if err := checkRecoveryExtent(request.ExtentId); err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	if err := checkBlockRange(request.FirstBlock, int(request.BlockCount)); err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	filesystem, isListed := a.listedDrives.Load(request.DriveId)
+	if !isListed {
+		return nil, rpc.Payload{}, fmt.Errorf("%w: no inventory of this process has drive %016x", ErrUnavailable, request.DriveId)
+	}
+	file, err := filesystem.(drivefs.FS).Open(ShardFilePath(request.ExtentId, int(request.Slot)), drivefs.ModeRead)
+	if err != nil {
+		return nil, rpc.Payload{}, err
+	}
+	defer file.Close()
+	blocks := buffer.Get(int(request.BlockCount) * BlockSize)
+	byteCount, err := file.ReadAt(blocks.Bytes, int64(request.FirstBlock)*BlockSize)
+	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes[:byteCount]}, err
+}
+
+// ListInventory returns the selected shard files on all drives of a node. It works without control.
+func (c *Client) ListInventory(ctx context.Context, nodeID uint32, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
+	return inventoryMethod.Call(ctx, c.transport, nodeID, rpc.LaneRepair, request)
+}
+
+// ReadRecovery returns unverified blocks of a recovery extent's file that ListInventory has reported, and
+// fewer than blockCount at its end. It works without control.
+func (c *Client) ReadRecovery(ctx context.Context, shard Shard, firstBlock, blockCount uint32) ([]byte, error) {
+	request := newShardRequest(ClassRepair, shard, firstBlock, blockCount)
+	_, payload, err := readRecoveryMethod.CallWithPayload(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request, rpc.Payload{})
+	defer payload.Release()
+	return slices.Clone(payload.Bytes[:len(payload.Bytes)/BlockSize*BlockSize]), annotateError(shard, err)
+}
