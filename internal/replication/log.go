@@ -215,6 +215,11 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error)
 	}
 	entries := make([]*raftpb.Entry, 0, end-low)
 	if storedEnd := min(end, l.evictedIndex+1); low < storedEnd {
+		// Raft reads applied entries only for a follower. It then asks for a snapshot in vain, and
+		// tries again at that follower's next response.
+		if low <= s.replica.applied.index && !s.replica.host.admitCatchUp(l.getEndOffset(storedEnd-1)-startOffset) {
+			return nil, raft.ErrCompacted
+		}
 		span := Span{Start: makeLogKey(l.groupID, low), End: makeLogKey(l.groupID, storedEnd)}
 		failStoreOnError(l.scanEntries(span, low, func(entry *raftpb.Entry) { entries = append(entries, entry) }))
 		if uint64(len(entries)) != storedEnd-low {

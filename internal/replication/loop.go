@@ -40,6 +40,7 @@ type loopState struct {
 	isDraining      bool
 	slownessState
 	failoverState
+	catchUpBudget catchUpBudget
 
 	logWrites            []logWrite
 	pendingLogWriteCount int

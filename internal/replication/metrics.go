@@ -9,6 +9,7 @@ type metrics struct {
 	replicas, leaders, awakeReplicas, leaderlessReplicas, unconfirmedReplicas, unverifiedReplicas prometheus.Gauge
 
 	commands, entries, readRounds, sentMessages, sentEnvelopes prometheus.Counter
+	catchUpBytes                                               prometheus.Counter
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
 	divergedReplicas, slowPeriods                              prometheus.Counter
 
@@ -43,6 +44,7 @@ func newMetrics(config *Config) *metrics {
 	m.readRounds = newCounter("read_rounds", "ReadIndex rounds started.")
 	m.sentMessages = newCounter("sent_messages", "Messages of groups sent to peers.")
 	m.sentEnvelopes = newCounter("sent_envelopes", "Envelopes sent to peers, liveness heartbeats included.")
+	m.catchUpBytes = newCounter("catch_up_bytes", "Bytes of log read from the store for lagging followers.")
 	m.leaderships = newCounter("leaderships", "Times that a local replica became leader.")
 	m.installedSnapshots = newCounter("installed_snapshots", "Snapshots installed.")
 	m.regressedLogs = newCounter("regressed_logs", "Times that a follower was found to have lost acknowledged entries.")
