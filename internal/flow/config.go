@@ -87,6 +87,10 @@ type PacingConfig struct {
 	// records. A node scales the latter to its memory limit.
 	MaxDelay       time.Duration
 	MaxQueuedBytes int
+	// A small stripe that has waited for longer than MaxSmallDelay is sent at SmallRateFactor times the
+	// payload rate, within at most that time again (journal/stripe-sharing.md).
+	SmallRateFactor float64
+	MaxSmallDelay   time.Duration
 }
 
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
@@ -134,12 +138,13 @@ func DefaultConfig() Config {
 			TargetLatency: 200 * ms, LateFraction: 0.01, ExtensionPerSecond: 15 * ms,
 			MaxExtension: 60 * ms, ExtensionFactor: 6, MinExtendedLatency: 10 * ms,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
-			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 40 * ms, MaxJoinDelay: 250 * ms,
+			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},
 		Pacing: PacingConfig{
 			RateFactor: 2, CongestedRateFactor: 1.2, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
 			MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 2000 * ms, MaxQueuedBytes: 64 << 20,
+			SmallRateFactor: 3, MaxSmallDelay: 35 * ms,
 		},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,

@@ -34,10 +34,18 @@ func (p *Pacer) ComputeDelay(now time.Time, queuedBytes int) time.Duration {
 	return p.idleTime.Sub(now)
 }
 
-// RecordSmallStripe starts or prolongs pacing.
-func (p *Pacer) RecordSmallStripe(now time.Time, payloadBytes int) {
+// ScheduleSmallStripe starts or prolongs the pacing of bulk stripes. It returns the time over which to send a
+// small stripe whose first record was appended at appendTime. A stripe that has collected records for a long
+// interval would otherwise occupy the link in one burst, behind which reads wait.
+func (p *Pacer) ScheduleSmallStripe(now time.Time, payloadBytes int, appendTime time.Time) time.Duration {
 	p.smallStripeTime = now
-	p.addBytes(now, payloadBytes)
+	rate := p.config.SmallRateFactor * max(p.addBytes(now, payloadBytes), p.config.MinBytesPerSecond)
+	limit := min(now.Sub(appendTime)-p.config.MaxSmallDelay, p.config.MaxSmallDelay)
+	return max(0, min(computeSendDuration(payloadBytes, rate), limit))
+}
+
+func computeSendDuration(payloadBytes int, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(payloadBytes) / bytesPerSecond * float64(time.Second))
 }
 
 // RecordQueueDelay reports the time that small stripes now spend in queues.
@@ -59,7 +67,7 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 		factor = p.config.CongestedRateFactor
 	}
 	rate := max(factor*averageRate, p.config.MinBytesPerSecond, drainRate)
-	sendDuration := time.Duration(float64(payloadBytes) / rate * float64(time.Second))
+	sendDuration := computeSendDuration(payloadBytes, rate)
 	p.idleTime = now.Add(sendDuration)
 	p.pacedStripes.Inc()
 	return sendDuration

@@ -14,7 +14,7 @@ func TestBulkStripesAreNotPacedWithoutRecentSmallStripes(t *testing.T) {
 		if duration := pacer.ScheduleBulkStripe(now, stripeBytes, 0, now); duration != 0 {
 			t.Fatalf("send duration is %v, expected 0", duration)
 		}
-		pacer.RecordSmallStripe(now, 100)
+		pacer.ScheduleSmallStripe(now, 100, now)
 		now = now.Add(pacer.config.Period)
 	}
 }
@@ -29,7 +29,7 @@ func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
 			if now.Sub(start) > timeLimit {
 				t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
 			}
-			pacer.RecordSmallStripe(now, 100)
+			pacer.ScheduleSmallStripe(now, 100, now)
 			pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)
 		}
 	}
@@ -41,11 +41,27 @@ func TestPacingDelaysABurstOfAnySizeByAtMostMaxDelay(t *testing.T) {
 		start := time.Now()
 		now := start
 		for queuedCount := stripeCount - 1; queuedCount >= 0; queuedCount-- {
-			pacer.RecordSmallStripe(now, 100)
+			pacer.ScheduleSmallStripe(now, 100, now)
 			now = now.Add(pacer.ScheduleBulkStripe(now, stripeBytes, queuedCount*stripeBytes, start))
 		}
 		if elapsed := now.Sub(start); elapsed == 0 || elapsed > pacer.config.MaxDelay {
 			t.Errorf("%d stripes took %v, expected a positive time of at most %v", stripeCount, elapsed, pacer.config.MaxDelay)
+		}
+	}
+}
+
+func TestSmallStripeIsPacedOnlyAfterALongInterval(t *testing.T) {
+	const ms = time.Millisecond
+	for interval, expected := range map[time.Duration]time.Duration{ms: 0, 30 * ms: 0, 75 * ms: 25 * ms, time.Second: 35 * ms} {
+		pacer := newTestPolicy().NewPacer()
+		appendTime := time.Now()
+		var actual time.Duration
+		for range 100 {
+			actual = pacer.ScheduleSmallStripe(appendTime.Add(interval), stripeBytes, appendTime)
+			appendTime = appendTime.Add(interval)
+		}
+		if actual.Round(ms) != expected {
+			t.Errorf("at an interval of %v, the send duration is %v, expected %v", interval, actual, expected)
 		}
 	}
 }

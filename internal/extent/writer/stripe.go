@@ -17,7 +17,7 @@ import (
 const appendTimeout = 15 * time.Second
 
 // minPacingSleep bounds the timer wakeups of a stripe.
-const minPacingSleep = 2 * time.Millisecond
+const minPacingSleep = 4 * time.Millisecond
 
 type stripeState int
 
@@ -65,7 +65,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	if e.stream.isBulk {
 		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
 	} else {
-		w.pacer.RecordSmallStripe(now, s.payloadBytes)
+		s.sendDuration = w.pacer.ScheduleSmallStripe(now, s.payloadBytes, batch[0].appendTime)
 	}
 	e.nextBlock = s.blocks.End
 	e.payloadBytes += uint64(s.payloadBytes)
