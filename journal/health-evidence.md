@@ -50,6 +50,12 @@ The control leader asks every 5 s, which is 0.1% of a core on each store. A surv
 
 ## Wrong guesses
 
+**The ping covered nodes, but not their drives, and that lost data.** An emptied drive stays active in the map until its node's
+next directory check and heartbeat. In simulation seed 12366, `safe-to-stop` approved ten drives in turn within 0.65 s, the
+operator emptied each, and one group lost six slots. A scripted test got approvals for 12 of 12 drives. A node now examines
+its directories before it answers the ping, and only the drives that it names count. Sending its current reports would not suffice:
+an idle drive's report is up to 2 s old.
+
 Hiding `VOTER_DOWN` for nodes in maintenance failed an existing test, rightly: the voters are absent.
 The finding stays, and only its alert is suppressed.
 

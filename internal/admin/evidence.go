@@ -49,28 +49,31 @@ func (s *Service) takeSnapshot(ctx context.Context) *health.Snapshot {
 
 // takeControlSnapshot is takeSnapshot with a ping of every node. It fails unless the control leader answers.
 func (s *Service) takeControlSnapshot(ctx context.Context) (*health.Snapshot, error) {
-	unreachable := make(chan map[uint32]bool, 1)
-	go func() { unreachable <- s.findUnreachableNodes(ctx) }()
+	pingResults := make(chan health.PingResults, 1)
+	go func() { pingResults <- s.pingNodes(ctx) }()
 	current := s.takeSnapshot(ctx)
-	current.Unreachable = <-unreachable
+	current.PingResults = <-pingResults
 	if current.ControlErr != nil {
 		return nil, fmt.Errorf("read the cluster's state: %w", current.ControlErr)
 	}
 	return current, nil
 }
 
-func (s *Service) findUnreachableNodes(ctx context.Context) map[uint32]bool {
+func (s *Service) pingNodes(ctx context.Context) health.PingResults {
 	nodes := slices.DeleteFunc(slices.Collect(maps.Values(s.Control.Map().Nodes)), func(node *clusterpb.Node) bool {
 		return node.Down || node.State == clusterpb.Node_REMOVED
 	})
-	results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*rpc.Empty, error) {
+	results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.PingResponse, error) {
 		return pingMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
 	})
-	unreachable := map[uint32]bool{}
+	pings := health.PingResults{Unreachable: map[uint32]bool{}, WorkingDrives: map[uint64]bool{}}
 	for index, result := range results {
-		unreachable[nodes[index].Id] = result.err != nil
+		pings.Unreachable[nodes[index].Id] = result.err != nil
+		for _, driveID := range result.response.GetWorkingDriveIds() {
+			pings.WorkingDrives[driveID] = true
+		}
 	}
-	return unreachable
+	return pings
 }
 
 func (s *Service) addControlStatus(ctx context.Context, evidence *health.Evidence) {

@@ -51,6 +51,8 @@ type Config struct {
 	Index     *index.Client
 	Drives    *drive.Client
 	Reader    *reader.Reader
+	// LocalDrives is nil on a node without the storage role.
+	LocalDrives *drive.Service
 	// Gatherer provides the node's S3 metrics.
 	Gatherer prometheus.Gatherer
 	// Recorder provides the node's S3 requests.

@@ -15,7 +15,7 @@ type reportMethod = rpc.Method[*replicationpb.ReportRequest, *adminpb.StoreStatu
 var (
 	reportIndexStoreMethod   = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](810, "admin.ReportIndexStore", rpc.AnyNode)
 	reportControlStoreMethod = rpc.NewMethod[replicationpb.ReportRequest, adminpb.StoreStatus](811, "admin.ReportControlStore", rpc.AnyNode)
-	pingMethod               = rpc.NewMethod[rpc.Empty, rpc.Empty](812, "admin.Ping", rpc.AnyNode)
+	pingMethod               = rpc.NewMethod[rpc.Empty, adminpb.PingResponse](812, "admin.Ping", rpc.AnyNode)
 )
 
 func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
@@ -43,11 +43,17 @@ func (s *Service) reportControlStore(_ context.Context, request *replicationpb.R
 	return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
 }
 
-func (s *Service) handlePing(context.Context, *rpc.Empty) (*rpc.Empty, error) {
+func (s *Service) handlePing(ctx context.Context, _ *rpc.Empty) (*adminpb.PingResponse, error) {
 	if s.IsStopping() {
 		return nil, errors.New("the node is shutting down")
 	}
-	return &rpc.Empty{}, nil
+	if s.LocalDrives == nil {
+		return &adminpb.PingResponse{}, nil
+	}
+	// One drive that hangs must not make the whole node count as unreachable.
+	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout/2)
+	defer cancel()
+	return &adminpb.PingResponse{WorkingDriveIds: s.LocalDrives.ProbeDrives(ctx)}, nil
 }
 
 // findControlHost returns nil if the node has no open control store.

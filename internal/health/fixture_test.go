@@ -43,6 +43,7 @@ func newModel() *model {
 	m.Header.IndexBootstrapped = true
 	m.Nodes = map[uint32]*clusterpb.Node{}
 	m.Drives = map[uint64]*clusterpb.Drive{}
+	m.WorkingDrives = map[uint64]bool{}
 	m.Groups = map[uint32]*clusterpb.Group{1: m.group}
 	m.Status.Groups = []*clusterpb.GroupSummary{{GroupId: 1, Classes: []*clusterpb.ExtentClass{m.class}}}
 	for nodeID := uint32(1); nodeID <= modelNodeCount; nodeID++ {
@@ -51,6 +52,7 @@ func newModel() *model {
 		roles := &clusterpb.Roles{Gateway: true, Index: true, Storage: true, Control: true}
 		m.Nodes[nodeID] = &clusterpb.Node{Id: nodeID, Name: name, Machine: name, Site: (nodeID - 1) % cluster.SiteCount, Roles: roles}
 		m.Drives[driveID] = &clusterpb.Drive{Id: driveID, NodeId: nodeID, Path: "/drive"}
+		m.WorkingDrives[driveID] = true
 		heartbeat := &controlpb.HeartbeatRequest{Drives: []*clusterpb.DriveReport{{Id: driveID}}}
 		m.Status.Nodes = append(m.Status.Nodes, &controlpb.NodeStatus{Id: nodeID, LastHeartbeat: heartbeat})
 		if nodeID <= 12 {

@@ -30,7 +30,7 @@ func (s *Snapshot) CheckStop(targets Targets) []string {
 			maintenanceNames = append(maintenanceNames, node.Name)
 		}
 	}
-	for _, drive := range s.listDrivesOnTargetDevices(targets) {
+	for _, drive := range s.listStoppedDrives(targets) {
 		stopped := drive.CloneVT()
 		stopped.State = clusterpb.Drive_FAILED
 		change.Drives = append(change.Drives, stopped)
@@ -43,15 +43,17 @@ func (s *Snapshot) CheckStop(targets Targets) []string {
 	return reasons
 }
 
-// listDrivesOnTargetDevices returns the drives that targets names, and those that share a device with one.
-func (s *Snapshot) listDrivesOnTargetDevices(targets Targets) []*clusterpb.Drive {
+// listStoppedDrives returns the drives that targets names, those that share a device with one, and
+// those that are online only according to the map.
+func (s *Snapshot) listStoppedDrives(targets Targets) []*clusterpb.Drive {
 	isTargetDevice := map[device]bool{}
 	for _, drive := range targets.Drives {
 		isTargetDevice[findDevice(s.Map, drive)] = drive.DeviceId != 0 && s.IsDriveUsable(drive.Id)
 	}
 	var drives []*clusterpb.Drive
 	for _, drive := range s.Drives {
-		if targets.Drives[drive.Id] != nil || isTargetDevice[findDevice(s.Map, drive)] {
+		hasJustFailed := s.IsDriveOnline(drive.Id) && !s.WorkingDrives[drive.Id]
+		if targets.Drives[drive.Id] != nil || isTargetDevice[findDevice(s.Map, drive)] || hasJustFailed {
 			drives = append(drives, drive)
 		}
 	}
@@ -139,7 +141,8 @@ func (s *Snapshot) findProvedSlots(group *clusterpb.Group) erasure.SlotSet {
 func (s *Snapshot) isDriveProved(driveID uint64) bool {
 	drive := s.Drives[driveID]
 	node := s.Nodes[drive.NodeId]
-	return s.IsDriveOnline(driveID) && s.IsDriveReported(drive) && node.State != clusterpb.Node_REMOVED && !s.isLivenessUnproved(node)
+	return s.IsDriveOnline(driveID) && s.IsDriveReported(drive) && s.WorkingDrives[driveID] &&
+		node.State != clusterpb.Node_REMOVED && !s.isLivenessUnproved(node)
 }
 
 func (s *Snapshot) mayDriveReturn(driveID uint64) bool {

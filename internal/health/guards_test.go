@@ -31,6 +31,7 @@ func TestCheckStop(t *testing.T) {
 		{"a lost range", func(m *model) { m.ranges = m.ranges[1:] }, []uint32{15}, "no serving leader"},
 		{"an earlier maintenance", func(m *model) { m.Nodes[2].MaintenanceUntilMs = m.Now.UnixMilli() + 1 }, site, "count as stopped: node2"},
 		{"an expired maintenance", func(m *model) { m.Nodes[2].MaintenanceUntilMs = m.Now.UnixMilli() }, site, ""},
+		{"a drive that has just failed", func(m *model) { delete(m.WorkingDrives, 11) }, append(site, 10), "margin of 0"},
 		{"a node that has just stopped", func(m *model) { m.Unreachable = map[uint32]bool{11: true} }, append(site, 10), "margin of 0"},
 		{"an open extent and a site", func(m *model) { m.class.State = clusterpb.Extent_OPEN }, site, ""},
 		{"an open extent, a site and a drive", func(m *model) { m.class.State = clusterpb.Extent_OPEN }, append(site, 10), "margin of 0"},

@@ -30,8 +30,16 @@ type Evidence struct {
 	ControlErr    error
 	ControlSurvey Survey
 	IndexSurvey   Survey
-	// Unreachable has the nodes that are up in the map and did not answer a call. Only the guards need it.
+	// Only the guards need PingResults.
+	PingResults
+}
+
+// PingResults reveals the failures that the map shows only some seconds later.
+type PingResults struct {
+	// Unreachable has the nodes that are up in the map and did not answer.
 	Unreachable map[uint32]bool
+	// WorkingDrives has the drives that their nodes examined for this snapshot.
+	WorkingDrives map[uint64]bool
 }
 
 // Snapshot is Evidence with lookup tables.

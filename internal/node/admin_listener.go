@@ -35,7 +35,7 @@ const maxFaultsBytes = 1 << 20
 // startAdmin runs on every node, because nodes without an admin listener also report their traffic.
 func (n *Node) startAdmin() {
 	n.adminService = admin.NewService(admin.Config{
-		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives,
+		Transport: n.Transport, Control: n.Control, Index: n.Index, Drives: n.Drives, LocalDrives: n.driveService,
 		Reader:   n.startReader(reader.Config{Dependencies: n.buildExtentDependencies("admin"), Background: true}),
 		Gatherer: n.registry, Recorder: &n.traceRecorder, AttestStores: n.attestStores, Now: n.Control.Now, Logger: n.logger,
 		IndexServer: n.IndexServer, ControlServer: n.ControlServer, IsStopping: n.isStopping.Load,

@@ -145,6 +145,51 @@ func (x *IndexUsage) GetSplitBlockedReasons() map[uint64]string {
 	return nil
 }
 
+type PingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The drives whose directories the node has examined since it received the ping.
+	WorkingDriveIds []uint64 `protobuf:"fixed64,1,rep,packed,name=working_drive_ids,json=workingDriveIds,proto3" json:"working_drive_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PingResponse) Reset() {
+	*x = PingResponse{}
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingResponse) ProtoMessage() {}
+
+func (x *PingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_admin_adminpb_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingResponse.ProtoReflect.Descriptor instead.
+func (*PingResponse) Descriptor() ([]byte, []int) {
+	return file_internal_admin_adminpb_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PingResponse) GetWorkingDriveIds() []uint64 {
+	if x != nil {
+		return x.WorkingDriveIds
+	}
+	return nil
+}
+
 var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
@@ -163,7 +208,9 @@ const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\x15split_blocked_reasons\x18\x03 \x03(\v23.tristore.admin.IndexUsage.SplitBlockedReasonsEntryR\x13splitBlockedReasons\x1aF\n" +
 	"\x18SplitBlockedReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
+	"\fPingResponse\x12*\n" +
+	"\x11working_drive_ids\x18\x01 \x03(\x06R\x0fworkingDriveIdsB5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
 
 var (
 	file_internal_admin_adminpb_report_proto_rawDescOnce sync.Once
@@ -177,17 +224,18 @@ func file_internal_admin_adminpb_report_proto_rawDescGZIP() []byte {
 	return file_internal_admin_adminpb_report_proto_rawDescData
 }
 
-var file_internal_admin_adminpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_admin_adminpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_admin_adminpb_report_proto_goTypes = []any{
 	(*StoreStatus)(nil),               // 0: tristore.admin.StoreStatus
 	(*IndexUsage)(nil),                // 1: tristore.admin.IndexUsage
-	nil,                               // 2: tristore.admin.IndexUsage.SplitBlockedReasonsEntry
-	(*replicationpb.StoreReport)(nil), // 3: tristore.replication.StoreReport
+	(*PingResponse)(nil),              // 2: tristore.admin.PingResponse
+	nil,                               // 3: tristore.admin.IndexUsage.SplitBlockedReasonsEntry
+	(*replicationpb.StoreReport)(nil), // 4: tristore.replication.StoreReport
 }
 var file_internal_admin_adminpb_report_proto_depIdxs = []int32{
-	3, // 0: tristore.admin.StoreStatus.report:type_name -> tristore.replication.StoreReport
+	4, // 0: tristore.admin.StoreStatus.report:type_name -> tristore.replication.StoreReport
 	1, // 1: tristore.admin.StoreStatus.usage:type_name -> tristore.admin.IndexUsage
-	2, // 2: tristore.admin.IndexUsage.split_blocked_reasons:type_name -> tristore.admin.IndexUsage.SplitBlockedReasonsEntry
+	3, // 2: tristore.admin.IndexUsage.split_blocked_reasons:type_name -> tristore.admin.IndexUsage.SplitBlockedReasonsEntry
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -206,7 +254,7 @@ func file_internal_admin_adminpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_admin_adminpb_report_proto_rawDesc), len(file_internal_admin_adminpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
