@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -30,7 +31,7 @@ const (
 	maxClosingPolls = 15
 )
 
-// DeleteBucket makes the deletion of a bucket without objects final in every range, dropping its
+// DeleteBucket makes the deletion of a bucket without versions final in every range, dropping its
 // incomplete uploads, or fails with ErrBucketNotEmpty. It is idempotent and safe to call
 // concurrently. Mutations wait while it runs, and cancel a deletion whose caller has crashed.
 //
@@ -44,8 +45,8 @@ const (
 func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, error) {
 	for {
 		// Listing first spares the writers of a bucket that is in use.
-		entries, _, err := c.List(ctx, ListQuery{BucketID: bucketID, Limit: 1})
-		if len(entries) > 0 {
+		hasKeys, err := c.hasKeys(ctx, bucketID)
+		if hasKeys {
 			return nil, ErrBucketNotEmpty
 		}
 		if err != nil && !errors.Is(err, ErrBucketDeleted) {
@@ -59,6 +60,16 @@ func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, e
 			return released, nil
 		}
 	}
+}
+
+func (c *Client) hasKeys(ctx context.Context, bucketID uint64) (bool, error) {
+	query := ListQuery{BucketID: bucketID, Limit: 1}
+	if c.config.Source.Map().Supports(release.Versioning) {
+		versions, _, err := c.ListVersions(ctx, VersionQuery{ListQuery: query})
+		return len(versions) > 0, err
+	}
+	entries, _, err := c.List(ctx, query)
+	return len(entries) > 0, err
 }
 
 func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (released Released, isDeleted bool, err error) {

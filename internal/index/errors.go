@@ -32,16 +32,24 @@ var (
 	// ErrBucketDeleted means that the bucket's deletion is final in the index. Control may not know
 	// yet: the caller can call Client.DeleteBucket to finish the deletion, and then tell control.
 	ErrBucketDeleted = errors.New("bucket is deleted")
-	// ErrBucketNotEmpty means that DeleteBucket found an object.
+	// ErrBucketNotEmpty means that DeleteBucket found a version or a delete marker.
 	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrBucketVersioned means that Delete or ReplaceMetadata would destroy a version.
+	ErrBucketVersioned = errors.New("bucket is versioned")
+	// ErrStaleConfiguration means that the range has another configuration than the one whose rule an expiry applies.
+	ErrStaleConfiguration = errors.New("bucket has another lifecycle configuration")
 	// ErrInvalidRequest means that the index could not decode or does not support the request.
 	ErrInvalidRequest = errors.New("invalid index request")
 )
 
 func convertStatus(status indexpb.Status) error {
 	switch status {
-	case indexpb.Status_OK:
+	case indexpb.Status_OK, indexpb.Status_CREATED_VERSION, indexpb.Status_CREATED_NULL_VERSION, indexpb.Status_DELETED_MARKER:
 		return nil
+	case indexpb.Status_BUCKET_VERSIONED:
+		return ErrBucketVersioned
+	case indexpb.Status_STALE_CONFIGURATION:
+		return ErrStaleConfiguration
 	case indexpb.Status_NOT_FOUND:
 		return ErrNotFound
 	case indexpb.Status_CONDITION_FAILED:

@@ -22,6 +22,10 @@ func (c Conditions) encode() *indexpb.Arguments {
 	if c == (Conditions{}) {
 		return nil
 	}
+	return c.buildArguments()
+}
+
+func (c Conditions) buildArguments() *indexpb.Arguments {
 	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch, IfVersion: c.IfVersion}
 }
 
@@ -30,22 +34,32 @@ func (c Conditions) encode() *indexpb.Arguments {
 // mutation of the same key.
 type Released = []*clusterpb.ExtentBytes
 
-// Put replaces the object of key. epoch is the minimum epoch of the extents in object.Locators,
+// Put replaces the object of key, or adds a version if the bucket is versioned. object.VersionId differs from
+// those of the key's other versions. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
 func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
 	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: conditions.encode()})
 }
 
-// writeObject commits a mutation whose row is object. If the range's time floor raises the
-// modification time, and the first response arrives, it updates object.ModifiedMs.
 func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (Released, error) {
+	result, err := c.commitObject(ctx, key, epoch, object, mutation)
+	return result.GetReleased(), err
+}
+
+// commitObject commits a mutation whose row is object. If the range's time floor raises the
+// modification time, and the first response arrives, it updates object.ModifiedMs.
+// It sets object.HasVersionId from the status, which is also stored for a repeated attempt.
+func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {
+	object.VersionNumber = 0
+	object.HasVersionId = false
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
 	result, err := c.commitMutation(ctx, key, epoch, mutation)
 	if raisedMs := result.GetDetails().GetModifiedMs(); raisedMs != 0 {
 		object.ModifiedMs = raisedMs
 	}
-	return result.GetReleased(), err
+	object.HasVersionId = result.GetStatus() == indexpb.Status_CREATED_VERSION
+	return result, err
 }
 
 func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *indexpb.Mutation) (Released, error) {
@@ -54,11 +68,12 @@ func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *in
 }
 
 // Delete removes the object of key. Without conditions, an absent object is not an error.
+// It fails with ErrBucketVersioned, as ReplaceMetadata does.
 func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions Conditions) (Released, error) {
 	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
 }
 
-// ReplaceMetadata replaces the object of key with object, keeping the current row's locators.
+// ReplaceMetadata replaces the object of key with object, keeping the current row's locators and tags.
 // It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID and conditions hold.
 func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
 	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{

@@ -11,15 +11,27 @@ import (
 
 // Get returns the object of key, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, key Key) (*indexpb.Object, error) {
+	object, err := c.GetVersion(ctx, key, nil)
+	if object.GetIsDeleteMarker() {
+		return nil, ErrNotFound
+	}
+	return object, err
+}
+
+// GetVersion returns a version of key, which may be a delete marker, or ErrNotFound. A nil selector names the current one.
+func (c *Client) GetVersion(ctx context.Context, key Key, selector *indexpb.VersionSelector) (*indexpb.Object, error) {
 	start := time.Now()
-	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()})
-	if err != nil {
+	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector})
+	if err != nil && len(result.GetRow()) == 0 {
 		return nil, err
 	}
 	c.recordGetLatency(time.Since(start))
 	object := new(indexpb.Object)
 	if err := indexpb.DecodeRow(result.Row, object); err != nil {
 		return nil, err
+	}
+	if selector != nil && !selector.EqualVT(object.Selector()) {
+		return nil, ErrNotFound // A store of the previous release ignores the selector.
 	}
 	return object, nil
 }

@@ -3,6 +3,7 @@ package rangestate
 import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // checkBucket returns OK if the marker of the mutation's bucket allows the mutation.
@@ -11,12 +12,18 @@ func (c *change) checkBucket() indexpb.Status {
 	switch {
 	case marker.GetState() == indexpb.BucketMarker_DELETED && kind != indexpb.Mutation_RELOCATE:
 		return indexpb.Status_BUCKET_DELETED
-	case marker.GetState() == indexpb.BucketMarker_CLOSING && (kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_COMPLETE_UPLOAD):
+	case marker.GetState() == indexpb.BucketMarker_CLOSING && c.mayCreateKey():
 		c.result.Details = &indexpb.Details{Marker: marker}
 		return indexpb.Status_BUCKET_CLOSING
 	default:
 		return indexpb.Status_OK
 	}
+}
+
+// mayCreateKey reports whether the mutation can give a key its first object or delete marker.
+func (c *change) mayCreateKey() bool {
+	kind := c.mutation.Kind
+	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_COMPLETE_UPLOAD || (kind == indexpb.Mutation_DELETE && c.isBucketVersioned())
 }
 
 // changeBucketMarker applies one step of the two-phase commit that index.Client.DeleteBucket describes.
@@ -46,12 +53,17 @@ func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.
 		return 0, err
 	}
 	keys := GetSpan(r.view.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
-	iterator, err := r.view.NewIterator(makeObjectSpan(keys))
-	if err != nil {
-		return 0, err
+	for _, span := range []replication.Span{makeObjectSpan(keys), makeTerminatedSpan(prefixHistory, keys)} {
+		iterator, err := r.view.NewIterator(span)
+		if err != nil {
+			return 0, err
+		}
+		details.HasObjects = details.HasObjects || iterator.First()
+		if err := iterator.Close(); err != nil {
+			return 0, err
+		}
 	}
-	details.HasObjects = iterator.First()
-	return indexpb.Status_OK, iterator.Close()
+	return indexpb.Status_OK, nil
 }
 
 // advanceMarker returns the marker after a step, or current, which may be nil, if the step is

@@ -17,13 +17,21 @@ type locatorRow struct {
 
 // visitLocatorRows calls visit for every row of key that can hold locators. The collector's proofs and the
 // repacker's relocations both use it, so a new kind of such row is added here, and to scanReferences.
-func visitLocatorRows(reader rowReader, key []byte, visit func(locatorRow)) error {
+// If the sorted extentIDs is not empty, it may skip rows that refer to none of them.
+func visitLocatorRows(reader rowReader, key []byte, extentIDs []uint64, visit func(locatorRow)) error {
 	object, err := loadObject(reader, key)
 	if err != nil {
 		return err
 	}
 	if object != nil {
 		visit(locatorRow{MakeObjectKey(key), object, &object.Locators})
+	}
+	err = visitHistory(reader, key, extentIDs, func(version *indexpb.Object) error {
+		visit(locatorRow{makeHistoryKey(key, version.VersionNumber), version, &version.Locators})
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return scanUploadRows(reader, makePrefixSpan(makeUploadsPrefix(key)), func(rowKey []byte, part *indexpb.Part) error {
 		if part != nil {
@@ -44,17 +52,35 @@ func (c *change) relocate() (indexpb.Status, error) {
 		return indexpb.Status_INVALID, nil
 	}
 	status := indexpb.Status_CONDITION_FAILED
-	err := visitLocatorRows(c.batch, c.mutation.Key, func(row locatorRow) {
+	var firstLocators []*clusterpb.Locator
+	for _, relocation := range relocations {
+		firstLocators = append(firstLocators, relocation.OldLocators[0])
+	}
+	err := visitLocatorRows(c.batch, c.mutation.Key, listExtentIDs(firstLocators), func(row locatorRow) {
+		previousLocators := slices.Clone(*row.locators)
 		isChanged := false
 		for _, relocation := range relocations {
 			isChanged = row.replaceLocators(relocation) || isChanged
 		}
 		if isChanged {
-			c.batch.Set(row.rowKey, indexpb.EncodeRow(row.message))
+			c.saveLocatorRow(row, previousLocators)
 			status = indexpb.Status_OK
 		}
 	})
 	return status, err
+}
+
+// saveLocatorRow writes a row whose locators were previousLocators, with its lookup rows.
+func (c *change) saveLocatorRow(row locatorRow, previousLocators []*clusterpb.Locator) {
+	version, isObject := row.message.(*indexpb.Object)
+	if !isObject || row.rowKey[0] != prefixHistory {
+		c.batch.Set(row.rowKey, indexpb.EncodeRow(row.message))
+		return
+	}
+	previous := version.CloneVT()
+	previous.Locators = previousLocators
+	c.deleteHistoryRow(previous)
+	c.setHistoryRow(version)
 }
 
 func isMalformedRelocation(relocation *indexpb.Relocation) bool {

@@ -10,6 +10,8 @@
 //  5. A range creates no object in a bucket whose marker is not OPEN (I12).
 //  6. Rows depend only on the sequence of commands. The proposer alone reads the previous row of
 //     an unconditional mutation, to report released bytes; the other replicas only write.
+//  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version. Every
+//     replica reads the previous row there.
 package rangestate
 
 import (
@@ -27,6 +29,7 @@ type Machine struct {
 	epochFloor uint64
 	timeFloor  indexpb.TimeFloor
 	markers    map[uint64]*indexpb.BucketMarker
+	versions   versionState
 	results    *resultTable // Nil until a command needs it, so that an idle range costs no memory.
 	// Scratch space.
 	mutation        indexpb.Mutation
@@ -42,6 +45,9 @@ func Load(view *replication.View) (*Machine, error) {
 	}
 	m := &Machine{epochFloor: floor, markers: make(map[uint64]*indexpb.BucketMarker)}
 	if _, err := loadRow(view.GetLocal, []byte{localTimeFloor}, &m.timeFloor); err != nil {
+		return nil, err
+	}
+	if err := m.versions.load(view); err != nil {
 		return nil, err
 	}
 	return m, view.ScanLocal([]byte{localBucketMarker}, func(rowKey, row []byte) error {
@@ -93,6 +99,7 @@ func (m *Machine) Flush(batch *replication.Batch) error {
 	if m.results != nil {
 		m.results.saveChanges(batch)
 	}
+	m.versions.finishBatch(batch)
 	return nil
 }
 
@@ -117,6 +124,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 	}
 	if len(mutation.Key) < indexkey.BucketIDSize {
 		return indexpb.Status_INVALID, nil
+	}
+	if mutation.Kind == indexpb.Mutation_CONFIGURE_BUCKET {
+		return c.configureBucket(), nil
 	}
 	if !mutation.Kind.HasIdentity() {
 		return c.changeBucketMarker()
@@ -147,6 +157,12 @@ func (c *change) changeRows() (indexpb.Status, error) {
 		return c.putOrDeleteObject()
 	case indexpb.Mutation_REPLACE_METADATA:
 		return c.replaceMetadata()
+	case indexpb.Mutation_DELETE_VERSION:
+		return c.deleteVersion()
+	case indexpb.Mutation_SET_TAGS:
+		return c.setTags()
+	case indexpb.Mutation_EXPIRE:
+		return c.expire()
 	case indexpb.Mutation_RELOCATE:
 		return c.relocate()
 	case indexpb.Mutation_CREATE_UPLOAD:

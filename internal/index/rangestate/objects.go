@@ -6,15 +6,24 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-func (c *change) putOrDeleteObject() (indexpb.Status, error) {
+// makeObjectKey returns the key of the mutation's object row, in scratch space.
+func (c *change) makeObjectKey() []byte {
 	c.machine.rowKey = appendObjectKey(c.machine.rowKey[:0], c.mutation.Key)
+	return c.machine.rowKey
+}
+
+func (c *change) putOrDeleteObject() (indexpb.Status, error) {
+	if c.isBucketVersioned() {
+		return c.putVersion()
+	}
+	rowKey := c.makeObjectKey()
 	if c.mutation.Arguments != nil || c.batch.IsProposer() {
 		// Without conditions, the previous row serves only the hint of released bytes.
 		get := c.batch.PeekCommitted
 		if c.mutation.Arguments != nil {
 			get = c.batch.Get
 		}
-		previous, err := loadObjectRow(get, c.machine.rowKey)
+		previous, err := loadObjectRow(get, rowKey)
 		if err != nil {
 			return 0, err
 		}
@@ -24,9 +33,9 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 		c.release(previous.GetLocators())
 	}
 	if c.mutation.Kind == indexpb.Mutation_PUT {
-		c.batch.Set(c.machine.rowKey, c.mutation.Row)
+		c.batch.Set(rowKey, c.mutation.Row)
 	} else {
-		c.batch.Delete(c.machine.rowKey)
+		c.batch.Delete(rowKey)
 	}
 	return indexpb.Status_OK, nil
 }
@@ -50,6 +59,9 @@ func checkConditions(arguments *indexpb.Arguments, current *indexpb.Object) inde
 }
 
 func (c *change) replaceMetadata() (indexpb.Status, error) {
+	if c.isBucketVersioned() {
+		return indexpb.Status_BUCKET_VERSIONED, nil
+	}
 	var object indexpb.Object
 	if indexpb.DecodeRow(c.mutation.Row, &object) != nil {
 		return indexpb.Status_INVALID, nil
@@ -65,6 +77,7 @@ func (c *change) replaceMetadata() (indexpb.Status, error) {
 		return status, nil
 	}
 	object.Locators = current.Locators
+	object.Tags = current.Tags
 	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
 	return indexpb.Status_OK, nil
 }

@@ -34,6 +34,9 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	if !GetSpan(descriptor).Contains(read.Key) {
 		return indexpb.Status_WRONG_OWNER, nil
 	}
+	if read.Kind == indexpb.Read_GET && read.Selector != nil {
+		return r.readVersion(read, result)
+	}
 	if read.Kind == indexpb.Read_GET {
 		return r.readObject(read.Key, result)
 	}
@@ -55,12 +58,15 @@ func (r *Reader) dispatchRead(read *indexpb.Read, result *indexpb.Result) (statu
 	switch read.Kind {
 	case indexpb.Read_GET_UPLOAD:
 		return r.readUpload(read, result.Details)
-	case indexpb.Read_LIST_OBJECTS, indexpb.Read_LIST_UPLOADS:
+	case indexpb.Read_LIST_OBJECTS, indexpb.Read_LIST_UPLOADS, indexpb.Read_LIST_VERSIONS:
 		if read.Limit == 0 || len(read.Prefix) < indexkey.BucketIDSize || !indexkey.PrefixSpan(read.Prefix).Contains(read.Key) {
 			return indexpb.Status_INVALID, nil
 		}
 		if read.Kind == indexpb.Read_LIST_OBJECTS {
 			return indexpb.Status_OK, r.listObjects(read, result)
+		}
+		if read.Kind == indexpb.Read_LIST_VERSIONS {
+			return indexpb.Status_OK, r.listVersions(read, result.Details)
 		}
 		return indexpb.Status_OK, r.listUploads(read, result.Details)
 	default:
@@ -79,7 +85,29 @@ func (r *Reader) readObject(key []byte, result *indexpb.Result) (indexpb.Status,
 	if status, err := r.checkBucket(key); status != indexpb.Status_OK || err != nil {
 		return status, err
 	}
-	return indexpb.Status_NOT_FOUND, nil
+	if _, isConfigured, err := r.view.GetLocal(makeConfigurationKey(indexkey.BucketID(key))); !isConfigured {
+		return indexpb.Status_NOT_FOUND, err
+	}
+	markers, err := loadNewestHistory(r.view, key, 1)
+	if len(markers) > 0 {
+		result.Row = indexpb.EncodeRow(markers[0])
+	}
+	return indexpb.Status_NOT_FOUND, err
+}
+
+func (r *Reader) readVersion(read *indexpb.Read, result *indexpb.Result) (indexpb.Status, error) {
+	if status, err := r.checkBucket(read.Key); status != indexpb.Status_OK || err != nil {
+		return status, err
+	}
+	version, _, err := loadVersion(r.view, read.Key, read.Selector)
+	if version == nil || err != nil {
+		return indexpb.Status_NOT_FOUND, err
+	}
+	result.Row = indexpb.EncodeRow(version)
+	if version.IsDeleteMarker {
+		return indexpb.Status_NOT_FOUND, nil
+	}
+	return indexpb.Status_OK, nil
 }
 
 func (r *Reader) checkBucket(key []byte) (indexpb.Status, error) {

@@ -12,7 +12,7 @@ import (
 )
 
 // maxScannedBytes bounds the rows that one page of references decodes, apart from its last key, and the
-// part rows of one key whose locators it returns.
+// part rows or history rows of one key whose locators it returns.
 const maxScannedBytes = 4 << 20
 
 var errPageFull = errors.New("page is full")
@@ -33,7 +33,7 @@ func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) (e
 	if details.EpochFloor, err = loadEpochFloor(r.view); err != nil {
 		return err
 	}
-	return visitLocatorRows(r.view, read.Key, func(row locatorRow) {
+	return visitLocatorRows(r.view, read.Key, read.ExtentIds, func(row locatorRow) {
 		details.Locators = append(details.Locators, selectLocators(*row.locators, read.ExtentIds)...)
 	})
 }
@@ -118,17 +118,60 @@ func (p *referencePage) addPartRow(key, row []byte) error {
 	return err
 }
 
+// addHistories adds the history rows of the keys in the page's span.
+func (p *referencePage) addHistories(reader rowReader) error {
+	iterator, err := reader.NewIterator(makeTerminatedSpan(prefixHistory, p.span))
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for valid := iterator.First(); valid; {
+		key := parseTerminatedKey(iterator.Key())
+		if err := p.addHistory(reader, key); err != nil {
+			return err
+		}
+		valid = iterator.SeekGE(indexkey.PrefixEnd(makeHistoryPrefix(key)))
+	}
+	return iterator.Error()
+}
+
+func (p *referencePage) addHistory(reader rowReader, key []byte) error {
+	if err := p.countRow(key, nil); err != nil {
+		return err
+	}
+	var locators []*clusterpb.Locator
+	historyBytes := 0
+	err := visitHistory(reader, key, p.extentIDs, func(version *indexpb.Object) error {
+		historyBytes += version.SizeVT()
+		if historyBytes > maxScannedBytes && len(p.extentIDs) == 0 {
+			return errPageFull
+		}
+		locators = append(locators, selectLocators(version.Locators, p.extentIDs)...)
+		return nil
+	})
+	p.byteCount += historyBytes
+	if errors.Is(err, errPageFull) {
+		p.addLocators(key, nil).HistoryOmitted = true
+		return nil
+	}
+	p.addLocators(key, locators)
+	return err
+}
+
 func (r *Reader) scanReferences(read *indexpb.Read, details *indexpb.Details) error {
 	page := referencePage{
 		span: indexkey.Span{Start: read.Key, End: r.view.Descriptor().EndKey}, extentIDs: read.ExtentIds,
 		keys: make(map[string]*indexpb.KeyReferences), limit: max(1, getLimit(read)),
 	}
-	if err := r.view.Scan(makeObjectSpan(page.span), page.addObjectRow); err != nil && !errors.Is(err, errPageFull) {
-		return err
-	}
-	page.lastKey, page.keyCount, page.byteCount = nil, 0, 0
-	if err := r.view.Scan(makeUploadSpan(page.span), page.addUploadRow); err != nil && !errors.Is(err, errPageFull) {
-		return err
+	for _, runPass := range []func() error{
+		func() error { return r.view.Scan(makeObjectSpan(page.span), page.addObjectRow) },
+		func() error { return page.addHistories(r.view) },
+		func() error { return r.view.Scan(makeUploadSpan(page.span), page.addUploadRow) },
+	} {
+		page.lastKey, page.keyCount, page.byteCount = nil, 0, 0
+		if err := runPass(); err != nil && !errors.Is(err, errPageFull) {
+			return err
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(page.keys)) {
 		if page.span.Contains([]byte(key)) {

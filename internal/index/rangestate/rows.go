@@ -10,24 +10,28 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// The first byte of a row key. Uploads and parts are apart from objects, so that they do not slow
+// The first byte of a row key. The other rows are apart from objects, so that they do not slow
 // down a listing.
 const (
-	prefixObject = 'o' // + index key
-	prefixUpload = 'u' // + terminated index key + terminated upload ID [+ part number]
+	prefixObject  = 'o' // + index key
+	prefixUpload  = 'u' // + terminated index key + terminated upload ID [+ part number]
+	prefixHistory = 'v' // + terminated index key + inverted version number
+	prefixLookup  = 'w' // + terminated index key + kind of lookup + its argument
 )
 
 // The first byte of a group-local row key.
 const (
-	localBucketMarker = 'b' // + bucket ID
-	localCheckpoint   = 'c'
-	localEpochFloor   = 'f'
-	localSplitHistory = 'h'
-	localJournal      = 'j' // + slot
-	localTimeFloor    = 't'
+	localBucketMarker  = 'b' // + bucket ID
+	localCheckpoint    = 'c'
+	localEpochFloor    = 'f'
+	localSplitHistory  = 'h'
+	localJournal       = 'j' // + slot
+	localVersionNumber = 'n'
+	localConfiguration = 's' // + bucket ID
+	localTimeFloor     = 't'
 )
 
-// Inside an upload row key, a zero byte is followed by one of these. That keeps the order of
+// Inside a terminated part of a row key, a zero byte is followed by one of these. That keeps the order of
 // index keys, which may contain any byte.
 const (
 	escapeTerminator = 0x01
@@ -50,7 +54,7 @@ func GetSpan(descriptor *replication.Descriptor) indexkey.Span {
 
 // GetRowSpans returns the Pebble spans that hold the rows of keys.
 func GetRowSpans(keys indexkey.Span) []replication.Span {
-	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys)}
+	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys), makeTerminatedSpan(prefixHistory, keys), makeTerminatedSpan(prefixLookup, keys)}
 }
 
 func makeObjectSpan(keys indexkey.Span) replication.Span {
@@ -62,9 +66,14 @@ func makeObjectSpan(keys indexkey.Span) replication.Span {
 }
 
 func makeUploadSpan(keys indexkey.Span) replication.Span {
-	span := replication.Span{Start: appendEscaped([]byte{prefixUpload}, keys.Start), End: []byte{prefixUpload + 1}}
+	return makeTerminatedSpan(prefixUpload, keys)
+}
+
+// makeTerminatedSpan returns the span of the row keys that start with prefix and one of keys, terminated.
+func makeTerminatedSpan(prefix byte, keys indexkey.Span) replication.Span {
+	span := replication.Span{Start: appendEscaped([]byte{prefix}, keys.Start), End: []byte{prefix + 1}}
 	if len(keys.End) > 0 {
-		span.End = appendEscaped([]byte{prefixUpload}, keys.End)
+		span.End = appendEscaped([]byte{prefix}, keys.End)
 	}
 	return span
 }
@@ -93,9 +102,15 @@ func makePartKey(uploadKey []byte, number uint32) []byte {
 // parseUploadKey returns the index key of an upload or part row, and whether it is a part row.
 func parseUploadKey(rowKey []byte) (key []byte, isPart bool) {
 	terminator := []byte{0, escapeTerminator}
-	escaped, rest, _ := bytes.Cut(rowKey[1:], terminator)
+	_, rest, _ := bytes.Cut(rowKey[1:], terminator)
 	_, partNumber, _ := bytes.Cut(rest, terminator)
-	return bytes.ReplaceAll(escaped, []byte{0, escapeZero}, []byte{0}), len(partNumber) > 0
+	return parseTerminatedKey(rowKey), len(partNumber) > 0
+}
+
+// parseTerminatedKey returns a copy of the index key of any row other than an object row.
+func parseTerminatedKey(rowKey []byte) []byte {
+	escaped, _, _ := bytes.Cut(rowKey[1:], []byte{0, escapeTerminator})
+	return bytes.ReplaceAll(escaped, []byte{0, escapeZero}, []byte{0})
 }
 
 func appendEscaped(rowKey, text []byte) []byte {
@@ -108,6 +123,10 @@ func appendTerminated(rowKey, text []byte) []byte {
 
 func makeMarkerKey(bucketID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{localBucketMarker}, bucketID)
+}
+
+func makeConfigurationKey(bucketID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{localConfiguration}, bucketID)
 }
 
 // loadRow decodes the row that get finds at rowKey into message.

@@ -11,15 +11,48 @@ import (
 // maxBisectionSteps is ample: every step moves a bound to an existing key.
 const maxBisectionSteps = 64
 
-// FindKeyAtSize returns an object's key, other than the range's first, below which the range has
-// about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
+// FindKeyAtSize returns the key of an object or of a history, other than the first of its kind, below which
+// the range has about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
 func FindKeyAtSize(view *replication.View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
-	iterator, err := view.NewIterator(makeObjectSpan(GetSpan(view.Descriptor())))
+	keys := GetSpan(view.Descriptor())
+	var bestKey []byte
+	var bestDistance uint64
+	for _, rows := range []keyedRows{
+		{makeObjectSpan(keys), MakeObjectKey, func(rowKey []byte) []byte { return bytes.Clone(rowKey[1:]) }},
+		{makeTerminatedSpan(prefixHistory, keys), makeHistoryPrefix, parseTerminatedKey},
+	} {
+		key, err := rows.bisectBySize(view, targetBytes, estimateBytesBelow)
+		if err != nil {
+			return nil, err
+		}
+		if key == nil {
+			continue
+		}
+		size, err := estimateBytesBelow(key)
+		if err != nil {
+			return nil, err
+		}
+		if distance := max(size, targetBytes) - min(size, targetBytes); bestKey == nil || distance < bestDistance {
+			bestKey = key
+			bestDistance = distance
+		}
+	}
+	return bestKey, nil
+}
+
+// keyedRows is a span of one kind of row, and the conversions between its row keys and index keys.
+type keyedRows struct {
+	span                 replication.Span
+	makeRowKey, parseKey func([]byte) []byte
+}
+
+func (r keyedRows) bisectBySize(view *replication.View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+	iterator, err := view.NewIterator(r.span)
 	if err != nil {
 		return nil, err
 	}
 	defer iterator.Close()
-	copyKey := func() []byte { return bytes.Clone(iterator.Key()[1:]) }
+	copyKey := func() []byte { return r.parseKey(iterator.Key()) }
 	if !iterator.First() || !iterator.Next() {
 		return nil, iterator.Error()
 	}
@@ -29,7 +62,7 @@ func FindKeyAtSize(view *replication.View, targetBytes uint64, estimateBytesBelo
 	}
 	high := copyKey()
 	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
-		middle := MakeObjectKey(findMidpoint(low, high))
+		middle := r.makeRowKey(findMidpoint(low, high))
 		if !iterator.SeekGE(middle) {
 			break
 		}

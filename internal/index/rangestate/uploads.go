@@ -70,9 +70,15 @@ func (c *change) completeUpload() (indexpb.Status, error) {
 		keptParts[expected.Number] = true
 		object.Locators = append(object.Locators, part.Locators...)
 	}
+	if err := c.dropUploadRows(makePrefixSpan(uploadKey), keptParts); err != nil {
+		return 0, err
+	}
+	if c.isBucketVersioned() {
+		return c.addVersion(indexpb.EncodeRow(&object), false, previous)
+	}
 	c.release(previous.GetLocators())
 	c.batch.Set(MakeObjectKey(c.mutation.Key), indexpb.EncodeRow(&object))
-	return indexpb.Status_OK, c.dropUploadRows(makePrefixSpan(uploadKey), keptParts)
+	return indexpb.Status_OK, nil
 }
 
 // dropUploadRows deletes the rows in span, and releases the bytes of the parts not in keptParts.

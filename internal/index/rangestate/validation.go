@@ -29,6 +29,11 @@ func checkEncodedMutation(mutation *indexpb.Mutation, encoded []byte) error {
 		return fmt.Errorf("a command with a mutation of kind %v is %w", mutation.Kind, release.ErrUnknownEncoding)
 	case indexpb.Mutation_PUT, indexpb.Mutation_COMPLETE_UPLOAD, indexpb.Mutation_REPLACE_METADATA:
 		rowType = (*indexpb.Object)(nil)
+	case indexpb.Mutation_DELETE, indexpb.Mutation_EXPIRE:
+		if len(mutation.Row) == 0 {
+			return nil
+		}
+		rowType = (*indexpb.Object)(nil)
 	case indexpb.Mutation_CREATE_UPLOAD:
 		rowType = (*indexpb.Upload)(nil)
 	case indexpb.Mutation_PUT_PART:

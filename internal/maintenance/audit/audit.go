@@ -83,6 +83,11 @@ func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []
 	}
 	a.report.KeyCount += uint64(len(keys))
 	for _, key := range keys {
+		if key.HistoryOmitted {
+			if err := a.checkHistory(ctx, key); err != nil {
+				return nil, err
+			}
+		}
 		for i := 0; key.PartsOmitted && i < len(key.Uploads); i++ {
 			if err := a.checkUpload(ctx, key, key.Uploads[i].UploadId); err != nil {
 				return nil, err
@@ -90,6 +95,31 @@ func (a *auditPass) checkPage(ctx context.Context, cursor []byte) (nextCursor []
 		}
 	}
 	return nextCursor, nil
+}
+
+// checkHistory checks the noncurrent versions of a key page by page.
+func (a *auditPass) checkHistory(ctx context.Context, key *indexpb.KeyReferences) (err error) {
+	scan := index.VersionScan{Prefix: indexkey.Encode(key.BucketId, key.Key), Limit: auditPageSize, NeedsHistory: true, IncludesLocators: true}
+	cursor := index.VersionCursor{Key: scan.Prefix}
+	for err == nil && bytes.Equal(cursor.Key, scan.Prefix) {
+		cursor, err = maintenance.CallWithTimeout(ctx, func(ctx context.Context) (index.VersionCursor, error) {
+			versions, next, err := a.index.ScanVersions(ctx, scan, cursor)
+			if err != nil {
+				return next, fmt.Errorf("read the versions of key %q: %w", key.Key, err)
+			}
+			page := &indexpb.KeyReferences{BucketId: key.BucketId, Key: key.Key}
+			for _, version := range versions {
+				if version.Key == key.Key && !version.IsLatest {
+					page.Locators = append(page.Locators, version.Object.Locators...)
+				}
+			}
+			return next, a.checkKeys(ctx, page)
+		})
+	}
+	if errors.Is(err, index.ErrBucketDeleted) {
+		return nil
+	}
+	return err
 }
 
 // checkUpload checks the parts of an upload page by page. The upload may end meanwhile.

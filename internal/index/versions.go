@@ -1,0 +1,140 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Apart from GetVersion, the methods in this file need release.Versioning.
+
+// ConfigureBucket returns once every range of the bucket has its versioning state and configuration
+// version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
+func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
+	arguments := &indexpb.Arguments{Configuration: &indexpb.BucketConfiguration{
+		Version: bucket.ConfigurationVersion, Versioning: bucket.Versioning, HasLifecycleRules: len(bucket.LifecycleRules) > 0,
+	}}
+	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(ctx context.Context, key []byte) ([]byte, error) {
+		result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIGURE_BUCKET, Key: key, Arguments: arguments})
+		return result.GetDetails().GetNextKey(), err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: configure bucket %d: %s", ErrOutcomeUnknown, bucket.Id, err.Error())
+	}
+	return nil
+}
+
+// PutDeleteMarker is Delete for a bucket that may be versioned. marker has a random VersionId and a
+// time, and is updated as the object of Put is.
+func (c *Client) PutDeleteMarker(ctx context.Context, key Key, epoch uint64, marker *indexpb.Object, conditions Conditions) (released Released, isCreated bool, err error) {
+	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+	status := result.GetStatus()
+	return result.GetReleased(), status == indexpb.Status_CREATED_VERSION || status == indexpb.Status_CREATED_NULL_VERSION, err
+}
+
+// DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound.
+func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, conditions Conditions) (released Released, isDeleteMarker bool, err error) {
+	arguments := conditions.buildArguments()
+	arguments.Selector = selector
+	result, err := c.commitMutation(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE_VERSION, Arguments: arguments})
+	return result.GetReleased(), result.GetStatus() == indexpb.Status_DELETED_MARKER, err
+}
+
+// SetTags replaces the tags of a version, or of the current one if selector is nil. It fails with
+// ErrNotFound, also for a delete marker.
+func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, tags []*clusterpb.Tag) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_SET_TAGS, Arguments: &indexpb.Arguments{Selector: selector, Tags: tags}})
+	return err
+}
+
+// ExpireVersion applies expiry to a version that ListVersions returned. marker is as in PutDeleteMarker for
+// a current version, and nil otherwise. It fails with ErrStaleConfiguration, and with ErrNotFound or
+// ErrConditionFailed if the version has changed or does not have the position that the action names.
+func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expiry *indexpb.Expiry, version, marker *indexpb.Object) (Released, error) {
+	mutation := &indexpb.Mutation{
+		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
+	}
+	if marker != nil {
+		return c.writeObject(ctx, key, epoch, marker, mutation)
+	}
+	return c.mutate(ctx, key, epoch, mutation)
+}
+
+// ExpireUpload is AbortUpload for a lifecycle rule. It also fails with ErrStaleConfiguration.
+func (c *Client) ExpireUpload(ctx context.Context, key Key, epoch, configurationVersion uint64, uploadID []byte) (Released, error) {
+	expiry := &indexpb.Expiry{Action: indexpb.Expiry_UPLOAD, ConfigurationVersion: configurationVersion}
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, UploadId: uploadID}})
+}
+
+// VersionQuery selects a page of versions: by key, and then newest first.
+type VersionQuery struct {
+	ListQuery
+	// AfterVersionNumber, if not nil, makes the page start with the older versions of the key After.
+	AfterVersionNumber *uint64
+}
+
+// ListVersions is List for versions and delete markers.
+func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions []*indexpb.ListedVersion, truncated bool, err error) {
+	prefix, startKey := query.findStart()
+	cursor := VersionCursor{Key: startKey}
+	if after := indexkey.Encode(query.BucketID, query.After); query.AfterVersionNumber != nil && bytes.Equal(startKey, indexkey.Successor(after)) {
+		cursor = VersionCursor{Key: after, BelowVersionNumber: query.AfterVersionNumber}
+	}
+	err = c.scanPrefix(ctx, prefix, cursor.Key, func(key []byte) *indexpb.Read {
+		read := query.buildRead(indexpb.Read_LIST_VERSIONS, prefix, key, len(versions))
+		if bytes.Equal(key, cursor.Key) {
+			read.BelowVersionNumber = cursor.BelowVersionNumber
+		}
+		return read
+	}, func(_ *indexpb.Read, result *indexpb.Result) ([]byte, error) {
+		versions = append(versions, result.Details.GetVersions()...)
+		if len(versions) > query.Limit {
+			return nil, nil
+		}
+		cursor = getNextCursor(result.Details)
+		return cursor.Key, nil
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return versions[:min(len(versions), query.Limit)], len(versions) > query.Limit, nil
+}
+
+// VersionCursor is the position at which a scan of versions continues.
+type VersionCursor struct {
+	// Key is an index key. It is empty at the end of the index.
+	Key []byte
+	// BelowVersionNumber, if not nil, skips the other versions of Key.
+	BelowVersionNumber *uint64
+}
+
+func getNextCursor(details *indexpb.Details) VersionCursor {
+	if details == nil {
+		return VersionCursor{}
+	}
+	return VersionCursor{Key: details.NextKey, BelowVersionNumber: details.NextBelowVersionNumber}
+}
+
+// VersionScan selects the versions that ScanVersions returns.
+type VersionScan struct {
+	// Prefix is an index key prefix.
+	Prefix []byte
+	Limit  int
+	// NeedsHistory skips the keys that have no noncurrent version and no delete marker.
+	NeedsHistory     bool
+	IncludesLocators bool
+}
+
+// ScanVersions returns one page of one range from cursor on, which has the scan's prefix. A page can be
+// empty. The scan is complete when the next cursor lacks the prefix.
+func (c *Client) ScanVersions(ctx context.Context, scan VersionScan, cursor VersionCursor) ([]*indexpb.ListedVersion, VersionCursor, error) {
+	result, err := c.read(ctx, &indexpb.Read{
+		Kind: indexpb.Read_LIST_VERSIONS, Key: cursor.Key, BelowVersionNumber: cursor.BelowVersionNumber,
+		Prefix: scan.Prefix, Limit: uint32(scan.Limit), NeedsHistory: scan.NeedsHistory, IncludesLocators: scan.IncludesLocators,
+	})
+	return result.GetDetails().GetVersions(), getNextCursor(result.GetDetails()), err
+}
