@@ -130,6 +130,8 @@ type BucketTable interface {
 	CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error)
 	// MarkBucketDeleted frees the name. The caller has finalized the deletion in the index.
 	MarkBucketDeleted(ctx context.Context, bucketID uint64) error
+	// ModifyBucket stores and returns a copy of the bucket that modify has changed. It calls modify again after a conflict.
+	ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error)
 	// SetBucketCORS replaces the bucket's CORS document; an empty one removes it.
 	SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error
 }

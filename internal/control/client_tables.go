@@ -144,19 +144,29 @@ func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
 		if bucket.State == clusterpb.Bucket_DELETED {
 			return nil, nil
 		}
-		bucket.State, bucket.CorsXml = clusterpb.Bucket_DELETED, nil
+		bucket.State = clusterpb.Bucket_DELETED
+		bucket.CorsXml = nil
+		bucket.LifecycleRules = nil
+		bucket.Tags = nil
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 }
 
 // SetBucketCORS implements cluster.BucketTable.
 func (c *Client) SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error {
-	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		bucket := m.Buckets[bucketID].CloneVT()
+	_, err := c.ModifyBucket(ctx, bucketID, func(bucket *clusterpb.Bucket) { bucket.CorsXml = slices.Clone(corsXML) })
+	return err
+}
+
+// ModifyBucket implements cluster.BucketTable.
+func (c *Client) ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (bucket *clusterpb.Bucket, err error) {
+	err = c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		bucket = m.Buckets[bucketID].CloneVT()
 		if bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
-			return nil, fmt.Errorf("set the CORS rules of bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
+			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
 		}
-		bucket.CorsXml = slices.Clone(corsXML)
+		modify(bucket)
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
+	return bucket, err
 }

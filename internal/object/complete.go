@@ -91,6 +91,7 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 		VersionId:         rand.Uint64(),
 		ContentType:       upload.ContentType,
 		Headers:           upload.Headers,
+		Tags:              upload.Tags,
 		ChecksumAlgorithm: upload.ChecksumAlgorithm,
 		ChecksumType:      upload.ChecksumType,
 	}

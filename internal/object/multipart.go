@@ -30,6 +30,7 @@ func (s *Store) CreateUpload(ctx context.Context, address Address, upload Upload
 		UploadId:          uploadID,
 		ContentType:       upload.Metadata.ContentType,
 		Headers:           encodeHeaders(upload.Metadata.Headers),
+		Tags:              upload.Metadata.Tags,
 		ChecksumAlgorithm: uint32(upload.Checksum.Algorithm),
 		ChecksumType:      uint32(upload.Checksum.Type),
 	}
@@ -56,7 +57,7 @@ func (s *Store) GetUpload(ctx context.Context, address Address, uploadID string,
 	}
 	upload = Upload{
 		Initiated: time.UnixMilli(row.InitiatedMs),
-		Metadata:  decodeMetadata(row.ContentType, row.Headers),
+		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
 		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, nil),
 	}
 	return upload, parts, len(partRows) > partLimit, nil

@@ -25,7 +25,7 @@ type prefetch struct {
 // Where sites are far apart, it reads the first record while the index confirms the version, at the
 // locator that an unconfirmed read returns. See journal/read-prefetch.md.
 func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, error) {
-	if s.config.Reader.FastestRemoteRead() < minPrefetchGain || !s.config.Index.IsPeekUseful() {
+	if address.VersionID != "" || s.config.Reader.FastestRemoteRead() < minPrefetchGain || !s.config.Index.IsPeekUseful() {
 		return s.Get(ctx, address)
 	}
 	var started atomic.Pointer[prefetch]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
@@ -22,15 +23,18 @@ type Object struct {
 	prefetchDone <-chan struct{}
 }
 
-// Get returns the current version, linearizably.
+// Get returns the version that address names, linearizably. For a delete marker it returns a *DeleteMarkerError.
 func (s *Store) Get(ctx context.Context, address Address) (*Object, error) {
 	var row *indexpb.Object
 	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
-		row, err = s.config.Index.Get(ctx, address.toKey())
+		row, err = s.config.Index.GetVersion(ctx, address.toKey(), address.toSelector())
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if row.IsDeleteMarker {
+		return nil, &DeleteMarkerError{VersionID: row.FormatVersionID(), Modified: time.UnixMilli(row.ModifiedMs)}
 	}
 	return &Object{Info: decodeInfo(row), address: address, row: row}, nil
 }
@@ -54,7 +58,9 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 			return err
 		}
 		offset, length = offset+written, length-written
-		current, getErr := s.Get(ctx, object.address)
+		address := object.address
+		address.VersionID = object.VersionID // The version may have become noncurrent.
+		current, getErr := s.Get(ctx, address)
 		switch {
 		case errors.Is(getErr, ErrNoSuchKey) || (getErr == nil && current.row.VersionId != object.row.VersionId):
 			return fmt.Errorf("%w: version %016x was reclaimed", ErrConflict, object.row.VersionId)

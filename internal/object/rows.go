@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -57,8 +58,8 @@ func encodeHeaders(headers []Header) []*indexpb.Header {
 	return encoded
 }
 
-func decodeMetadata(contentType string, headers []*indexpb.Header) Metadata {
-	metadata := Metadata{ContentType: contentType}
+func decodeMetadata(contentType string, headers []*indexpb.Header, tags []*clusterpb.Tag) Metadata {
+	metadata := Metadata{ContentType: contentType, Tags: tags}
 	for _, header := range headers {
 		metadata.Headers = append(metadata.Headers, Header{Name: header.Name, Value: header.Value})
 	}
@@ -71,11 +72,12 @@ func decodeChecksum(algorithm, checksumType uint32, digest []byte) checksum.Valu
 
 func decodeInfo(row *indexpb.Object) Info {
 	info := Info{
-		Size:     int64(row.Size),
-		ETag:     formatETag(row.Etag, row.PartCount),
-		Modified: time.UnixMilli(row.ModifiedMs),
-		Checksum: decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
-		Metadata: decodeMetadata(row.ContentType, row.Headers),
+		Size:      int64(row.Size),
+		ETag:      formatETag(row.Etag, row.PartCount),
+		Modified:  time.UnixMilli(row.ModifiedMs),
+		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
+		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
+		VersionID: row.FormatVersionID(),
 	}
 	for _, part := range row.Parts {
 		info.Parts = append(info.Parts, Part{

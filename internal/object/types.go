@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/index"
 )
 
 // Size limits, in bytes.
@@ -19,25 +21,29 @@ const (
 // These errors and every flow.Refusal leave the object unchanged. Errors of a Body are returned wrapped, and also change
 // nothing. Any other error of a mutation leaves its outcome unknown.
 var (
-	ErrNoSuchBucket       = errors.New("bucket does not exist")
-	ErrBucketNotEmpty     = errors.New("bucket is not empty")
-	ErrNoSuchKey          = errors.New("object does not exist")
-	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
-	ErrPreconditionFailed = errors.New("write condition is false")
-	ErrConflict           = errors.New("object changed during the request")
-	ErrBadDigest          = errors.New("body does not match Content-MD5")
-	ErrBadChecksum        = errors.New("parts do not match the declared checksum")
-	ErrIncompleteBody     = errors.New("body is shorter than its declared size")
-	ErrTooLarge           = errors.New("object exceeds the size limit")
-	ErrInvalidPart        = errors.New("part is absent or has another ETag or checksum")
-	ErrPartTooSmall       = errors.New("part other than the last is smaller than 5 MiB")
-	ErrSizeMismatch       = errors.New("parts do not add up to the declared object size")
+	ErrNoSuchBucket         = errors.New("bucket does not exist")
+	ErrBucketNotEmpty       = errors.New("bucket is not empty")
+	ErrNoSuchKey            = errors.New("object does not exist")
+	ErrNoSuchUpload         = errors.New("multipart upload does not exist")
+	ErrPreconditionFailed   = errors.New("write condition is false")
+	ErrConflict             = errors.New("object changed during the request")
+	ErrBadDigest            = errors.New("body does not match Content-MD5")
+	ErrBadChecksum          = errors.New("parts do not match the declared checksum")
+	ErrIncompleteBody       = errors.New("body is shorter than its declared size")
+	ErrTooLarge             = errors.New("object exceeds the size limit")
+	ErrInvalidPart          = errors.New("part is absent or has another ETag or checksum")
+	ErrPartTooSmall         = errors.New("part other than the last is smaller than 5 MiB")
+	ErrSizeMismatch         = errors.New("parts do not add up to the declared object size")
+	ErrInvalidVersionMarker = errors.New("version marker is malformed")
+	ErrBucketVersioned      = index.ErrBucketVersioned
 )
 
 // Address names an object. BucketID is a clusterpb.Bucket ID.
 type Address struct {
 	BucketID uint64
 	Key      string
+	// VersionID is empty for the current version, and for a write. Otherwise IsValidVersionID accepts it.
+	VersionID string
 }
 
 // Header is a stored HTTP header, such as Cache-Control or user metadata.
@@ -50,6 +56,7 @@ type Header struct {
 type Metadata struct {
 	ContentType string
 	Headers     []Header
+	Tags        []*clusterpb.Tag
 }
 
 // Conditions are evaluated atomically with a write. The zero value always holds.
@@ -84,11 +91,12 @@ type Content struct {
 
 // Info describes one version of an object.
 type Info struct {
-	Size     int64
-	ETag     string // Unquoted.
-	Modified time.Time
-	Checksum checksum.Value
-	Metadata Metadata
+	VersionID string
+	Size      int64
+	ETag      string // Unquoted.
+	Modified  time.Time
+	Checksum  checksum.Value
+	Metadata  Metadata
 	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
 	Parts []Part
 }
@@ -111,6 +119,8 @@ type ListQuery struct {
 	StartAfter string
 	// UploadIDAfter continues within the uploads of the key StartAfter. Only ListUploads uses it.
 	UploadIDAfter string
+	// VersionMarker does the same for ListVersions.
+	VersionMarker string
 	Limit         int
 }
 
@@ -125,6 +135,10 @@ type ListEntry struct {
 	Modified time.Time
 	// Checksum has no digest.
 	Checksum checksum.Value
+	// Only ListVersions sets the remaining fields.
+	VersionID                    string
+	IsNoncurrent, IsDeleteMarker bool
+	versionNumber                uint64
 }
 
 // ListPage holds entries in key order. The last entry is the cursor of the next page.

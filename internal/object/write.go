@@ -27,6 +27,7 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			VersionId:         stored.versionID,
 			ContentType:       metadata.ContentType,
 			Headers:           encodeHeaders(metadata.Headers),
+			Tags:              metadata.Tags,
 			Locators:          stored.locators,
 		}
 		return s.config.Index.Put(ctx, address.toKey(), epoch, row, conditions.toIndex())
@@ -38,7 +39,8 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 }
 
 // ReplaceMetadata is the self-copy. It returns ErrConflict if the bytes of object were
-// replaced, or if conditions, which held for object, no longer hold.
+// replaced, or if conditions, which held for object, no longer hold. It keeps the tags. In a versioned
+// bucket it returns ErrBucketVersioned, and the caller writes a new version.
 func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (Info, error) {
 	row := object.row.CloneVT()
 	row.Locators = nil
@@ -61,18 +63,4 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 		return Info{}, err
 	}
 	return decodeInfo(row), nil
-}
-
-// Delete removes the object. An absent object is not an error.
-func (s *Store) Delete(ctx context.Context, address Address, conditions Conditions) error {
-	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
-		return err
-	}
-	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
-		return s.config.Index.Delete(ctx, address.toKey(), epoch, conditions.toIndex())
-	})
-	if errors.Is(err, ErrNoSuchKey) {
-		return nil
-	}
-	return err
 }

@@ -30,6 +30,8 @@ const (
 	targetPrefix
 	// targetBucket is every key of the bucket.
 	targetBucket
+	// targetRetention is the settings that decide which versions the bucket keeps. No scope grants it.
+	targetRetention
 	// targetAnyKey is at least one key of the bucket.
 	targetAnyKey
 	// targetForm is the key of a POST form. The operation authenticates the form and authorizes it.
@@ -112,6 +114,9 @@ func (r *request) authorize() (err error) {
 	if r.bucket, err = r.findOwnedBucket(r.bucketName); err != nil {
 		return err
 	}
+	if r.operation.target == targetRetention && isScoped(r.accessKey) {
+		return errScopedKey
+	}
 	if r.operation.target == targetAnyKey && allowsAnyKey(r.accessKey, r.bucketName, r.operation.permissions) ||
 		allowsPrefix(r.accessKey, r.bucketName, keyPrefix, r.operation.permissions) {
 		return nil
@@ -129,6 +134,8 @@ func (r *request) findOwnedBucket(name string) (*clusterpb.Bucket, error) {
 	}
 	return bucket, nil
 }
+
+func isScoped(accessKey *clusterpb.AccessKey) bool { return len(accessKey.Scopes) > 0 }
 
 // allowsPrefix reports whether accessKey has one of permissions on every key that starts with keyPrefix.
 func allowsPrefix(accessKey *clusterpb.AccessKey, bucketName, keyPrefix string, permissions permission) bool {

@@ -48,6 +48,7 @@ func (r *request) getObjectAttributes() error {
 	if isSelected["ObjectSize"] {
 		document.addInteger("ObjectSize", current.Size)
 	}
+	r.setVersionHeader(&current.Info)
 	r.setLastModified(&current.Info)
 	return r.writeXML(http.StatusOK, document)
 }
@@ -59,14 +60,4 @@ func (d *xmlDocument) addObjectParts(parts []object.Part, page partPage) {
 	d.addInteger("PartsCount", int64(len(parts)))
 	d.addPartPage(page, parts[start:end], end < len(parts))
 	d.close("ObjectParts")
-}
-
-// getObjectTagging returns an empty tag set, which the AWS CLI requires for a multipart copy.
-func (r *request) getObjectTagging() error {
-	if _, err := r.store.Get(r.ctx, r.address()); err != nil {
-		return err
-	}
-	document := newXMLDocument("Tagging", 0)
-	document.addText("TagSet", "")
-	return r.writeXML(http.StatusOK, document)
 }

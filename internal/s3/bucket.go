@@ -126,10 +126,6 @@ func (r *request) getBucketLocation() error {
 	return r.writeXML(http.StatusOK, document)
 }
 
-func (r *request) getBucketVersioning() error {
-	return r.writeXML(http.StatusOK, newXMLDocument("VersioningConfiguration", 0))
-}
-
 func (r *request) listBuckets() error {
 	limit, err := parseCount("max-buckets", r.query.Get("max-buckets"), maxBucketPageEntries)
 	if err != nil {

@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -24,6 +26,7 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
+	r.setCreatedVersionHeaders(&info)
 	document := newXMLDocument("CopyObjectResult", 0)
 	document.addTime("LastModified", info.Modified)
 	document.addETag(info.ETag)
@@ -61,27 +64,43 @@ func (r *request) replacesMetadata() bool {
 	return strings.EqualFold(r.getHeader("X-Amz-Metadata-Directive"), "REPLACE")
 }
 
-func (r *request) selectCopyMetadata(source *object.Object) (object.Metadata, error) {
+func (r *request) replacesTags() bool {
+	return strings.EqualFold(r.getHeader("X-Amz-Tagging-Directive"), "REPLACE")
+}
+
+func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Metadata, err error) {
+	metadata = source.Metadata
 	switch {
 	case r.replacesMetadata():
-		return parseMetadata(r.http.Header)
+		metadata, err = parseMetadata(r.http.Header)
+		metadata.Tags = source.Metadata.Tags
 	case r.getHeader("X-Amz-Website-Redirect-Location") != "":
-		return object.Metadata{}, errNotImplemented.withMessage("x-amz-website-redirect-location requires x-amz-metadata-directive: REPLACE.")
+		return metadata, errNotImplemented.withMessage("x-amz-website-redirect-location requires x-amz-metadata-directive: REPLACE.")
 	}
-	return source.Metadata, nil
+	switch {
+	case err != nil:
+	case r.replacesTags():
+		metadata.Tags, err = r.parseTaggingHeader(r.http.Header)
+	case r.getHeader("X-Amz-Tagging") != "":
+		err = errInvalidRequest.withMessage("x-amz-tagging on a copy requires x-amz-tagging-directive: REPLACE.")
+	}
+	return metadata, err
 }
 
 func (r *request) copyOntoSource(source *object.Object, metadata object.Metadata, algorithm checksum.Algorithm) (info object.Info, err error) {
-	keepsBytes := algorithm == source.Checksum.Algorithm
+	keepsBytes := algorithm == source.Checksum.Algorithm && slices.EqualFunc(metadata.Tags, source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
 	if keepsBytes && !r.replacesMetadata() {
-		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata or its checksum algorithm.")
+		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm.")
 	}
 	conditions, err := r.conditions.evaluateForWrite(source)
 	if err != nil {
 		return info, err
 	}
 	if keepsBytes {
-		return r.store.ReplaceMetadata(r.ctx, source, metadata, conditions)
+		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata, conditions)
+		if !errors.Is(err, object.ErrBucketVersioned) {
+			return info, err
+		}
 	}
 	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
 		info, err = r.store.Put(r.ctx, r.address(), content, metadata, object.Conditions{IfCurrent: source})
@@ -126,13 +145,13 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	if r.http.ContentLength > 0 {
 		return nil, address, errInvalidRequest.withMessage("A request with x-amz-copy-source cannot have a body.")
 	}
-	bucketName, key, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
+	bucketName, key, versionID, err := parseCopySource(r.getHeader("X-Amz-Copy-Source"))
 	if err != nil {
 		return nil, address, err
 	}
 	err = r.checkWithFreshMap(func() error {
 		bucket, err := r.findOwnedBucket(bucketName)
-		address = object.Address{BucketID: bucket.GetId(), Key: key}
+		address = object.Address{BucketID: bucket.GetId(), Key: key, VersionID: versionID}
 		return err
 	})
 	if err != nil {
@@ -144,8 +163,19 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
 		return nil, address, err
 	}
+	if address == (object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: object.NullVersionID}) {
+		if err := r.confirmBucket(); err != nil {
+			return nil, address, err
+		}
+		if !r.isBucketVersioned() {
+			address.VersionID = "" // The null version is the current one, so this is a copy onto itself.
+		}
+	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
-		return nil, address, err
+		return nil, address, translateAbsentVersion(err, address)
+	}
+	if source.VersionID != object.NullVersionID || versionID != "" {
+		r.setHeader("x-amz-copy-source-version-id", source.VersionID)
 	}
 	if r.getCopySourceConditions().evaluate(&source.Info) != http.StatusOK {
 		return nil, address, errPreconditionFailed
@@ -153,15 +183,15 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	return source, address, nil
 }
 
-func parseCopySource(header string) (bucketName, key string, err error) {
+func parseCopySource(header string) (bucketName, key, versionID string, err error) {
 	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
 	// As in S3, "+" is a space here. s5cmd relies on that.
 	path, err := url.QueryUnescape(escapedPath)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
-		return "", "", errInvalidArgument.withMessage("x-amz-copy-source is %.200q, expected a percent-encoded BUCKET/KEY.", header)
+		return "", "", "", errInvalidArgument.withMessage("x-amz-copy-source is %.200q, expected a percent-encoded BUCKET/KEY.", header)
 	}
-	return bucketName, key, cmp.Or(validateKey(key), validateVersionID(versionID))
+	return bucketName, key, versionID, cmp.Or(validateKey(key), validateVersionID(versionID))
 }
 
 // copyRange calls write with the selected bytes of source. A copy always writes new bytes (I5).

@@ -4,33 +4,63 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func (r *request) deleteObject() error {
-	err := r.writeConditionally(func(conditions object.Conditions) error {
-		return r.deleteKey(r.key, conditions)
+	address := r.address()
+	if address.VersionID != "" {
+		if err := r.confirmClusterVersion(); err != nil {
+			return err
+		}
+	}
+	var markerID string
+	err := r.writeConditionally(func(conditions object.Conditions) (err error) {
+		markerID, err = r.deleteAddress(address, conditions)
+		return err
 	})
 	if err != nil && !errors.Is(err, object.ErrNoSuchKey) {
 		return err
 	}
+	if markerID != "" {
+		r.setHeader("x-amz-delete-marker", "true")
+	}
+	if versionID := cmp.Or(markerID, address.VersionID); versionID != "" {
+		r.setHeader("x-amz-version-id", versionID)
+	}
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-func (r *request) deleteKey(key string, conditions object.Conditions) error {
-	err := r.store.Delete(r.ctx, object.Address{BucketID: r.bucket.Id, Key: key}, conditions)
-	r.logDeletion(key, err)
-	return err
+// deleteAddress returns the ID of the delete marker that it added or removed, or "". If address has a
+// version ID, the caller has called confirmClusterVersion.
+func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
+	isSupported := r.clusterMap.Supports(release.Versioning)
+	switch {
+	case address.VersionID == "" || (isSupported && !isScoped(r.accessKey)):
+	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
+		// An ordinary deletion is equivalent, and destroys nothing if versioning has been enabled meanwhile.
+		address.VersionID = ""
+	case !isSupported:
+		return "", errClusterVersion
+	default:
+		return "", errScopedKey
+	}
+	markerID, err = r.store.DeleteWithMarker(r.ctx, address, conditions)
+	r.logDeletion(address.Key, err, "version_id", address.VersionID, "delete_marker", markerID)
+	return markerID, err
 }
 
 // deleteEntry is one Object element of DeleteObjects, and its outcome.
 type deleteEntry struct {
-	key    string
-	fields xmlFields
-	err    error
+	key      string
+	fields   xmlFields
+	markerID string
+	err      error
 }
 
 func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, err error) {
@@ -59,6 +89,11 @@ func (r *request) deleteObjects() error {
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(entries, func(entry deleteEntry) bool { return entry.fields.has("VersionId") }) {
+			if err := r.confirmClusterVersion(); err != nil {
+				return err
+			}
+		}
 		// All deletes run at once, so that they share one index commit for each range.
 		var group errgroup.Group
 		for index := range entries {
@@ -84,7 +119,7 @@ func (r *request) deleteObjects() error {
 	})
 }
 
-func (r *request) deleteEntry(entry *deleteEntry) error {
+func (r *request) deleteEntry(entry *deleteEntry) (err error) {
 	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields["VersionId"])); err != nil {
 		return err
 	}
@@ -99,7 +134,9 @@ func (r *request) deleteEntry(entry *deleteEntry) error {
 	case etag == "" && entry.fields.has("ETag"):
 		return errPreconditionFailed
 	}
-	return r.deleteKey(entry.key, object.Conditions{IfMatch: etag})
+	address := object.Address{BucketID: r.bucket.Id, Key: entry.key, VersionID: entry.fields["VersionId"]}
+	entry.markerID, err = r.deleteAddress(address, object.Conditions{IfMatch: etag})
+	return err
 }
 
 func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {
@@ -110,6 +147,10 @@ func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {
 	d.open(name)
 	d.addText("Key", entry.key)
 	d.addOptionalText("VersionId", entry.fields["VersionId"])
+	if entry.markerID != "" {
+		d.addBool("DeleteMarker", true)
+		d.addText("DeleteMarkerVersionId", entry.markerID)
+	}
 	if entry.err != nil {
 		response := translateError(entry.err)
 		d.addText("Code", response.code)

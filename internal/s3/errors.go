@@ -32,6 +32,7 @@ var (
 	errAccessDenied           = &apiError{403, "AccessDenied", "Access denied."}
 	errOutOfScope             = &apiError{403, "AccessDenied", "No scope of the access key permits this request."}
 	errConditionOutOfScope    = &apiError{403, "AccessDenied", "A condition on an ETag or a date requires a scope that can read the key."}
+	errScopedKey              = &apiError{403, "AccessDenied", "Deleting or tagging a version by its ID, and changing versioning or lifecycle rules, require an access key without scopes."}
 	errCORSForbidden          = &apiError{403, "AccessForbidden", "No CORS rule of the bucket permits this origin, method and set of headers."}
 	errMalformedAuthorization = &apiError{400, "AuthorizationHeaderMalformed", ""}
 	errMalformedPresignedURL  = &apiError{400, "AuthorizationQueryParametersError", ""}
@@ -55,6 +56,7 @@ var (
 	errInvalidRange           = &apiError{416, "InvalidRange", "The range is outside the object."}
 	errInvalidRequest         = &apiError{400, "InvalidRequest", ""}
 	errInvalidStorageClass    = &apiError{400, "InvalidStorageClass", ""}
+	errInvalidTag             = &apiError{400, "InvalidTag", ""}
 	errInvalidURI             = &apiError{400, "InvalidURI", ""}
 	errKeyTooLong             = &apiError{400, "KeyTooLongError", ""}
 	errMalformedForm          = &apiError{400, "MalformedPOSTRequest", ""}
@@ -68,6 +70,9 @@ var (
 	errNoSuchBucket           = &apiError{404, "NoSuchBucket", "The bucket does not exist."}
 	errNoSuchCORS             = &apiError{404, "NoSuchCORSConfiguration", "The bucket has no CORS configuration."}
 	errNoSuchKey              = &apiError{404, "NoSuchKey", "The key does not exist."}
+	errNoSuchLifecycle        = &apiError{404, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."}
+	errNoSuchTagSet           = &apiError{404, "NoSuchTagSet", "The bucket has no tags."}
+	errNoSuchVersion          = &apiError{404, "NoSuchVersion", "The key has no object with this version ID."}
 	errNoSuchUpload           = &apiError{404, "NoSuchUpload", "The multipart upload does not exist; it may have been aborted or completed."}
 	errNotImplemented         = &apiError{501, "NotImplemented", ""}
 	errPreconditionFailed     = &apiError{412, "PreconditionFailed", "A precondition of the request does not hold."}
@@ -98,6 +103,7 @@ var errorTranslations = [...]struct {
 	{object.ErrInvalidPart, errInvalidPart},
 	{object.ErrPartTooSmall, errEntityTooSmall},
 	{object.ErrSizeMismatch, errInvalidRequest.withMessage("The parts do not add up to x-amz-mp-object-size.")},
+	{object.ErrInvalidVersionMarker, errInvalidArgument.withMessage("version-id-marker is neither a version ID nor a NextVersionIdMarker.")},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},
 	{sigv4.ErrAnonymous, errAccessDenied.withMessage("")},

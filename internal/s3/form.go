@@ -33,7 +33,7 @@ func (r *request) postObject() error {
 	if err := r.checkRequest(header); err != nil {
 		return err
 	}
-	metadata, err := parseMetadata(header)
+	metadata, err := r.parseMetadataAndTags(header)
 	if err != nil {
 		return err
 	}
@@ -59,6 +59,13 @@ func (r *request) postObject() error {
 func (r *request) buildFormHeader(fields map[string]string) (http.Header, error) {
 	header := make(http.Header, len(fields))
 	for name, value := range fields {
+		if name == "tagging" {
+			converted, err := convertFormTagging(value)
+			if err != nil {
+				return nil, err
+			}
+			value = converted
+		}
 		if name == "acl" || name == "tagging" {
 			name = "x-amz-" + name
 		}

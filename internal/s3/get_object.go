@@ -73,13 +73,14 @@ func (r *request) expectsWholeBody() bool {
 // getConditionally returns the object if the request's preconditions hold. isAnswered means that it sent a 304.
 func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, isAnswered bool, err error) {
 	if current, err = get(r.ctx, r.address()); err != nil {
-		return nil, false, err
+		return nil, false, r.describeAbsentVersion(err)
 	}
 	switch r.conditions.evaluate(&current.Info) {
 	case http.StatusPreconditionFailed:
 		return nil, false, errPreconditionFailed
 	case http.StatusNotModified:
 		r.setETag(current.ETag)
+		r.setVersionHeader(&current.Info)
 		r.setLastModified(&current.Info)
 		for _, header := range current.Metadata.Headers {
 			if header.Name == "Cache-Control" || header.Name == "Expires" {
@@ -147,6 +148,11 @@ func (o *objectResponse) writeHeaders() {
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(o.selected.length, 10))
 	r.setMetadataHeaders(o.info.Metadata, o.overrides)
+	r.setVersionHeader(o.info)
+	r.setExpirationHeader(o.info)
+	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 {
+		r.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
+	}
 	if o.partCount > 0 {
 		r.setHeader("x-amz-mp-parts-count", strconv.Itoa(o.partCount))
 	}

@@ -192,7 +192,7 @@ func (r *request) buildTraceRecord(key string, err error, duration time.Duration
 }
 
 // logDeletion logs the deletion of key, or of the bucket if key is empty, unless err shows that it had no effect.
-func (r *request) logDeletion(key string, err error) {
+func (r *request) logDeletion(key string, err error, attributes ...any) {
 	outcome := "deleted"
 	if err != nil {
 		if translateError(err).status != http.StatusInternalServerError {
@@ -200,6 +200,6 @@ func (r *request) logDeletion(key string, err error) {
 		}
 		outcome = "unknown"
 	}
-	r.logger.Info("S3 deletion", "request_id", r.id, "operation", r.operation.name, "bucket", r.bucketName, "key", key,
-		"access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr, "outcome", outcome)
+	r.logger.Info("S3 deletion", append([]any{"request_id", r.id, "operation", r.operation.name, "bucket", r.bucketName, "key", key,
+		"access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr, "outcome", outcome}, attributes...)...)
 }

@@ -28,9 +28,12 @@ type headerRule struct {
 }
 
 var (
-	objectReads  = []string{"GetObject", "HeadObject", "GetObjectAttributes"}
-	copies       = []string{"CopyObject", "UploadPartCopy"}
-	bodyWrites   = []string{"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "CreateBucket", "PutBucketCors"}
+	objectReads = []string{"GetObject", "HeadObject", "GetObjectAttributes"}
+	copies      = []string{"CopyObject", "UploadPartCopy"}
+	bodyWrites  = []string{
+		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
+		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
+	}
 	conditionals = slices.Concat(objectReads, []string{"PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"})
 )
 
@@ -68,6 +71,9 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Source-Expected-Bucket-Owner":    {operations: copies},
 	"X-Amz-Metadata-Directive":              {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
 
+	"X-Amz-Tagging":           {operations: []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}, allowsEmpty: true},
+	"X-Amz-Tagging-Directive": {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
+
 	"X-Amz-Expected-Bucket-Owner":     {},
 	"X-Amz-Website-Redirect-Location": {allowsEmpty: true},
 	"X-Amz-Object-Attributes":         {operations: []string{"GetObjectAttributes"}, isList: true},
@@ -80,8 +86,6 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Bucket-Namespace":            {values: []string{"global"}, allowsEmpty: true},
 	"X-Amz-Bucket-Object-Lock-Enabled":  {values: []string{"false"}, allowsEmpty: true},
 	"X-Amz-Object-Ownership":            {values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}, allowsEmpty: true},
-	"X-Amz-Tagging":                     {values: []string{}, allowsEmpty: true},
-	"X-Amz-Tagging-Directive":           {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
 	"X-Amz-Object-Annotation-Directive": {allowsEmpty: true},
 	"X-Amz-Server-Side-Encryption":      {values: []string{}, allowsEmpty: true},
 })

@@ -13,6 +13,11 @@ const (
 	maxBucketPageEntries = 10000
 	maxDeleteKeys        = 1000
 	maxCORSRules         = 100
+	maxObjectTags        = 10
+	maxBucketTags        = 50
+	maxTagKeyLength      = 128
+	maxTagValueLength    = 256
+	maxRuleIDLength      = 255
 
 	maxXMLBytes           = 4 << 20
 	maxXMLDepth           = 32

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/s3/sigv4"
 )
 
@@ -18,10 +20,11 @@ type listing struct {
 	query object.ListQuery
 }
 
+type pageReader func(context.Context, object.ListQuery) (object.ListPage, error)
+
 // startListing reads a page with list, and starts the response with the elements that all listings
 // share. query has the cursor. limitParameter names the page size in the request.
-func (r *request) startListing(root, limitParameter string, query object.ListQuery,
-	list func(context.Context, object.ListQuery) (object.ListPage, error)) (l listing, err error) {
+func (r *request) startListing(root, limitParameter string, query object.ListQuery, list pageReader) (l listing, err error) {
 	encoding := r.query.Get("encoding-type")
 	query.BucketID, query.Prefix, query.Delimiter = r.bucket.Id, r.query.Get("prefix"), r.query.Get("delimiter")
 	if query.Limit, err = parsePageLimit(limitParameter, r.query.Get(limitParameter)); err != nil {
@@ -49,8 +52,8 @@ func (r *request) startListing(root, limitParameter string, query object.ListQue
 	return l, nil
 }
 
-func (r *request) startObjectListing(root, startAfter string) (listing, error) {
-	l, err := r.startListing(root, "max-keys", object.ListQuery{StartAfter: startAfter}, r.store.List)
+func (r *request) startObjectListing(root string, cursor object.ListQuery, list pageReader) (listing, error) {
+	l, err := r.startListing(root, "max-keys", cursor, list)
 	if err == nil {
 		l.addText("Name", r.bucketName)
 		l.addInteger("MaxKeys", int64(l.query.Limit))
@@ -64,10 +67,14 @@ func (l *listing) getLastEntry() *object.ListEntry { return &l.Entries[len(l.Ent
 func (l *listing) addEntries(name string, addFields func(*object.ListEntry)) {
 	for index := range l.Entries {
 		if entry := &l.Entries[index]; !entry.IsCommonPrefix {
-			l.open(name)
+			element := name
+			if entry.IsDeleteMarker {
+				element = "DeleteMarker"
+			}
+			l.open(element)
 			l.addKey("Key", entry.Key)
 			addFields(entry)
-			l.close(name)
+			l.close(element)
 		}
 	}
 	for index := range l.Entries {
@@ -92,7 +99,7 @@ func (l *listing) addObjectFields(entry *object.ListEntry, owner string) {
 }
 
 func (r *request) listObjectsV1() error {
-	l, err := r.startObjectListing("ListBucketResult", r.query.Get("marker"))
+	l, err := r.startObjectListing("ListBucketResult", object.ListQuery{StartAfter: r.query.Get("marker")}, r.store.List)
 	if err != nil {
 		return err
 	}
@@ -121,7 +128,7 @@ func (r *request) listObjectsV2() error {
 			return err
 		}
 	}
-	l, err := r.startObjectListing("ListBucketResult", cursor)
+	l, err := r.startObjectListing("ListBucketResult", object.ListQuery{StartAfter: cursor}, r.store.List)
 	if err != nil {
 		return err
 	}
@@ -144,24 +151,35 @@ func (r *request) listObjectsV2() error {
 	return r.writeXML(http.StatusOK, l.xmlDocument)
 }
 
-// listObjectVersions lists each object as the single version "null".
 func (r *request) listObjectVersions() error {
-	versionMarker := r.query.Get("version-id-marker")
-	l, err := r.startObjectListing("ListVersionsResult", r.query.Get("key-marker"))
+	if err := r.confirmClusterVersion(); err != nil {
+		return err
+	}
+	list := r.store.ListVersions
+	if !r.clusterMap.Supports(release.Versioning) {
+		list = r.store.List // Every key has only its null version.
+	}
+	cursor := object.ListQuery{StartAfter: r.query.Get("key-marker"), VersionMarker: r.query.Get("version-id-marker")}
+	l, err := r.startObjectListing("ListVersionsResult", cursor, list)
 	if err != nil {
 		return err
 	}
 	l.addKey("Prefix", l.query.Prefix)
 	l.addKey("KeyMarker", l.query.StartAfter)
-	l.addText("VersionIdMarker", versionMarker)
+	l.addText("VersionIdMarker", cursor.VersionMarker)
 	if l.IsTruncated {
 		l.addKey("NextKeyMarker", l.getLastEntry().Key)
-		l.addText("NextVersionIdMarker", "null")
+		l.addText("NextVersionIdMarker", l.getLastEntry().FormatVersionMarker())
 	}
 	l.addEntries("Version", func(entry *object.ListEntry) {
-		l.addText("VersionId", "null")
-		l.addBool("IsLatest", true)
-		l.addObjectFields(entry, r.bucket.Owner)
+		l.addText("VersionId", cmp.Or(entry.VersionID, object.NullVersionID))
+		l.addBool("IsLatest", !entry.IsNoncurrent)
+		if entry.IsDeleteMarker {
+			l.addTime("LastModified", entry.Modified)
+			l.addOwner("Owner", r.bucket.Owner)
+		} else {
+			l.addObjectFields(entry, r.bucket.Owner)
+		}
 	})
 	return r.writeXML(http.StatusOK, l.xmlDocument)
 }

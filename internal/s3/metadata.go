@@ -17,6 +17,15 @@ const (
 	storageClass       = "STANDARD"
 )
 
+// parseMetadataAndTags returns everything in header that is stored with a new object.
+func (r *request) parseMetadataAndTags(header http.Header) (object.Metadata, error) {
+	metadata, err := parseMetadata(header)
+	if err == nil {
+		metadata.Tags, err = r.parseTaggingHeader(header)
+	}
+	return metadata, err
+}
+
 // parseMetadata selects the headers that are stored with an object. Names and values are
 // validated, because those of a form or a presigned URL did not pass an HTTP parser.
 func parseMetadata(header http.Header) (object.Metadata, error) {

@@ -11,7 +11,7 @@ import (
 )
 
 func (r *request) createUpload() error {
-	metadata, err := parseMetadata(r.http.Header)
+	metadata, err := r.parseMetadataAndTags(r.http.Header)
 	if err != nil {
 		return err
 	}
@@ -124,6 +124,7 @@ func (r *request) completeUpload() (err error) {
 	if err != nil {
 		return err
 	}
+	r.setCreatedVersionHeaders(&info)
 	document := r.newUploadDocument("CompleteMultipartUploadResult", 0)
 	document.addText("Location", r.buildURL(r.http.URL.Path))
 	document.addETag(info.ETag)

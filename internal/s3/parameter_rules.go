@@ -24,7 +24,7 @@ var (
 
 // parameterRules has every query parameter except sub-resources, response overrides and presigned headers.
 var parameterRules = map[string]parameterRule{
-	"versionId":  {operations: slices.Concat(objectReads, []string{"GetObjectTagging", "DeleteObject"}), values: []string{"null"}, errEmpty: errInvalidArgument},
+	"versionId":  {operations: slices.Concat(objectReads, []string{"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "DeleteObject"}), errEmpty: errInvalidArgument},
 	"partNumber": {operations: []string{"GetObject", "HeadObject", "UploadPart", "UploadPartCopy"}, errEmpty: errInvalidArgument},
 	"uploadId":   {operations: []string{"UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload", "ListParts"}, errEmpty: errNoSuchUpload},
 
@@ -38,7 +38,7 @@ var parameterRules = map[string]parameterRule{
 	"fetch-owner":        {operations: []string{"ListObjectsV2"}, values: []string{"true", "false"}},
 	"continuation-token": {operations: []string{"ListObjectsV2", "ListBuckets"}},
 	"key-marker":         {operations: []string{"ListObjectVersions", "ListMultipartUploads"}},
-	"version-id-marker":  {operations: []string{"ListObjectVersions"}, values: []string{"null"}},
+	"version-id-marker":  {operations: []string{"ListObjectVersions"}},
 	"upload-id-marker":   {operations: []string{"ListMultipartUploads"}},
 	"max-uploads":        {operations: []string{"ListMultipartUploads"}},
 	"part-number-marker": {operations: []string{"ListParts"}},
@@ -64,7 +64,7 @@ func (r *request) checkParameters() error {
 			return errInvalidArgument.withMessage("The parameter %s is %.64q, expected one of %q.", name, value, rule.values)
 		}
 	}
-	return nil
+	return validateVersionID(r.query.Get("versionId"))
 }
 
 // moveQueryToHeaders turns the parameters of a verified query back into the headers that a presigner moved there.

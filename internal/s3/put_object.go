@@ -8,7 +8,7 @@ import (
 )
 
 func (r *request) putObject() error {
-	metadata, err := parseMetadata(r.http.Header)
+	metadata, err := r.parseMetadataAndTags(r.http.Header)
 	if err != nil {
 		return err
 	}
@@ -38,6 +38,7 @@ func (r *request) storeObject(content object.Content, metadata object.Metadata) 
 
 func (r *request) setStoredObjectHeaders(info *object.Info) {
 	r.setETag(info.ETag)
+	r.setCreatedVersionHeaders(info)
 	r.setChecksumHeader(info.Checksum, 0)
 	r.setChecksumTypeHeader(info.Checksum)
 }

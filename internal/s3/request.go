@@ -69,7 +69,7 @@ func newRequest(h *handler, writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 func (r *request) address() object.Address {
-	return object.Address{BucketID: r.bucket.Id, Key: r.key}
+	return object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: r.query.Get("versionId")}
 }
 
 // getHeader returns the first value of the request header canonicalName, or "".

@@ -112,13 +112,6 @@ func validateKey(key string) error {
 	return nil
 }
 
-func validateVersionID(versionID string) error {
-	if versionID != "" && versionID != "null" {
-		return errInvalidArgument.withMessage("The version ID is %.64q; buckets are not versioned, so only \"null\" is valid.", versionID)
-	}
-	return nil
-}
-
 // findSubresource returns the names of the query's sub-resources, joined by "&". Any unknown
 // parameter is one, except that a read may carry unknown parameters that have a value.
 func findSubresource(method string, query sigv4.Query) string {
@@ -139,7 +132,7 @@ func findSubresource(method string, query sigv4.Query) string {
 }
 
 // readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy"}
+var readSubresources = []string{"attributes", "cors", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy"}
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -179,6 +172,20 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"PutBucketCors", (*request).putBucketCORS, targetBucket, permissionWrite}
 	case routeKey{http.MethodDelete, "cors"}:
 		return operation{"DeleteBucketCors", (*request).deleteBucketCORS, targetBucket, permissionWrite}
+	case routeKey{http.MethodPut, "versioning"}:
+		return operation{"PutBucketVersioning", (*request).putBucketVersioning, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "lifecycle"}:
+		return operation{"GetBucketLifecycle", (*request).getBucketLifecycle, targetBucket, permissionAny}
+	case routeKey{http.MethodPut, "lifecycle"}:
+		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetRetention, permissionWrite}
+	case routeKey{http.MethodDelete, "lifecycle"}:
+		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "tagging"}:
+		return operation{"GetBucketTagging", (*request).getBucketTagging, targetBucket, permissionAny}
+	case routeKey{http.MethodPut, "tagging"}:
+		return operation{"PutBucketTagging", (*request).putBucketTagging, targetBucket, permissionWrite}
+	case routeKey{http.MethodDelete, "tagging"}:
+		return operation{"DeleteBucketTagging", (*request).deleteBucketTagging, targetBucket, permissionWrite}
 	case routeKey{http.MethodPost, "delete"}:
 		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite}
 	case routeKey{http.MethodPost, ""}:
@@ -212,6 +219,10 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 		return operation{"PutObject", (*request).putObject, targetKey, permissionPut}
 	case routeKey{http.MethodDelete, ""}:
 		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite}
+	case routeKey{http.MethodPut, "tagging"}:
+		return operation{"PutObjectTagging", (*request).putObjectTagging, targetKey, permissionWrite}
+	case routeKey{http.MethodDelete, "tagging"}:
+		return operation{"DeleteObjectTagging", (*request).deleteObjectTagging, targetKey, permissionWrite}
 	case routeKey{http.MethodPost, "uploads"}:
 		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionPut}
 	}

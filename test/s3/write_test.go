@@ -168,12 +168,12 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 	t.Parallel()
 	c := newBucket(t)
 	c.put("key", "content")
-	for _, query := range []string{"acl", "acl=x", "tagging", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
+	for _, query := range []string{"acl", "acl=x", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
 		for _, method := range []string{"PUT", "DELETE"} {
 			c.send(method, "key", query, nil).expectError(501, "NotImplemented")
 		}
 	}
-	for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read", "x-amz-tagging"} {
+	for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read"} {
 		c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
 	}
 	c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
@@ -181,7 +181,7 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 	c.send("DELETE", "key", "uploadId=", nil).expectError(404, "NoSuchUpload")
 	c.send("DELETE", "key", "versionId=3", nil).expectError(400, "InvalidArgument")
 	c.send("GET", "key", "torrent", nil).expectError(501, "NotImplemented")
-	c.send("DELETE", "", "lifecycle", nil).expectError(501, "NotImplemented")
+	c.send("DELETE", "", "replication", nil).expectError(501, "NotImplemented")
 	c.expectContent("key", "content")
 }
 

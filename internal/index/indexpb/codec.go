@@ -33,21 +33,6 @@ func (o *Object) Version() *ObjectVersion {
 	return &ObjectVersion{VersionId: o.VersionId, MetadataVersionId: o.MetadataVersionId}
 }
 
-// Selector returns the S3 version ID of the object.
-func (o *Object) Selector() *VersionSelector {
-	if !o.HasVersionId {
-		return &VersionSelector{}
-	}
-	return &VersionSelector{HasVersionId: true, VersionId: o.VersionId}
-}
-
-// AppendVersionFields sets VersionNumber and HasVersionId in the stored form of an Object without decoding it.
-func AppendVersionFields(row []byte, versionNumber uint64, hasVersionID bool) []byte {
-	const fieldVersionNumber, fieldHasVersionID = 21, 22
-	row = protowire.AppendVarint(protowire.AppendTag(row, fieldVersionNumber, protowire.VarintType), versionNumber)
-	return protowire.AppendVarint(protowire.AppendTag(row, fieldHasVersionID, protowire.VarintType), protowire.EncodeBool(hasVersionID))
-}
-
 // EncodeRow returns the stored form of message.
 func EncodeRow(message rpc.Message) []byte {
 	row := make([]byte, 1+message.SizeVT())

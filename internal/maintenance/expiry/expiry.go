@@ -1,4 +1,4 @@
-// Package expiry aborts abandoned multipart uploads.
+// Package expiry aborts abandoned multipart uploads, and applies lifecycle rules.
 package expiry
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -35,13 +36,14 @@ type expirer struct {
 	futureUploads map[uint64]map[string]time.Time
 }
 
-// Start adds the expiry of uploads to runner.
+// Start adds the expiry of uploads and the lifecycle rules to runner.
 func Start(runner *maintenance.Runner) {
 	e := &expirer{
 		Runner: runner, futureUploads: map[uint64]map[string]time.Time{},
 		abandonedUploads: runner.NewCounter("abandoned_uploads_total", "Multipart uploads aborted because of their age."),
 	}
 	runner.Schedule("abort abandoned uploads", e.expireDueUploads)
+	startRuleScheduler(runner)
 }
 
 func (e *expirer) expireDueUploads(ctx context.Context) error {
@@ -71,16 +73,9 @@ func (e *expirer) expireDueUploads(ctx context.Context) error {
 func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.Time, maxAge time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	query := index.ListQuery{BucketID: bucketID, Limit: uploadPageSize}
-	var afterUploadID []byte
 	firstSeenTimes := map[string]time.Time{}
-	for {
-		uploads, isTruncated, err := e.Index.ListUploads(ctx, query, afterUploadID)
-		if err != nil {
-			return fmt.Errorf("list uploads of bucket %d: %w", bucketID, err)
-		}
+	err := visitUploads(ctx, e.Index, bucketID, "", func(uploads []*indexpb.ListedUpload) error {
 		for _, listed := range uploads {
-			query.After, afterUploadID = listed.Key, listed.Upload.UploadId
 			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
 			if uploadID := string(listed.Upload.UploadId); age < 0 {
 				firstSeenTimes[uploadID] = cmp.Or(e.futureUploads[bucketID][uploadID], time.Now())
@@ -97,9 +92,30 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 			e.Table.ReportGarbage(released)
 			e.abandonedUploads.Inc()
 		}
-		if !isTruncated {
-			e.futureUploads[bucketID] = firstSeenTimes
-			return nil
+		return nil
+	})
+	if err == nil {
+		e.futureUploads[bucketID] = firstSeenTimes
+	}
+	return err
+}
+
+// visitUploads calls visit for each page of the bucket's uploads whose key has prefix.
+func visitUploads(ctx context.Context, client *index.Client, bucketID uint64, prefix string, visit func([]*indexpb.ListedUpload) error) error {
+	query := index.ListQuery{BucketID: bucketID, Prefix: prefix, Limit: uploadPageSize}
+	var afterUploadID []byte
+	for {
+		pageContext, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+		uploads, isTruncated, err := client.ListUploads(pageContext, query, afterUploadID)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("list uploads of bucket %d: %w", bucketID, err)
 		}
+		if err := visit(uploads); err != nil || !isTruncated {
+			return err
+		}
+		last := uploads[len(uploads)-1]
+		query.After = last.Key
+		afterUploadID = last.Upload.UploadId
 	}
 }

@@ -1,0 +1,156 @@
+// Package lifecycle decides what the lifecycle rules of a bucket expire. It does no I/O.
+package lifecycle
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Day is the unit of a rule. Every expiry time is a midnight in UTC.
+const Day = 24 * time.Hour
+
+// Rules is the lifecycle configuration of a bucket.
+type Rules []*clusterpb.LifecycleRule
+
+// Subject is what the filter of a rule examines.
+type Subject struct {
+	Key string
+	// HasContent is false for a delete marker or an upload, which no filter on tags or size matches.
+	HasContent bool
+	Size       uint64
+	Tags       []*clusterpb.Tag
+}
+
+// FiltersContent reports whether rule has a condition on tags or size.
+func FiltersContent(rule *clusterpb.LifecycleRule) bool {
+	return len(rule.Tags) > 0 || rule.SizeGreaterThan != nil || rule.SizeLessThan != nil
+}
+
+func (s Subject) matchesRule(rule *clusterpb.LifecycleRule) bool {
+	switch {
+	case !rule.Enabled || !strings.HasPrefix(s.Key, rule.Prefix):
+		return false
+	case !s.HasContent:
+		return !FiltersContent(rule)
+	case rule.SizeGreaterThan != nil && s.Size <= *rule.SizeGreaterThan, rule.SizeLessThan != nil && s.Size >= *rule.SizeLessThan:
+		return false
+	}
+	return !slices.ContainsFunc(rule.Tags, func(tag *clusterpb.Tag) bool { return !slices.ContainsFunc(s.Tags, tag.EqualVT) })
+}
+
+// addDays returns the first midnight that is more than dayCount days after start.
+func addDays(start time.Time, dayCount uint32) time.Time {
+	return start.UTC().Truncate(Day).AddDate(0, 0, int(dayCount)+1)
+}
+
+// FindExpiration returns the rule that first expires a current object, and the time, or a nil rule.
+func (r Rules) FindExpiration(subject Subject, modified time.Time) (first *clusterpb.LifecycleRule, firstTime time.Time) {
+	for _, rule := range r {
+		if !ExpiresCurrent(rule) || !subject.matchesRule(rule) {
+			continue
+		}
+		expiryTime := addDays(modified, rule.ExpirationDays)
+		if rule.ExpirationDateMs != nil {
+			expiryTime = time.UnixMilli(*rule.ExpirationDateMs)
+		}
+		if first == nil || expiryTime.Before(firstTime) {
+			first = rule
+			firstTime = expiryTime
+		}
+	}
+	return first, firstTime
+}
+
+func (r Rules) findRule(subject Subject, isDue func(*clusterpb.LifecycleRule) bool) *clusterpb.LifecycleRule {
+	for _, rule := range r {
+		if subject.matchesRule(rule) && isDue(rule) {
+			return rule
+		}
+	}
+	return nil
+}
+
+// hasElapsed reports whether dayCount is set, and has passed between startMs and now.
+func hasElapsed(dayCount uint32, startMs int64, now time.Time) bool {
+	return dayCount > 0 && !now.Before(addDays(time.UnixMilli(startMs), dayCount))
+}
+
+// FindUploadRule returns a rule that has expired upload at now, or nil.
+func (r Rules) FindUploadRule(upload *indexpb.ListedUpload, now time.Time) *clusterpb.LifecycleRule {
+	return r.findRule(Subject{Key: upload.Key}, func(rule *clusterpb.LifecycleRule) bool {
+		return hasElapsed(rule.UploadDays, upload.Upload.InitiatedMs, now)
+	})
+}
+
+// Evaluator applies Rules, at the time Now, to a listing of versions that starts at a current one.
+type Evaluator struct {
+	Rules Rules
+	Now   time.Time
+
+	successorModifiedMs int64  // When the next version of the same key became noncurrent.
+	noncurrentCount     uint32 // The noncurrent objects of the key so far, without delete markers.
+}
+
+// EvaluateNext returns a rule that has expired the next version of the listing, and its action, or a nil rule.
+// It does not know whether a current delete marker is the only version of its key, as its action requires.
+func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.LifecycleRule, indexpb.Expiry_Action) {
+	version := listed.Object
+	subject := Subject{Key: listed.Key, HasContent: !version.IsDeleteMarker, Size: version.Size, Tags: version.Tags}
+	noncurrentSinceMs := e.successorModifiedMs
+	e.successorModifiedMs = version.ModifiedMs
+	if !listed.IsLatest {
+		rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
+			return hasElapsed(rule.NoncurrentDays, noncurrentSinceMs, e.Now) && e.noncurrentCount >= rule.NewerNoncurrentVersions
+		})
+		if subject.HasContent {
+			e.noncurrentCount++
+		}
+		return rule, indexpb.Expiry_NONCURRENT_VERSION
+	}
+	e.noncurrentCount = 0
+	if version.IsDeleteMarker {
+		return e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
+			return rule.GetExpiresDeleteMarkers() || hasElapsed(rule.ExpirationDays, version.ModifiedMs, e.Now)
+		}), indexpb.Expiry_DELETE_MARKER
+	}
+	rule, expiryTime := e.Rules.FindExpiration(subject, time.UnixMilli(version.ModifiedMs))
+	if e.Now.Before(expiryTime) {
+		rule = nil
+	}
+	return rule, indexpb.Expiry_CURRENT_VERSION
+}
+
+// ListPrefixes returns the fewest prefixes, in ascending order, that cover the enabled rules that isSelected accepts.
+func (r Rules) ListPrefixes(isSelected func(*clusterpb.LifecycleRule) bool) []string {
+	var prefixes []string
+	for _, rule := range r {
+		if rule.Enabled && isSelected(rule) {
+			prefixes = append(prefixes, rule.Prefix)
+		}
+	}
+	slices.Sort(prefixes)
+	var covering []string
+	for _, prefix := range prefixes {
+		if len(covering) == 0 || !strings.HasPrefix(prefix, covering[len(covering)-1]) {
+			covering = append(covering, prefix)
+		}
+	}
+	return covering
+}
+
+// ExpiresCurrent reports whether rule can expire a current object.
+func ExpiresCurrent(rule *clusterpb.LifecycleRule) bool {
+	return rule.ExpirationDays > 0 || rule.ExpirationDateMs != nil
+}
+
+// ExpiresHistory reports whether rule has an action for noncurrent versions or delete markers.
+func ExpiresHistory(rule *clusterpb.LifecycleRule) bool {
+	return rule.NoncurrentDays > 0 || rule.GetExpiresDeleteMarkers()
+}
+
+// ExpiresUploads reports whether rule can abort an upload.
+func ExpiresUploads(rule *clusterpb.LifecycleRule) bool { return rule.UploadDays > 0 }

@@ -1,0 +1,197 @@
+package expiry
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/lifecycle"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// A node examines at most 50,000 versions per second, so the nine shares cover 38 billion in a day.
+	versionPageSize = 8192
+	versionInterval = 20 * time.Microsecond
+	// It expires at most 1,000 per second, a quarter of what one range is expected to commit.
+	expiryBatchSize = 128
+	expiryInterval  = time.Millisecond
+)
+
+// ruleScan applies the rules of bucket to the keys in span. Its reads may be out of date when it acts:
+// the range refuses an expiry unless the rules and the version are still those that the scan examined.
+type ruleScan struct {
+	*ruleScheduler
+	bucket *clusterpb.Bucket
+	span   indexkey.Span
+}
+
+// expiration is one action of a rule, on a version or on an upload.
+type expiration struct {
+	rule     *clusterpb.LifecycleRule
+	action   indexpb.Expiry_Action
+	key      string
+	version  *indexpb.Object
+	uploadID []byte
+}
+
+func (s *ruleScan) applyRules(ctx context.Context) error {
+	rules := lifecycle.Rules(s.bucket.LifecycleRules)
+	currentPrefixes := rules.ListPrefixes(lifecycle.ExpiresCurrent)
+	for _, prefix := range currentPrefixes {
+		if err := s.scanVersions(ctx, prefix, false); err != nil {
+			return err
+		}
+	}
+	for _, prefix := range rules.ListPrefixes(lifecycle.ExpiresHistory) {
+		if slices.ContainsFunc(currentPrefixes, func(scanned string) bool { return strings.HasPrefix(prefix, scanned) }) {
+			continue
+		}
+		if err := s.scanVersions(ctx, prefix, true); err != nil {
+			return err
+		}
+	}
+	// Uploads are few, so the scan of the bucket's first range lists all of them.
+	if !s.span.Contains(indexkey.Encode(s.bucket.Id, "")) {
+		return nil
+	}
+	for _, prefix := range rules.ListPrefixes(lifecycle.ExpiresUploads) {
+		if err := s.scanUploads(ctx, prefix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory bool) error {
+	scan := index.VersionScan{Prefix: indexkey.Encode(s.bucket.Id, prefix), Limit: versionPageSize, NeedsHistory: needsHistory}
+	span := s.span.Intersect(indexkey.PrefixSpan(scan.Prefix))
+	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules}
+	for cursor := (index.VersionCursor{Key: span.Start}); span.Contains(cursor.Key); {
+		if err := s.checkMap(); err != nil {
+			return err
+		}
+		start := time.Now()
+		page, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (page []*indexpb.ListedVersion, err error) {
+			page, cursor, err = s.Index.ScanVersions(ctx, scan, cursor)
+			return page, err
+		})
+		if err != nil {
+			return fmt.Errorf("list the versions with prefix %q: %w", prefix, err)
+		}
+		s.examinedVersions.Add(float64(len(page)))
+		evaluator.Now = s.Clock.Now()
+		if err := s.commitExpirations(ctx, selectExpirations(&evaluator, page)); err != nil {
+			return err
+		}
+		timing.Sleep(ctx, time.Duration(len(page))*versionInterval-time.Since(start))
+	}
+	return nil
+}
+
+func selectExpirations(evaluator *lifecycle.Evaluator, page []*indexpb.ListedVersion) []expiration {
+	var expirations []expiration
+	for i, listed := range page {
+		rule, action := evaluator.EvaluateNext(listed)
+		hasOlderVersion := i+1 < len(page) && !page[i+1].IsLatest
+		if rule != nil && (action != indexpb.Expiry_DELETE_MARKER || !hasOlderVersion) {
+			expirations = append(expirations, expiration{rule: rule, action: action, key: listed.Key, version: listed.Object})
+		}
+	}
+	return expirations
+}
+
+func (s *ruleScan) scanUploads(ctx context.Context, prefix string) error {
+	return visitUploads(ctx, s.Index, s.bucket.Id, prefix, func(page []*indexpb.ListedUpload) error {
+		var expirations []expiration
+		for _, listed := range page {
+			if rule := lifecycle.Rules(s.bucket.LifecycleRules).FindUploadRule(listed, s.Clock.Now()); rule != nil {
+				expirations = append(expirations, expiration{rule: rule, action: indexpb.Expiry_UPLOAD, key: listed.Key, uploadID: listed.Upload.UploadId})
+			}
+		}
+		return s.commitExpirations(ctx, expirations)
+	})
+}
+
+// checkMap returns an error if the node's map shows that the scan should stop.
+func (s *ruleScan) checkMap() error {
+	clusterMap := s.Source.Map()
+	if clusterMap.Header.DeletionsSuspendedReason != "" {
+		return cluster.ErrDeletionsSuspended
+	}
+	if clusterMap.Buckets[s.bucket.Id].GetConfigurationVersion() != s.bucket.ConfigurationVersion {
+		return index.ErrStaleConfiguration
+	}
+	return nil
+}
+
+func (s *ruleScan) commitExpirations(ctx context.Context, expirations []expiration) error {
+	for batch := range slices.Chunk(expirations, expiryBatchSize) {
+		if err := s.checkMap(); err != nil {
+			return err
+		}
+		start := time.Now()
+		var mutations errgroup.Group
+		for _, expired := range batch {
+			mutations.Go(func() error { return s.commitExpiration(ctx, expired) })
+		}
+		if err := mutations.Wait(); err != nil {
+			return err
+		}
+		timing.Sleep(ctx, time.Duration(len(batch))*expiryInterval-time.Since(start))
+	}
+	return nil
+}
+
+func (s *ruleScan) commitExpiration(ctx context.Context, expired expiration) error {
+	released, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (index.Released, error) { return s.mutateIndex(ctx, expired) })
+	switch {
+	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload):
+		return nil // A client changed the key after the scan read it.
+	case errors.Is(err, index.ErrOutcomeUnknown):
+		s.logExpiration(expired, "unknown")
+	case err == nil:
+		s.Table.ReportGarbage(released)
+		s.expirations.Inc()
+		s.logExpiration(expired, "deleted")
+		return nil
+	}
+	return fmt.Errorf("expire key %q: %w", expired.key, err)
+}
+
+func (s *ruleScan) mutateIndex(ctx context.Context, expired expiration) (index.Released, error) {
+	key := index.Key{BucketID: s.bucket.Id, Name: expired.key}
+	epoch := s.Source.Map().Header.Epoch
+	if expired.action == indexpb.Expiry_UPLOAD {
+		return s.Index.ExpireUpload(ctx, key, epoch, s.bucket.ConfigurationVersion, expired.uploadID)
+	}
+	var marker *indexpb.Object
+	if expired.action == indexpb.Expiry_CURRENT_VERSION {
+		marker = &indexpb.Object{VersionId: rand.Uint64(), ModifiedMs: s.Clock.Now().UnixMilli()}
+	}
+	expiry := &indexpb.Expiry{Action: expired.action, ConfigurationVersion: s.bucket.ConfigurationVersion}
+	return s.Index.ExpireVersion(ctx, key, epoch, expiry, expired.version, marker)
+}
+
+func (s *ruleScan) logExpiration(expired expiration, outcome string) {
+	attributes := []any{"bucket", s.bucket.Name, "key", expired.key, "rule", expired.rule.Id, "action", strings.ToLower(expired.action.String())}
+	if expired.version != nil {
+		attributes = append(attributes, "version_id", expired.version.FormatVersionID())
+	} else {
+		attributes = append(attributes, "upload_id", hex.EncodeToString(expired.uploadID))
+	}
+	s.Logger.Info("lifecycle deletion", append(attributes, "outcome", outcome)...)
+}

@@ -1,0 +1,54 @@
+package object
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+)
+
+// configurationTimeout bounds a change that visits every range of a bucket.
+const configurationTimeout = 6 * stepTimeout
+
+// ConfigureBucket lets modify change the versioning state or the lifecycle rules of a bucket. It needs
+// release.Versioning.
+//
+// Control orders concurrent changes by giving each a higher configuration version. The ranges enforce the
+// configuration, so the change is complete only when ApplyConfiguration has copied it to all of them.
+func (s *Store) ConfigureBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) error {
+	controlContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	now, err := s.config.WaitForTime(controlContext)
+	if err != nil {
+		return translateError(err)
+	}
+	bucket, err := s.config.Buckets.ModifyBucket(controlContext, bucketID, func(bucket *clusterpb.Bucket) {
+		modify(bucket)
+		// The time keeps the version above those in the ranges even if control was recovered to an earlier state.
+		bucket.ConfigurationVersion = max(bucket.ConfigurationVersion+1, uint64(now.UnixMilli()))
+	})
+	if err != nil {
+		return err
+	}
+	return s.ApplyConfiguration(ctx, bucket)
+}
+
+// ApplyConfiguration returns once every range enforces the configuration of bucket, or a later one. A reader
+// calls it before it reports the configuration, because the writer may have crashed before it finished.
+func (s *Store) ApplyConfiguration(ctx context.Context, bucket *clusterpb.Bucket) error {
+	if bucket.AppliedConfigurationVersion == bucket.ConfigurationVersion {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, configurationTimeout)
+	defer cancel()
+	if err := s.config.Index.ConfigureBucket(ctx, bucket); err != nil {
+		return err
+	}
+	_, err := s.config.Buckets.ModifyBucket(ctx, bucket.Id, func(current *clusterpb.Bucket) {
+		current.AppliedConfigurationVersion = max(current.AppliedConfigurationVersion, bucket.ConfigurationVersion)
+	})
+	if err != nil {
+		return fmt.Errorf("record configuration version %d as applied: %w", bucket.ConfigurationVersion, err)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// Delete is DeleteWithMarker for a caller that needs no version ID.
+func (s *Store) Delete(ctx context.Context, address Address, conditions Conditions) error {
+	_, err := s.DeleteWithMarker(ctx, address, conditions)
+	return err
+}
+
+// DeleteWithMarker removes the version that address names, which needs release.Versioning. Without a version
+// ID it adds a delete marker if the bucket is versioned, and removes the object otherwise. It returns the ID
+// of the delete marker that it added or removed, or "". An absent object or version is not an error.
+func (s *Store) DeleteWithMarker(ctx context.Context, address Address, conditions Conditions) (markerID string, err error) {
+	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
+		return "", err
+	}
+	err = s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (released index.Released, err error) {
+		if address.VersionID == "" {
+			released, markerID, err = s.deleteCurrent(ctx, address, epoch, conditions.toIndex())
+			return released, err
+		}
+		released, isDeleteMarker, err := s.config.Index.DeleteVersion(ctx, address.toKey(), epoch, address.toSelector(), conditions.toIndex())
+		if isDeleteMarker {
+			markerID = address.VersionID
+		}
+		return released, err
+	})
+	if errors.Is(err, ErrNoSuchKey) {
+		return "", nil
+	}
+	return markerID, err
+}
+
+// deleteCurrent takes the cached map only as a hint: a range refuses a deletion that lacks a required marker.
+func (s *Store) deleteCurrent(ctx context.Context, address Address, epoch uint64, conditions index.Conditions) (released index.Released, markerID string, err error) {
+	if s.config.Source.Map().Buckets[address.BucketID].GetVersioning() == clusterpb.Versioning_VERSIONING_OFF {
+		released, err := s.config.Index.Delete(ctx, address.toKey(), epoch, conditions)
+		if !errors.Is(err, index.ErrBucketVersioned) {
+			return released, "", err
+		}
+	}
+	now, err := s.config.WaitForTime(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	marker := &indexpb.Object{VersionId: rand.Uint64(), ModifiedMs: now.UnixMilli()}
+	released, isCreated, err := s.config.Index.PutDeleteMarker(ctx, address.toKey(), epoch, marker, conditions)
+	if isCreated {
+		markerID = marker.FormatVersionID()
+	}
+	return released, markerID, err
+}

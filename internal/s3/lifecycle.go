@@ -1,0 +1,122 @@
+package s3
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/lifecycle"
+	"github.com/tristore/tristore/internal/object"
+)
+
+// ruleElementBytes estimates the size of a Rule element.
+const ruleElementBytes = 512
+
+func (r *request) putBucketLifecycle() error {
+	root, err := r.readXMLTree("LifecycleConfiguration", lifecycleSchema)
+	if err != nil {
+		return err
+	}
+	rules, err := parseLifecycleRules(root)
+	if err != nil {
+		return err
+	}
+	return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = rules })
+}
+
+func (r *request) deleteBucketLifecycle() error {
+	return r.configureBucket(http.StatusNoContent, func(bucket *clusterpb.Bucket) { bucket.LifecycleRules = nil })
+}
+
+func (r *request) getBucketLifecycle() error {
+	if err := r.confirmConfiguration(); err != nil {
+		return err
+	}
+	rules := r.bucket.LifecycleRules
+	if len(rules) == 0 {
+		return errNoSuchLifecycle
+	}
+	document := newXMLDocument("LifecycleConfiguration", len(rules)*ruleElementBytes)
+	for _, rule := range rules {
+		status := "Disabled"
+		if rule.Enabled {
+			status = "Enabled"
+		}
+		document.open("Rule")
+		document.addText("ID", rule.Id)
+		document.addRuleFilter(rule)
+		document.addText("Status", status)
+		document.addRuleActions(rule)
+		document.close("Rule")
+	}
+	return r.writeXML(http.StatusOK, document)
+}
+
+func (d *xmlDocument) addRuleFilter(rule *clusterpb.LifecycleRule) {
+	if !rule.HasFilterElement {
+		d.addText("Prefix", rule.Prefix)
+		return
+	}
+	d.open("Filter")
+	defer d.close("Filter")
+	conditionCount := len(rule.Tags)
+	for _, isPresent := range []bool{rule.Prefix != "", rule.SizeGreaterThan != nil, rule.SizeLessThan != nil} {
+		if isPresent {
+			conditionCount++
+		}
+	}
+	if conditionCount > 1 {
+		d.open("And")
+		defer d.close("And")
+	}
+	d.addOptionalText("Prefix", rule.Prefix)
+	d.addTags(rule.Tags)
+	if rule.SizeGreaterThan != nil {
+		d.addInteger("ObjectSizeGreaterThan", int64(*rule.SizeGreaterThan))
+	}
+	if rule.SizeLessThan != nil {
+		d.addInteger("ObjectSizeLessThan", int64(*rule.SizeLessThan))
+	}
+}
+
+func (d *xmlDocument) addRuleActions(rule *clusterpb.LifecycleRule) {
+	if lifecycle.ExpiresCurrent(rule) || rule.ExpiresDeleteMarkers != nil {
+		d.open("Expiration")
+		d.addOptionalCount("Days", rule.ExpirationDays)
+		if rule.ExpirationDateMs != nil {
+			d.addTime("Date", time.UnixMilli(*rule.ExpirationDateMs))
+		}
+		if rule.ExpiresDeleteMarkers != nil {
+			d.addBool("ExpiredObjectDeleteMarker", *rule.ExpiresDeleteMarkers)
+		}
+		d.close("Expiration")
+	}
+	if rule.NoncurrentDays > 0 {
+		d.open("NoncurrentVersionExpiration")
+		d.addOptionalCount("NoncurrentDays", rule.NoncurrentDays)
+		d.addOptionalCount("NewerNoncurrentVersions", rule.NewerNoncurrentVersions)
+		d.close("NoncurrentVersionExpiration")
+	}
+	if rule.UploadDays > 0 {
+		d.open("AbortIncompleteMultipartUpload")
+		d.addOptionalCount("DaysAfterInitiation", rule.UploadDays)
+		d.close("AbortIncompleteMultipartUpload")
+	}
+}
+
+func (d *xmlDocument) addOptionalCount(name string, count uint32) {
+	if count > 0 {
+		d.addInteger(name, int64(count))
+	}
+}
+
+// setExpirationHeader reports when the rules in the cached map will expire the current version.
+func (r *request) setExpirationHeader(info *object.Info) {
+	subject := lifecycle.Subject{Key: r.key, HasContent: true, Size: uint64(info.Size), Tags: info.Metadata.Tags}
+	rule, expiryTime := lifecycle.Rules(r.bucket.LifecycleRules).FindExpiration(subject, info.Modified)
+	if rule != nil && !r.query.Has("versionId") {
+		r.setHeader("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, expiryTime.UTC().Format(http.TimeFormat), url.PathEscape(rule.Id)))
+	}
+}

@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
+)
+
+var versioningStatuses = map[clusterpb.Versioning]string{
+	clusterpb.Versioning_VERSIONING_ENABLED:   "Enabled",
+	clusterpb.Versioning_VERSIONING_SUSPENDED: "Suspended",
+}
+
+var errClusterVersion = errNotImplemented.withMessage(
+	"Versioning, tags and lifecycle rules need cluster version %d. Finish the upgrade of the cluster.", release.Versioning)
+
+// confirmClusterVersion refreshes a map that does not support release.Versioning.
+func (r *request) confirmClusterVersion() error {
+	if r.clusterMap.Supports(release.Versioning) {
+		return nil
+	}
+	return r.confirmBucket()
+}
+
+// checkClusterVersion returns errClusterVersion unless the cluster supports release.Versioning.
+func (r *request) checkClusterVersion() error {
+	if err := r.confirmClusterVersion(); err != nil || r.clusterMap.Supports(release.Versioning) {
+		return err
+	}
+	return errClusterVersion
+}
+
+// isBucketVersioned may be out of date, so it never decides whether a write keeps a version.
+func (r *request) isBucketVersioned() bool {
+	return r.bucket.Versioning != clusterpb.Versioning_VERSIONING_OFF
+}
+
+// confirmConfiguration makes r.bucket a current configuration that is in effect.
+func (r *request) confirmConfiguration() error {
+	if err := r.confirmBucket(); err != nil {
+		return err
+	}
+	return r.store.ApplyConfiguration(r.ctx, r.bucket)
+}
+
+func (r *request) configureBucket(status int, modify func(*clusterpb.Bucket)) error {
+	if err := r.confirmBucket(); err != nil {
+		return err
+	}
+	if err := r.checkClusterVersion(); err != nil {
+		return err
+	}
+	if err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify); err != nil {
+		return err
+	}
+	return r.writeEmpty(status)
+}
+
+func (r *request) getBucketVersioning() error {
+	if err := r.confirmConfiguration(); err != nil {
+		return err
+	}
+	document := newXMLDocument("VersioningConfiguration", 0)
+	document.addOptionalText("Status", versioningStatuses[r.bucket.Versioning])
+	return r.writeXML(http.StatusOK, document)
+}
+
+func (r *request) putBucketVersioning() error {
+	root, err := r.readXMLTree("VersioningConfiguration", xmlSchema{"VersioningConfiguration": "Status MfaDelete?"})
+	if err != nil {
+		return err
+	}
+	if mfa := root.findChild("MfaDelete"); mfa != nil && mfa.Text != "Disabled" {
+		return errNotImplemented.withMessage("MfaDelete is %.64q; only Disabled is supported.", mfa.Text)
+	}
+	for state, status := range versioningStatuses {
+		if root.getText("Status") == status {
+			return r.configureBucket(http.StatusOK, func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
+		}
+	}
+	return errMalformedXML.withMessage("Status is %.64q, expected Enabled or Suspended.", root.getText("Status"))
+}
+
+// validateVersionID accepts "", which names the current version.
+func validateVersionID(versionID string) error {
+	if versionID != "" && !object.IsValidVersionID(versionID) {
+		return errInvalidArgument.withMessage("The version ID is %.64q, expected 16 hexadecimal digits or \"null\".", versionID)
+	}
+	return nil
+}
+
+// setVersionHeader names the version that a request read.
+func (r *request) setVersionHeader(info *object.Info) {
+	if info.VersionID != object.NullVersionID || r.isBucketVersioned() {
+		r.setHeader("x-amz-version-id", info.VersionID)
+	}
+}
+
+// setCreatedVersionHeaders describes the version that a request wrote.
+func (r *request) setCreatedVersionHeaders(info *object.Info) {
+	if info.VersionID != object.NullVersionID {
+		r.setHeader("x-amz-version-id", info.VersionID)
+	}
+	r.setExpirationHeader(info)
+}
+
+// describeAbsentVersion returns the response to the error of a read of the request's version, and sets its headers.
+func (r *request) describeAbsentVersion(err error) error {
+	if !errors.Is(err, object.ErrNoSuchKey) {
+		return err
+	}
+	marker, isMarker := errors.AsType[*object.DeleteMarkerError](err)
+	r.setHeader("x-amz-delete-marker", strconv.FormatBool(isMarker))
+	if isMarker {
+		r.setHeader("x-amz-version-id", marker.VersionID)
+	}
+	if !isMarker || !r.query.Has("versionId") {
+		return translateAbsentVersion(err, r.address())
+	}
+	r.setHeader("Allow", http.MethodDelete)
+	r.setLastModified(&object.Info{Modified: marker.Modified})
+	return errMethodNotAllowed.withMessage("The version is a delete marker.")
+}
+
+// translateAbsentVersion returns errNoSuchVersion if err shows that address has a version ID and no such object exists.
+func translateAbsentVersion(err error, address object.Address) error {
+	if address.VersionID != "" && errors.Is(err, object.ErrNoSuchKey) {
+		return errNoSuchVersion
+	}
+	return err
+}
