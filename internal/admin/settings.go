@@ -37,6 +37,9 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if header.Settings.CheckpointPeriodMs != m.Settings().CheckpointPeriodMs && !m.Supports(release.MetadataRecovery) {
 			return nil, fmt.Errorf("%w: checkpoint_period needs cluster version %d, and the cluster is at %d", errInvalid, release.MetadataRecovery, m.ClusterVersion())
 		}
+		if header.Settings.ErasurePeriodMs != m.Settings().ErasurePeriodMs && !m.Supports(release.ErasurePeriod) {
+			return nil, fmt.Errorf("%w: erasure_period needs cluster version %d, and the cluster is at %d", errInvalid, release.ErasurePeriod, m.ClusterVersion())
+		}
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
 	return describeSettings(s.Control.Map()), err

@@ -27,6 +27,7 @@ func DefaultSettings() *clusterpb.Settings {
 		VoterReplacementDelayMs:  (20 * time.Second).Milliseconds(),
 		MaxConcurrentMoves:       256,
 		CheckpointPeriodMs:       (7 * day).Milliseconds(),
+		ErasurePeriodMs:          (30 * day).Milliseconds(),
 		RepackAgeMs:              (6 * time.Hour).Milliseconds(),
 	}
 }

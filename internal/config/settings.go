@@ -24,7 +24,9 @@ const (
 )
 
 // isGatedDuration reports whether the named duration is zero in a cluster of an earlier version. It cannot be set to zero.
-func isGatedDuration(name string) bool { return name == "repack_age" || name == "checkpoint_period" }
+func isGatedDuration(name string) bool {
+	return name == "repack_age" || name == "checkpoint_period" || name == "erasure_period"
+}
 
 // Setting is the name of a run-time setting and its value, in the syntax that SetSetting accepts.
 type Setting struct {
@@ -130,6 +132,10 @@ func ValidateSettings(settings *clusterpb.Settings) error {
 		if err := placement.ValidateRepackWidth(int(settings.RepackGroupWidth)); err != nil {
 			v.report("setting repack_group_width: %w", err)
 		}
+	}
+	if settings.ErasurePeriodMs > 0 && settings.ErasurePeriodMs/cluster.MinQuarantinesPerErasurePeriod < settings.QuarantinePeriodMs {
+		v.report("setting erasure_period is %v, expected at least %d times quarantine_period (%v)",
+			cluster.Duration(settings.ErasurePeriodMs), cluster.MinQuarantinesPerErasurePeriod, cluster.Duration(settings.QuarantinePeriodMs))
 	}
 	if settings.WriterLeaseMs < settings.NodeDownTimeoutMs {
 		v.report("setting writer_lease (%v) is shorter than node_down_timeout (%v)",

@@ -47,6 +47,9 @@ func (l *leader) runMembership(ctx context.Context) {
 		if release.Version(header.ClusterVersion) >= release.MetadataRecovery && header.Settings.CheckpointPeriodMs == 0 {
 			header.Settings.CheckpointPeriodMs = cluster.DefaultSettings().CheckpointPeriodMs
 		}
+		if release.Version(header.ClusterVersion) >= release.ErasurePeriod && header.Settings.ErasurePeriodMs == 0 {
+			header.Settings.ErasurePeriodMs = max(cluster.DefaultSettings().ErasurePeriodMs, cluster.MinQuarantinesPerErasurePeriod*header.Settings.QuarantinePeriodMs)
+		}
 		if !header.EqualVT(current) {
 			change.Header = header
 		}

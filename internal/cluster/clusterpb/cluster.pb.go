@@ -82,6 +82,7 @@ const (
 	// The others are due at once.
 	RepackReason_REENCODE RepackReason = 4 // It was written without a site, or with wrong parity.
 	RepackReason_COMPACT  RepackReason = 5 // Its garbage has reached Settings.compaction_garbage_percent.
+	RepackReason_ERASE    RepackReason = 6 // It has garbage, and Map.IsErasureDue.
 )
 
 // Enum value maps for RepackReason.
@@ -93,6 +94,7 @@ var (
 		3: "PACK",
 		4: "REENCODE",
 		5: "COMPACT",
+		6: "ERASE",
 	}
 	RepackReason_value = map[string]int32{
 		"UNASSESSED": 0,
@@ -101,6 +103,7 @@ var (
 		"PACK":       3,
 		"REENCODE":   4,
 		"COMPACT":    5,
+		"ERASE":      6,
 	}
 )
 
@@ -376,6 +379,64 @@ func (Extent_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
+type ErasureReport_Kind int32
+
+const (
+	ErasureReport_EXTENTS          ErasureReport_Kind = 0 // The object extents of a group.
+	ErasureReport_RECOVERY_EXTENTS ErasureReport_Kind = 1 // Those of a group.
+	ErasureReport_STRAY_FILES      ErasureReport_Kind = 2 // The shard files of a group that have no extent.
+	ErasureReport_MOVED_FILES      ErasureReport_Kind = 3 // The node's shard files whose slots belong to other drives.
+	ErasureReport_INDEX_STORE      ErasureReport_Kind = 4
+	ErasureReport_SET_ASIDE_STORES ErasureReport_Kind = 5
+)
+
+// Enum value maps for ErasureReport_Kind.
+var (
+	ErasureReport_Kind_name = map[int32]string{
+		0: "EXTENTS",
+		1: "RECOVERY_EXTENTS",
+		2: "STRAY_FILES",
+		3: "MOVED_FILES",
+		4: "INDEX_STORE",
+		5: "SET_ASIDE_STORES",
+	}
+	ErasureReport_Kind_value = map[string]int32{
+		"EXTENTS":          0,
+		"RECOVERY_EXTENTS": 1,
+		"STRAY_FILES":      2,
+		"MOVED_FILES":      3,
+		"INDEX_STORE":      4,
+		"SET_ASIDE_STORES": 5,
+	}
+)
+
+func (x ErasureReport_Kind) Enum() *ErasureReport_Kind {
+	p := new(ErasureReport_Kind)
+	*p = x
+	return p
+}
+
+func (x ErasureReport_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErasureReport_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
+}
+
+func (ErasureReport_Kind) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
+}
+
+func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErasureReport_Kind.Descriptor instead.
+func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24, 0}
+}
+
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
 // Entities are marked removed, deleted or revoked. Only Header.tombstone_floor drops any from the map.
 type MapUpdate struct {
@@ -527,9 +588,11 @@ type Header struct {
 	// Groups whose last checkpoint began before this time write another, whatever the period.
 	CheckpointRequestedMs int64 `protobuf:"varint,40,opt,name=checkpoint_requested_ms,json=checkpointRequestedMs,proto3" json:"checkpoint_requested_ms,omitempty"`
 	// Describes the last metadata recovery until an operator releases it. Deletions are suspended meanwhile.
-	RecoveryHold  string `protobuf:"bytes,41,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryHold string `protobuf:"bytes,41,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	// Whatever was deleted before this time is erased, whatever the period.
+	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -681,6 +744,13 @@ func (x *Header) GetRecoveryHold() string {
 	return ""
 }
 
+func (x *Header) GetErasureRequestedMs() int64 {
+	if x != nil {
+		return x.ErasureRequestedMs
+	}
+	return 0
+}
+
 // DanglingEntries counts the locators that one audit found to address no stored record. The next
 // audit that covers first_key replaces it.
 type DanglingEntries struct {
@@ -806,6 +876,7 @@ type Settings struct {
 	RepackAgeMs              int64                  `protobuf:"varint,30,opt,name=repack_age_ms,json=repackAgeMs,proto3" json:"repack_age_ms,omitempty"`                                        // Age at which a sealed extent is repacked. Zero only before cluster version 4.
 	CheckpointPeriodMs       int64                  `protobuf:"varint,40,opt,name=checkpoint_period_ms,json=checkpointPeriodMs,proto3" json:"checkpoint_period_ms,omitempty"`                   // Greatest age of a group's checkpoint. Zero only before cluster version 4.
 	RepackGroupWidth         uint32                 `protobuf:"varint,31,opt,name=repack_group_width,json=repackGroupWidth,proto3" json:"repack_group_width,omitempty"`                         // Slots of the groups of repacked extents; zero selects it from the topology.
+	ErasurePeriodMs          int64                  `protobuf:"varint,50,opt,name=erasure_period_ms,json=erasurePeriodMs,proto3" json:"erasure_period_ms,omitempty"`                            // Greatest time for which drives hold a deleted object. Zero only before cluster version 4.
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -1004,6 +1075,13 @@ func (x *Settings) GetCheckpointPeriodMs() int64 {
 func (x *Settings) GetRepackGroupWidth() uint32 {
 	if x != nil {
 		return x.RepackGroupWidth
+	}
+	return 0
+}
+
+func (x *Settings) GetErasurePeriodMs() int64 {
+	if x != nil {
+		return x.ErasurePeriodMs
 	}
 	return 0
 }
@@ -2386,8 +2464,11 @@ type Extent struct {
 	CopiedMoveId     uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
 	HasWrongParity   bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
 	RepackReason     RepackReason           `protobuf:"varint,20,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The extent holds no object that was deleted before this time: that of its allocation, or the start of
+	// the last measurement that found no garbage. Zero if it was allocated before cluster version 4.
+	ErasedBeforeMs int64 `protobuf:"varint,50,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -2558,6 +2639,13 @@ func (x *Extent) GetRepackReason() RepackReason {
 		return x.RepackReason
 	}
 	return RepackReason_UNASSESSED
+}
+
+func (x *Extent) GetErasedBeforeMs() int64 {
+	if x != nil {
+		return x.ErasedBeforeMs
+	}
+	return 0
 }
 
 // GroupSummary aggregates the extent rows of one placement group.
@@ -2917,6 +3005,86 @@ func (x *ExtentBytes) GetBytes() uint64 {
 	return 0
 }
 
+// ErasureReport is a node's knowledge of one location that can hold deleted objects.
+type ErasureReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    ErasureReport_Kind     `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.cluster.ErasureReport_Kind" json:"kind,omitempty"`
+	GroupId uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The location holds nothing that was deleted before this time. Zero if unknown.
+	ErasedBeforeMs int64 `protobuf:"varint,3,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
+	// The erasure is overdue if the report has not changed by this time.
+	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// What the location still holds, or why it is not erased, for the operator.
+	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureReport) Reset() {
+	*x = ErasureReport{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureReport) ProtoMessage() {}
+
+func (x *ErasureReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
+func (*ErasureReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ErasureReport) GetKind() ErasureReport_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ErasureReport_EXTENTS
+}
+
+func (x *ErasureReport) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ErasureReport) GetErasedBeforeMs() int64 {
+	if x != nil {
+		return x.ErasedBeforeMs
+	}
+	return 0
+}
+
+func (x *ErasureReport) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *ErasureReport) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
@@ -2934,7 +3102,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\x91\x06\n" +
+	" \x01(\bR\flacksSecrets\"\xc3\x06\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -2954,12 +3122,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10audited_until_ms\x18\x1e \x03(\x03R\x0eauditedUntilMs\x12L\n" +
 	"\x10dangling_entries\x18\x1f \x03(\v2!.tristore.cluster.DanglingEntriesR\x0fdanglingEntries\x126\n" +
 	"\x17checkpoint_requested_ms\x18( \x01(\x03R\x15checkpointRequestedMs\x12#\n" +
-	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\"D\n" +
+	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x120\n" +
+	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"D\n" +
 	"\x0fDanglingEntries\x12\x1b\n" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x1a\n" +
 	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xec\b\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x98\t\n" +
 	"\bSettings\x12*\n" +
 	"\x11range_write_limit\x18\x01 \x01(\rR\x0frangeWriteLimit\x12&\n" +
 	"\x0frange_max_bytes\x18\x02 \x01(\x04R\rrangeMaxBytes\x12)\n" +
@@ -2986,7 +3155,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14hold_cluster_version\x18\x15 \x01(\bR\x12holdClusterVersion\x12\"\n" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
-	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\"\xb3\x05\n" +
+	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xb3\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -3147,7 +3317,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\x94\x06\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xbe\x06\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3171,7 +3341,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\x12$\n" +
 	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\x12(\n" +
 	"\x10has_wrong_parity\x18\x12 \x01(\bR\x0ehasWrongParity\x12C\n" +
-	"\rrepack_reason\x18\x14 \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\".\n" +
+	"\rrepack_reason\x18\x14 \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12(\n" +
+	"\x10erased_before_ms\x182 \x01(\x03R\x0eerasedBeforeMs\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -3209,12 +3380,26 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes*R\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xbb\x02\n" +
+	"\rErasureReport\x128\n" +
+	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
+	"\x10erased_before_ms\x18\x03 \x01(\x03R\x0eerasedBeforeMs\x12\x1f\n" +
+	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
+	"deadlineMs\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"r\n" +
+	"\x04Kind\x12\v\n" +
+	"\aEXTENTS\x10\x00\x12\x14\n" +
+	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +
+	"\vSTRAY_FILES\x10\x02\x12\x0f\n" +
+	"\vMOVED_FILES\x10\x03\x12\x0f\n" +
+	"\vINDEX_STORE\x10\x04\x12\x14\n" +
+	"\x10SET_ASIDE_STORES\x10\x05*R\n" +
 	"\n" +
 	"Versioning\x12\x12\n" +
 	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +
 	"\x12VERSIONING_ENABLED\x10\x01\x12\x18\n" +
-	"\x14VERSIONING_SUSPENDED\x10\x02*X\n" +
+	"\x14VERSIONING_SUSPENDED\x10\x02*c\n" +
 	"\fRepackReason\x12\x0e\n" +
 	"\n" +
 	"UNASSESSED\x10\x00\x12\b\n" +
@@ -3222,7 +3407,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05MERGE\x10\x02\x12\b\n" +
 	"\x04PACK\x10\x03\x12\f\n" +
 	"\bREENCODE\x10\x04\x12\v\n" +
-	"\aCOMPACT\x10\x05B9Z7github.com/tristore/tristore/internal/cluster/clusterpbb\x06proto3"
+	"\aCOMPACT\x10\x05\x12\t\n" +
+	"\x05ERASE\x10\x06B9Z7github.com/tristore/tristore/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -3236,8 +3422,8 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Versioning)(0),         // 0: tristore.cluster.Versioning
 	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
@@ -3246,65 +3432,68 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Group_State)(0),        // 4: tristore.cluster.Group.State
 	(Bucket_State)(0),       // 5: tristore.cluster.Bucket.State
 	(Extent_State)(0),       // 6: tristore.cluster.Extent.State
-	(*MapUpdate)(nil),       // 7: tristore.cluster.MapUpdate
-	(*Header)(nil),          // 8: tristore.cluster.Header
-	(*DanglingEntries)(nil), // 9: tristore.cluster.DanglingEntries
-	(*Site)(nil),            // 10: tristore.cluster.Site
-	(*Settings)(nil),        // 11: tristore.cluster.Settings
-	(*Node)(nil),            // 12: tristore.cluster.Node
-	(*Binary)(nil),          // 13: tristore.cluster.Binary
-	(*Roles)(nil),           // 14: tristore.cluster.Roles
-	(*Drive)(nil),           // 15: tristore.cluster.Drive
-	(*DriveReport)(nil),     // 16: tristore.cluster.DriveReport
-	(*Group)(nil),           // 17: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 18: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 19: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 20: tristore.cluster.Cell
-	(*Bucket)(nil),          // 21: tristore.cluster.Bucket
-	(*Tag)(nil),             // 22: tristore.cluster.Tag
-	(*LifecycleRule)(nil),   // 23: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),       // 24: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 25: tristore.cluster.Scope
-	(*Extent)(nil),          // 26: tristore.cluster.Extent
-	(*GroupSummary)(nil),    // 27: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 28: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 29: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 30: tristore.cluster.ExtentBytes
+	(ErasureReport_Kind)(0), // 7: tristore.cluster.ErasureReport.Kind
+	(*MapUpdate)(nil),       // 8: tristore.cluster.MapUpdate
+	(*Header)(nil),          // 9: tristore.cluster.Header
+	(*DanglingEntries)(nil), // 10: tristore.cluster.DanglingEntries
+	(*Site)(nil),            // 11: tristore.cluster.Site
+	(*Settings)(nil),        // 12: tristore.cluster.Settings
+	(*Node)(nil),            // 13: tristore.cluster.Node
+	(*Binary)(nil),          // 14: tristore.cluster.Binary
+	(*Roles)(nil),           // 15: tristore.cluster.Roles
+	(*Drive)(nil),           // 16: tristore.cluster.Drive
+	(*DriveReport)(nil),     // 17: tristore.cluster.DriveReport
+	(*Group)(nil),           // 18: tristore.cluster.Group
+	(*FormerDrive)(nil),     // 19: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),        // 20: tristore.cluster.SlotMove
+	(*Cell)(nil),            // 21: tristore.cluster.Cell
+	(*Bucket)(nil),          // 22: tristore.cluster.Bucket
+	(*Tag)(nil),             // 23: tristore.cluster.Tag
+	(*LifecycleRule)(nil),   // 24: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),       // 25: tristore.cluster.AccessKey
+	(*Scope)(nil),           // 26: tristore.cluster.Scope
+	(*Extent)(nil),          // 27: tristore.cluster.Extent
+	(*GroupSummary)(nil),    // 28: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 29: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 30: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 31: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),   // 32: tristore.cluster.ErasureReport
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	8,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	12, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	15, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	17, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	20, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	21, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	24, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	10, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	11, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	9,  // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	14, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	13, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	16, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	18, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	21, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	22, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	25, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	11, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	12, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	10, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	15, // 10: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
 	2,  // 11: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	13, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	14, // 12: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
 	3,  // 13: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
 	4,  // 14: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	19, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	18, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	20, // 15: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	19, // 16: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
 	5,  // 17: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
 	0,  // 18: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	23, // 19: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	22, // 20: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	22, // 21: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	25, // 22: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	24, // 19: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	23, // 20: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	23, // 21: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	26, // 22: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	6,  // 23: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
 	1,  // 24: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	28, // 25: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	29, // 25: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
 	6,  // 26: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
 	1,  // 27: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 28: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -3318,8 +3507,8 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   24,
+			NumEnums:      8,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

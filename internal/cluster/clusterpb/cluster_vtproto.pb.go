@@ -99,6 +99,7 @@ func (m *Header) CloneVT() *Header {
 	r.ClusterVersion = m.ClusterVersion
 	r.CheckpointRequestedMs = m.CheckpointRequestedMs
 	r.RecoveryHold = m.RecoveryHold
+	r.ErasureRequestedMs = m.ErasureRequestedMs
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +208,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepackAgeMs = m.RepackAgeMs
 	r.CheckpointPeriodMs = m.CheckpointPeriodMs
 	r.RepackGroupWidth = m.RepackGroupWidth
+	r.ErasurePeriodMs = m.ErasurePeriodMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -636,6 +638,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.CopiedMoveId = m.CopiedMoveId
 	r.HasWrongParity = m.HasWrongParity
 	r.RepackReason = m.RepackReason
+	r.ErasedBeforeMs = m.ErasedBeforeMs
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -749,6 +752,27 @@ func (m *ExtentBytes) CloneVT() *ExtentBytes {
 }
 
 func (m *ExtentBytes) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ErasureReport) CloneVT() *ErasureReport {
+	if m == nil {
+		return (*ErasureReport)(nil)
+	}
+	r := new(ErasureReport)
+	r.Kind = m.Kind
+	r.GroupId = m.GroupId
+	r.ErasedBeforeMs = m.ErasedBeforeMs
+	r.DeadlineMs = m.DeadlineMs
+	r.Detail = m.Detail
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ErasureReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -985,6 +1009,9 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.RecoveryHold != that.RecoveryHold {
 		return false
 	}
+	if this.ErasureRequestedMs != that.ErasureRequestedMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1112,6 +1139,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.CheckpointPeriodMs != that.CheckpointPeriodMs {
+		return false
+	}
+	if this.ErasurePeriodMs != that.ErasurePeriodMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1826,6 +1856,9 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.RepackReason != that.RepackReason {
 		return false
 	}
+	if this.ErasedBeforeMs != that.ErasedBeforeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1998,6 +2031,37 @@ func (this *ExtentBytes) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ErasureReport) EqualVT(that *ErasureReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.GroupId != that.GroupId {
+		return false
+	}
+	if this.ErasedBeforeMs != that.ErasedBeforeMs {
+		return false
+	}
+	if this.DeadlineMs != that.DeadlineMs {
+		return false
+	}
+	if this.Detail != that.Detail {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ErasureReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ErasureReport)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (m *MapUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2162,6 +2226,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasureRequestedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasureRequestedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.RecoveryHold) > 0 {
 		i -= len(m.RecoveryHold)
@@ -2448,6 +2519,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasurePeriodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasurePeriodMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.CheckpointPeriodMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointPeriodMs))
@@ -3843,6 +3921,13 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RepackReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
 		i--
@@ -4260,6 +4345,66 @@ func (m *ExtentBytes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ErasureReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ErasureReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ErasureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Detail) > 0 {
+		i -= len(m.Detail)
+		copy(dAtA[i:], m.Detail)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Detail)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.DeadlineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ErasedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.GroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *MapUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4397,6 +4542,9 @@ func (m *Header) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ErasureRequestedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureRequestedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4509,6 +4657,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.CheckpointPeriodMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointPeriodMs))
+	}
+	if m.ErasurePeriodMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasurePeriodMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5078,6 +5229,9 @@ func (m *Extent) SizeVT() (n int) {
 	if m.RepackReason != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
 	}
+	if m.ErasedBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5198,6 +5352,32 @@ func (m *ExtentBytes) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ErasureReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Kind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.GroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if m.ErasedBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
+	}
+	if m.DeadlineMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMs))
+	}
+	l = len(m.Detail)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6140,6 +6320,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryHold = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureRequestedMs", wireType)
+			}
+			m.ErasureRequestedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasureRequestedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6832,6 +7031,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckpointPeriodMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasurePeriodMs", wireType)
+			}
+			m.ErasurePeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasurePeriodMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10550,6 +10768,25 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
+			}
+			m.ErasedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11271,6 +11508,165 @@ func (m *ExtentBytes) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ErasureReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ErasureReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ErasureReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= ErasureReport_Kind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+			}
+			m.GroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
+			}
+			m.ErasedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineMs", wireType)
+			}
+			m.DeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Detail", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Detail = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -895,9 +895,10 @@ type HeartbeatRequest struct {
 	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
 	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
-	RecoveryLagMs int64 `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryLagMs  int64                      `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
+	ErasureReports []*clusterpb.ErasureReport `protobuf:"bytes,30,rep,name=erasure_reports,json=erasureReports,proto3" json:"erasure_reports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1019,6 +1020,13 @@ func (x *HeartbeatRequest) GetRecoveryLagMs() int64 {
 		return x.RecoveryLagMs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetErasureReports() []*clusterpb.ErasureReport {
+	if x != nil {
+		return x.ErasureReports
+	}
+	return nil
 }
 
 type MapRequest struct {
@@ -1602,7 +1610,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xaa\x04\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf4\x04\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1620,7 +1628,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	" \x01(\x10R\rclusterTimeNs\x12E\n" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
 	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
-	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\"N\n" +
+	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\x12H\n" +
+	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
@@ -1694,31 +1703,32 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
-	(Contradiction)(0),             // 0: tristore.control.Contradiction
-	(Result_Code)(0),               // 1: tristore.control.Result.Code
-	(*Command)(nil),                // 2: tristore.control.Command
-	(*Allocation)(nil),             // 3: tristore.control.Allocation
-	(*Renewal)(nil),                // 4: tristore.control.Renewal
-	(*Hints)(nil),                  // 5: tristore.control.Hints
-	(*Damage)(nil),                 // 6: tristore.control.Damage
-	(*Result)(nil),                 // 7: tristore.control.Result
-	(*Counters)(nil),               // 8: tristore.control.Counters
-	(*NodeAddress)(nil),            // 9: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),     // 10: tristore.control.FindLeaderResponse
-	(*HeartbeatRequest)(nil),       // 11: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),             // 12: tristore.control.MapRequest
-	(*MapResponse)(nil),            // 13: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),         // 14: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),        // 15: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),          // 16: tristore.control.StatusRequest
-	(*Status)(nil),                 // 17: tristore.control.Status
-	(*NodeStatus)(nil),             // 18: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),    // 19: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),       // 20: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),  // 21: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),         // 22: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),  // 23: tristore.cluster.DriveReport
-	(*clusterpb.GroupSummary)(nil), // 24: tristore.cluster.GroupSummary
+	(Contradiction)(0),              // 0: tristore.control.Contradiction
+	(Result_Code)(0),                // 1: tristore.control.Result.Code
+	(*Command)(nil),                 // 2: tristore.control.Command
+	(*Allocation)(nil),              // 3: tristore.control.Allocation
+	(*Renewal)(nil),                 // 4: tristore.control.Renewal
+	(*Hints)(nil),                   // 5: tristore.control.Hints
+	(*Damage)(nil),                  // 6: tristore.control.Damage
+	(*Result)(nil),                  // 7: tristore.control.Result
+	(*Counters)(nil),                // 8: tristore.control.Counters
+	(*NodeAddress)(nil),             // 9: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),      // 10: tristore.control.FindLeaderResponse
+	(*HeartbeatRequest)(nil),        // 11: tristore.control.HeartbeatRequest
+	(*MapRequest)(nil),              // 12: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 13: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 14: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 15: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 16: tristore.control.StatusRequest
+	(*Status)(nil),                  // 17: tristore.control.Status
+	(*NodeStatus)(nil),              // 18: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 19: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 20: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 21: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 22: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 23: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 24: tristore.cluster.ErasureReport
+	(*clusterpb.GroupSummary)(nil),  // 25: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	19, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
@@ -1735,16 +1745,17 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	22, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
 	23, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
 	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	9,  // 14: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	20, // 15: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	24, // 16: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	18, // 17: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	11, // 18: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	9,  // 15: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	20, // 16: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	25, // 17: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	18, // 18: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	11, // 19: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }

@@ -370,6 +370,19 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		}
 		r.Drives = tmpContainer
 	}
+	if rhs := m.ErasureReports; rhs != nil {
+		tmpContainer := make([]*clusterpb.ErasureReport, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *clusterpb.ErasureReport
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.ErasureReport)
+			}
+		}
+		r.ErasureReports = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1163,6 +1176,29 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	}
 	if this.RecoveryLagMs != that.RecoveryLagMs {
 		return false
+	}
+	if len(this.ErasureReports) != len(that.ErasureReports) {
+		return false
+	}
+	for i, vx := range this.ErasureReports {
+		vy := that.ErasureReports[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &clusterpb.ErasureReport{}
+			}
+			if q == nil {
+				q = &clusterpb.ErasureReport{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.ErasureReport) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2259,6 +2295,32 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasureReports) > 0 {
+		for iNdEx := len(m.ErasureReports) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.ErasureReports[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ErasureReports[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.RecoveryLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryLagMs))
 		i--
@@ -3265,6 +3327,18 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.RecoveryLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryLagMs))
+	}
+	if len(m.ErasureReports) > 0 {
+		for _, e := range m.ErasureReports {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5554,6 +5628,48 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureReports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureReports = append(m.ErasureReports, &clusterpb.ErasureReport{})
+			if unmarshal, ok := interface{}(m.ErasureReports[len(m.ErasureReports)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ErasureReports[len(m.ErasureReports)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,7 @@ func ReadExtent(reader Reader, extentID uint64) (*clusterpb.Extent, error) {
 	return row, nil
 }
 
-func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocation) (*controlpb.Result, error) {
+func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocation, nowMs int64) (*controlpb.Result, error) {
 	kind := cluster.ExtentKind(allocation.Kind)
 	if kind > cluster.CatalogExtent {
 		return reject(controlpb.Result_INVALID, "extent kind is %d, expected at most %d", kind, cluster.CatalogExtent), nil
@@ -37,6 +37,9 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 			Epoch:           m.workingMap.Header.Epoch,
 			GroupGeneration: group.Generation,
 			WriterId:        allocation.WriterId,
+		}
+		if m.workingMap.HasErasurePeriod() {
+			row.ErasedBeforeMs = nowMs
 		}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return nil, err

@@ -171,7 +171,7 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 	case *controlpb.Command_ChangeMap:
 		result, err = m.changeMap(writer, operation.ChangeMap, command.NowMs)
 	case *controlpb.Command_Allocate:
-		result, err = m.allocateExtents(writer, operation.Allocate)
+		result, err = m.allocateExtents(writer, operation.Allocate, command.NowMs)
 	case *controlpb.Command_Seal:
 		result, err = m.sealExtent(writer, operation.Seal, command.NowMs)
 	case *controlpb.Command_Renew:

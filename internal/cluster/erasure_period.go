@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// MinQuarantinesPerErasurePeriod leaves one quarantine period for rewriting, besides the quarantine of an
+// extent and that of a file that its deletion missed.
+const MinQuarantinesPerErasurePeriod = 3
+
+// ErasureRequestDelay separates an erasure request from its start. It exceeds the difference between the
+// cluster times of two nodes, so every node dates the deletions that preceded the request before its start.
+const ErasureRequestDelay = 2 * time.Second
+
+// HasErasurePeriod reports whether the cluster version allows the setting erasure_period, and control has set it.
+func (m *Map) HasErasurePeriod() bool {
+	return m.Supports(release.ErasurePeriod) && m.Settings().GetErasurePeriodMs() > 0
+}
+
+// ComputeErasureCycleMs returns the time after which an extent or a store is examined again. The rest of
+// erasure_period holds two quarantines, and an eighth of what they leave for the work and for outages.
+func ComputeErasureCycleMs(settings *clusterpb.Settings) int64 {
+	return (settings.ErasurePeriodMs - 2*settings.QuarantinePeriodMs) / 8 * 7
+}
+
+// ComputeErasureCutoff returns the cluster time before which all deletions are due for erasure at nowMs. It is
+// zero without an erasure period.
+func (m *Map) ComputeErasureCutoff(nowMs int64) int64 {
+	if !m.HasErasurePeriod() {
+		return 0
+	}
+	cutoffMs := nowMs - ComputeErasureCycleMs(m.Settings())
+	if m.Header.ErasureRequestedMs > nowMs {
+		return cutoffMs
+	}
+	return max(cutoffMs, m.Header.ErasureRequestedMs)
+}
+
+// DiscardFutureTime returns storedMs, or zero if it is so far after nowMs that a wrong clock must have written it.
+func DiscardFutureTime(storedMs, nowMs int64) int64 {
+	if storedMs > nowMs+time.Minute.Milliseconds() {
+		return 0
+	}
+	return storedMs
+}
+
+// IsErasureDue reports whether the extent of row may hold a record whose deletion is due for erasure at nowMs.
+func (m *Map) IsErasureDue(row *clusterpb.Extent, nowMs int64) bool {
+	return DiscardFutureTime(cmp.Or(row.ErasedBeforeMs, row.SealedMs), nowMs) < m.ComputeErasureCutoff(nowMs)
+}
