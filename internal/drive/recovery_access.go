@@ -2,7 +2,9 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"sync"
@@ -76,18 +78,24 @@ func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) 
 	return files
 }
 
-func (a *recoveryAccess) readBlocks(_ context.Context, request *drivepb.ShardRequest, _ rpc.Payload) (*rpc.Empty, rpc.Payload, error) {
+func (a *recoveryAccess) readBlocks(ctx context.Context, request *drivepb.ShardRequest, _ rpc.Payload) (*rpc.Empty, rpc.Payload, error) {
 	if err := checkRecoveryExtent(request.ExtentId); err != nil {
 		return nil, rpc.Payload{}, err
 	}
 	if err := checkBlockRange(request.FirstBlock, int(request.BlockCount)); err != nil {
 		return nil, rpc.Payload{}, err
 	}
+	if _, isListed := a.listedDrives.Load(request.DriveId); !isListed {
+		_, _ = a.listInventory(ctx, &drivepb.InventoryRequest{}) // It never fails.
+	}
 	filesystem, isListed := a.listedDrives.Load(request.DriveId)
 	if !isListed {
-		return nil, rpc.Payload{}, fmt.Errorf("%w: no inventory of this process has drive %016x", ErrUnavailable, request.DriveId)
+		return nil, rpc.Payload{}, fmt.Errorf("%w: node has no drive %016x", ErrUnavailable, request.DriveId)
 	}
 	file, err := filesystem.(drivefs.FS).Open(ShardFilePath(request.ExtentId, int(request.Slot)), drivefs.ModeRead)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &rpc.Empty{}, rpc.Payload{}, nil
+	}
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}
@@ -102,8 +110,8 @@ func (c *Client) ListInventory(ctx context.Context, nodeID uint32, request *driv
 	return inventoryMethod.Call(ctx, c.transport, nodeID, rpc.LaneRepair, request)
 }
 
-// ReadRecovery returns unverified blocks of a recovery extent's file that ListInventory has reported, and
-// fewer than blockCount at its end. It works without control.
+// ReadRecovery returns unverified blocks of a recovery extent's file: fewer than blockCount at its end, and
+// none if it does not exist. It works without control.
 func (c *Client) ReadRecovery(ctx context.Context, shard Shard, firstBlock, blockCount uint32) ([]byte, error) {
 	request := newShardRequest(ClassRepair, shard, firstBlock, blockCount)
 	_, payload, err := readRecoveryMethod.CallWithPayload(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request, rpc.Payload{})

@@ -127,6 +127,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}
+	h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.iterateChanges)
 	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), task.applied)
 	return results, h.store.commit(batch, pebble.NoSync)
 }

@@ -109,15 +109,22 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 	}
 	batch := newBatch(h.store.database, descriptor)
 	batch.index = initialIndex
-	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID, initialHistoryDigest)
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}
-	failStoreOnError(h.store.commit(batch, pebble.Sync))
-	r.startNewGroup(leaderID, true)
-	r.getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
+	h.startCreatedGroup(batch).getLogger().Info("bootstrapped group", "voter_node_ids", descriptor.VoterNodeIDs())
 	return nil
+}
+
+// startCreatedGroup commits batch with the initial state of its descriptor's group, whose first replica is local and leads.
+func (h *Host) startCreatedGroup(batch *Batch) *replica {
+	descriptor := batch.descriptor
+	leaderID := descriptor.Replicas[0].ReplicaId
+	r := h.writeNewGroup(batch, descriptor, leaderID, initialHistoryDigest)
+	failStoreOnError(h.store.commit(batch, pebble.Sync))
+	h.config.Observer.ObserveReset(descriptor, initialIndex)
+	r.startNewGroup(leaderID, true)
+	return r
 }

@@ -29,6 +29,8 @@ type Config struct {
 	// Callers is the role of the nodes that hold replicas.
 	Callers     rpc.Callers
 	Application Application
+	// Observer, if set, follows the changes of the rows.
+	Observer ChangeObserver
 	// DriveWitness, if set, remembers the store's sync counter outside Directory.
 	DriveWitness DriveWitness
 
@@ -64,6 +66,9 @@ func (c *Config) applyDefaults() {
 	c.MemTableBytes = cmp.Or(c.MemTableBytes, 32<<20)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 64<<20)
 	c.BatchInterval = cmp.Or(c.BatchInterval, 2*time.Millisecond)
+	if c.Observer == nil {
+		c.Observer = nullObserver{}
+	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

@@ -100,6 +100,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.goroutines.Go(h.runLogWriter)
 	h.goroutines.Go(h.checkDriveCounters)
+	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
 	h.goroutines.Go(func() {
 		if err := h.skips.runFlushes(h.ctx, h.store.database); err != nil {

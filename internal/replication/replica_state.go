@@ -79,6 +79,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 	if err != nil && !r.needsComparison {
 		return err
 	}
+	h.config.Observer.ObserveReset(descriptor, applied.Index)
 	r.startHistoryPoll()
 	h.directory.add(r)
 	r.publishStatus()

@@ -24,7 +24,7 @@ import (
 //
 // A child of a split that the replica has missed may still have it as a member. The child's quorum can then
 // depend on this store, which accepts the child's snapshot only after the retirement. One verified holder,
-// which can send that snapshot, therefore proves the span of such a child.
+// which can send that snapshot, therefore proves the span of such a child. The same holds for a recovered group.
 //
 // None of this is stored. After a restart the replica is one that missed its removal, and is told again.
 type retirement struct {
@@ -98,7 +98,7 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 // voters that were rolled back have replaced r while it was away, and r becomes contradicted instead.
 func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) bool {
 	descriptor := response.GroupDescriptor
-	if descriptor.GroupId != r.groupID {
+	if descriptor.GroupId != r.groupID || r.isSupersededBy(descriptor) {
 		return true
 	}
 	applied := &pb.LogPosition{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}
@@ -131,7 +131,9 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 		t.holderStoreIDs = append(t.holderStoreIDs, storeID)
 	}
 	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }
-	awaitsSnapshot := descriptor.FindReplica(r.id) != nil && slices.ContainsFunc(descriptor.Replicas, isHolder)
+	isMember := descriptor.FindReplica(r.id) != nil || r.isSupersededBy(descriptor) &&
+		slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool { return member.StoreId == h.store.id && member.Role == pb.Role_ROLE_VOTER })
+	awaitsSnapshot := isMember && slices.ContainsFunc(descriptor.Replicas, isHolder)
 	if !awaitsSnapshot && !election.HasQuorum(descriptor, isHolder) {
 		return
 	}

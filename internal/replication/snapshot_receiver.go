@@ -70,6 +70,17 @@ func (h *Host) admitSnapshot(session *snapshotSession) error {
 	if len(h.snapshotSessions) >= maxReceivingSnapshots {
 		return fmt.Errorf("store is receiving %d snapshots", len(h.snapshotSessions))
 	}
+	if err := h.addSnapshotSession(session); err != nil {
+		return err
+	}
+	h.goroutines.Go(func() {
+		h.receiveSnapshot(session)
+		h.inbox.postTask(func() { h.endSnapshotSession(session) })
+	})
+	return nil
+}
+
+func (h *Host) addSnapshotSession(session *snapshotSession) error {
 	for _, other := range h.snapshotSessions {
 		if other.offer.GroupDescriptor.Overlaps(session.offer.GroupDescriptor) {
 			return fmt.Errorf("store is receiving an overlapping snapshot of group %d", other.offer.GroupDescriptor.GroupId)
@@ -79,10 +90,6 @@ func (h *Host) admitSnapshot(session *snapshotSession) error {
 		return errors.New("store is low on space")
 	}
 	h.snapshotSessions[session.offer.SessionId] = session
-	h.goroutines.Go(func() {
-		h.receiveSnapshot(session)
-		h.inbox.postTask(func() { h.endSnapshotSession(session) })
-	})
 	return nil
 }
 
@@ -114,6 +121,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	if other := h.directory.findOverlapping(descriptor); other != nil {
 		// It is a parent that has yet to apply a split, or that was removed and has not been told.
 		other.suspectLeader()
+		other.retireIfSuperseded(descriptor)
 		if other.retirement != nil {
 			other.retirement.addNodes(descriptor)
 		}
@@ -235,6 +243,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	h.inbox.postTask(func() {
 		r := plan.replica
 		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
+		h.config.Observer.ObserveReset(descriptor, applied.index)
 		r.historyPoll = nil
 		r.needsComparison = false
 		r.checksum = nil

@@ -86,6 +86,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		parent.EndKey = child.StartKey
 		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.log.getHistoryDigest(entry.GetIndex()))
 		children[i].inheritVerification(r, batch)
+		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
 	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {
 		for _, child := range children {

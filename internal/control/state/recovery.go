@@ -1,0 +1,89 @@
+package state
+
+import (
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// RecoveryAdvance is what a recovery adds to each counter. It exceeds what the lost commands can have used.
+const RecoveryAdvance = 1 << 24
+
+// IsResultRow reports whether the row with key serves only to recognize retried requests.
+func IsResultRow(key []byte) bool { return key[0] == prefixResult || key[0] == prefixResultOrder }
+
+// IsAccessKeyRow reports whether the row with key holds a secret.
+func IsAccessKeyRow(key []byte) bool {
+	return len(key) > 1 && key[0] == prefixMapEntity && key[1] == 'k'
+}
+
+// GetMapSpan returns the rows that each hold a MapUpdate with one entity.
+func GetMapSpan() replication.Span { return buildPrefixSpan(prefixMapEntity) }
+
+// ReadRecoveryExtents returns the rows of the recovery extents in the groups of clusterMap, by ID.
+func ReadRecoveryExtents(reader Reader, clusterMap *cluster.Map) (map[uint64]*clusterpb.Extent, error) {
+	rows := map[uint64]*clusterpb.Extent{}
+	for groupID := range clusterMap.Groups {
+		err := scanGroup(reader, groupID, cluster.IndexLogExtent.MakeExtentID(groupID, 0), func(row *clusterpb.Extent) error {
+			rows[row.Id] = row
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+// Recovery completes the rows that a metadata recovery has restored.
+type Recovery struct {
+	// Hold is the new Header.RecoveryHold.
+	Hold string
+	// ListNewerExtents returns the extents that have shard files and a sequence number above afterSequence.
+	ListNewerExtents func(afterSequence uint64) []uint64
+	// AccessKeys replace the restored ones with the same IDs.
+	AccessKeys []*clusterpb.AccessKey
+}
+
+// FinishRecovery makes restored rows safe to continue from, although their last commands may be lost. It advances
+// every ID, version, generation and epoch past any that those commands can have used, and suspends deletions.
+// The extents whose allocation was lost become open extents of a dead writer, which the storage nodes seal.
+func FinishRecovery(writer Writer, recovery Recovery) error {
+	m, err := Load(writer)
+	if err != nil {
+		return err
+	}
+	for _, extentID := range recovery.ListNewerExtents(m.counters.LastExtentSequence) {
+		m.counters.LastExtentSequence = max(m.counters.LastExtentSequence, cluster.GetExtentSequence(extentID))
+		group := m.workingMap.Groups[cluster.ExtentGroupID(extentID)]
+		if group == nil {
+			continue
+		}
+		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + RecoveryAdvance - 1, GroupGeneration: group.Generation}
+		if err := m.storeExtent(writer, nil, row); err != nil {
+			return err
+		}
+	}
+	m.counters.LastExtentSequence += RecoveryAdvance
+	m.counters.LastBucketId += RecoveryAdvance
+	m.counters.MapVersion += RecoveryAdvance
+	m.counters.ResultCount = 0
+
+	// Every entity gets the new version, so that it replaces a later one in the map of a running node. The
+	// tombstone floor makes those nodes drop the buckets and access keys whose creation was lost.
+	change := m.workingMap.BuildUpdate(0).CloneVT()
+	change.AccessKeys = append(change.AccessKeys, recovery.AccessKeys...)
+	change.Header.TombstoneFloor = m.counters.MapVersion
+	change.Header.Epoch += RecoveryAdvance
+	change.Header.IndexBootstrapped = true
+	change.Header.RecoveryHold = recovery.Hold
+	change.Header.DeletionsSuspendedReason = recovery.Hold
+	for _, group := range change.Groups {
+		group.Generation += RecoveryAdvance
+		group.State = clusterpb.Group_FENCING
+	}
+	if err := m.storeMapChange(writer, change); err != nil {
+		return err
+	}
+	return m.Commit(writer)
+}

@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+)
+
+const (
+	inventoryTimeout = 20 * time.Second
+	// maxConcurrentInventories bounds the connections that are opened at once.
+	maxConcurrentInventories = 256
+)
+
+// Inventory locates the shard files of extents. A slot can have several files, or none.
+type Inventory struct {
+	// Shards holds the files by extent ID.
+	Shards map[uint64][]drive.Shard
+	// DriveIDs holds the drives that were listed.
+	DriveIDs map[uint64]bool
+}
+
+// ListInventory asks the storage nodes for their files of the given kinds, on the drives of clusterID, whose
+// sequence numbers exceed afterSequence. It omits the nodes that do not answer.
+func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, clusterID, afterSequence uint64, kinds ...cluster.ExtentKind) Inventory {
+	request := &drivepb.InventoryRequest{AfterSequence: afterSequence}
+	for _, kind := range kinds {
+		request.Kinds = append(request.Kinds, uint32(kind))
+	}
+	responses := make([]*drivepb.Inventory, len(nodeIDs))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentInventories)
+	for index, nodeID := range nodeIDs {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+			defer cancel()
+			responses[index], _ = drives.ListInventory(ctx, nodeID, request) // CheckCompleteness finds the absent drives.
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}}
+	for index, response := range responses {
+		for _, listed := range response.GetDrives() {
+			if listed.ClusterId != clusterID {
+				continue
+			}
+			inventory.DriveIDs[listed.DriveId] = true
+			address := drive.Address{NodeID: nodeIDs[index], DriveID: listed.DriveId}
+			for _, file := range listed.Files {
+				shard := drive.Shard{Address: address, ExtentID: file.ExtentId, Slot: int(file.Slot)}
+				inventory.Shards[file.ExtentId] = append(inventory.Shards[file.ExtentId], shard)
+			}
+		}
+	}
+	return inventory
+}
+
+// ListExtentIDs returns the extents of kind in ascending order.
+func (i Inventory) ListExtentIDs(kind cluster.ExtentKind) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.Shards)), func(extentID uint64) bool { return cluster.GetExtentKind(extentID) != kind })
+}
+
+// CheckCompleteness returns an error if the listed drives cannot decode a group that may hold recovery extents.
+// The newest changes could then be missed without notice.
+func (i Inventory) CheckCompleteness(clusterMap *cluster.Map) error {
+	for _, groupID := range clusterMap.ListGroupIDs() {
+		group := clusterMap.Groups[groupID]
+		listed := cluster.SelectSlots(group, func(driveID uint64) bool { return i.DriveIDs[driveID] })
+		if !cluster.IsWideGroup(group) && !erasure.DefaultGeometry(len(group.DriveIds)).IsDecodable(listed) {
+			return fmt.Errorf("%w: %d of the %d drives of placement group %d answer", extent.ErrUnavailable, listed.Count(), len(group.DriveIds), groupID)
+		}
+	}
+	return nil
+}

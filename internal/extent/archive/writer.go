@@ -1,0 +1,266 @@
+// Package archive stores labeled messages in recovery extents, and reads them back without control.
+//
+// A message is consecutive stripes of one extent, each with one record. The record's key is the label, and its
+// version ID holds the index of the fragment and their count.
+//
+// Invariants:
+//  1. Append returns only after every stripe of the message satisfies the durability rule.
+//  2. A stripe is sent only after the previous one of its extent satisfies that rule. Only the last stripe of an
+//     extent can therefore be incomplete, and a reader needs no seal to find the end.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	appendTimeout = 3 * time.Second
+	// stragglerTimeout is how long a durable stripe waits for its remaining slots, which otherwise need repair.
+	stragglerTimeout = time.Second
+	// maxAppendAttempts lets a message pass through the failure of a site, which the first attempt discovers.
+	maxAppendAttempts = 3
+)
+
+// WriterConfig configures a Writer.
+type WriterConfig struct {
+	extent.Dependencies
+	// WriterID is that of the node's heartbeats.
+	WriterID uint64
+	// IsControlConnected reports whether control is likely to answer.
+	IsControlConnected func() bool
+}
+
+// Location addresses a message.
+type Location struct {
+	ExtentID uint64
+	Block    uint32
+}
+
+// Writer appends messages to extents of one kind. It allocates an extent only when it has a message. It is not
+// safe for concurrent use. The extents of a Writer that is dropped are sealed by recovery once the process ends.
+type Writer struct {
+	config WriterConfig
+	kind   cluster.ExtentKind
+	health *extent.DriveHealth
+	// current is nil without an extent that takes appends. The retired extents wait for their seals.
+	current         *openExtent
+	retired         []*openExtent
+	preferredGroups []uint32
+}
+
+type openExtent struct {
+	row      *clusterpb.Extent
+	geometry erasure.Geometry
+	encoder  *erasure.Encoder
+	shards   []drive.Shard
+	openTime time.Time
+	// unavailable holds the slots that were so at openTime, and missing those that lack a stripe.
+	unavailable, missing erasure.SlotSet
+	blockCount           uint32
+}
+
+// NewWriter returns a Writer of extents of kind.
+func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
+	config.Dependencies = config.ApplyDefaults()
+	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Drives)}
+}
+
+// Append compresses and stores message. After an error it may have been stored, and otherwise more than once.
+func (w *Writer) Append(ctx context.Context, label string, message []byte) (location Location, err error) {
+	fragments := slices.Collect(slices.Chunk(s2.Encode(nil, message), format.MaxRecordSize))
+	for range maxAppendAttempts {
+		if w.current == nil {
+			if err := w.openExtent(ctx); err != nil {
+				return Location{}, err
+			}
+		}
+		location = Location{ExtentID: w.current.row.Id, Block: w.current.blockCount}
+		err = w.appendFragments(ctx, label, fragments)
+		if err == nil {
+			return location, nil
+		}
+		w.retireExtent()
+	}
+	return Location{}, err
+}
+
+func (w *Writer) appendFragments(ctx context.Context, label string, fragments [][]byte) error {
+	for index, fragment := range fragments {
+		record := format.Record{
+			Owner:     format.Owner{Key: label, VersionID: uint64(index)<<32 | uint64(len(fragments))},
+			Data:      buffer.Get(len(fragment)),
+			Checksums: format.ComputeChecksums(fragment),
+		}
+		copy(record.Data.Bytes, fragment)
+		err := w.appendStripe(ctx, record)
+		record.Data.Release()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type appendResult struct {
+	slot int
+	err  error
+}
+
+func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
+	e := w.current
+	records := []format.Record{record}
+	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.blockCount, records)
+	units := format.EncodeStripe(e.encoder, header, entries, records)
+	targets := e.geometry.Slots().Subtract(e.missing)
+	results := make(chan appendResult, len(units))
+	for slot := range targets.All() {
+		shard := e.shards[slot]
+		startTime := w.health.StartRequest(shard.DriveID)
+		payload := rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes}
+		// The client class leaves the drive's reserve to the rewrites that free space.
+		w.config.Drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, e.blockCount, payload, appendTimeout, func(err error) {
+			w.health.FinishRequest(shard.DriveID, startTime, err)
+			results <- appendResult{slot, err}
+		})
+	}
+	for _, unit := range units {
+		unit.Release()
+	}
+	synced, err := waitForSlots(ctx, e.geometry, results, targets.Count())
+	if err != nil {
+		return fmt.Errorf("append the stripe at block %d of extent %#x: %w", e.blockCount, e.row.Id, err)
+	}
+	e.missing = e.geometry.Slots().Subtract(synced)
+	e.blockCount += header.BlockCount
+	return nil
+}
+
+// waitForSlots returns the slots that have synced a stripe, or an error if they cannot acknowledge it.
+func waitForSlots(ctx context.Context, geometry erasure.Geometry, results <-chan appendResult, resultCount int) (synced erasure.SlotSet, err error) {
+	var stragglerDeadline <-chan time.Time
+	for range resultCount {
+		select {
+		case result := <-results:
+			err = cmp.Or(err, result.err)
+			if result.err == nil {
+				synced = synced.With(result.slot)
+			}
+		case <-stragglerDeadline:
+			return synced, nil
+		case <-ctx.Done():
+			return synced, ctx.Err()
+		}
+		if stragglerDeadline == nil && geometry.CanAcknowledge(synced) {
+			stragglerDeadline = time.After(stragglerTimeout)
+		}
+	}
+	if !geometry.CanAcknowledge(synced) {
+		return synced, fmt.Errorf("%w: only slots %v synced it: %w", extent.ErrUnavailable, synced, err)
+	}
+	return synced, nil
+}
+
+// selectGeometry returns the preferred geometry that group can take now, or zero, and its unavailable slots.
+func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group) (erasure.Geometry, erasure.SlotSet) {
+	width := len(group.DriveIds)
+	unavailable, full := w.health.AssessSlots(clusterMap, group.DriveIds, erasure.AllSlots(width))
+	full = full.Union(cluster.SelectSlots(group, func(driveID uint64) bool { return clusterMap.Drives[driveID].GetFull() }).Subtract(unavailable))
+	for _, geometry := range clusterMap.ListWriteGeometries(width) {
+		if geometry.CanAcknowledge(geometry.Slots().Subtract(unavailable)) && geometry.Slots().Intersect(full).IsEmpty() {
+			return geometry, unavailable
+		}
+	}
+	return 0, unavailable
+}
+
+func (w *Writer) openExtent(ctx context.Context) error {
+	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups}
+	clusterMap := w.config.Source.Map()
+	for _, group := range clusterMap.Groups {
+		if geometry, _ := w.selectGeometry(clusterMap, group); geometry == 0 || cluster.IsWideGroup(group) {
+			request.AvoidedGroups = append(request.AvoidedGroups, group.Id)
+		}
+	}
+	if len(request.AvoidedGroups) == len(clusterMap.Groups) {
+		return cluster.ErrNoWritableGroup
+	}
+	ctx, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
+	defer cancel()
+	rows, err := w.config.Table.AllocateExtents(ctx, request)
+	if err != nil {
+		return fmt.Errorf("allocate a recovery extent: %w", err)
+	}
+	// If a slot was replaced since the allocation, the group's fence rejects the appends.
+	clusterMap = w.config.Source.Map()
+	group := clusterMap.Groups[cluster.ExtentGroupID(rows[0].Id)]
+	e := &openExtent{row: rows[0], shards: extent.LocateShards(clusterMap, rows[0].Id), openTime: time.Now()}
+	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group)
+	e.missing = e.geometry.Slots().Intersect(e.unavailable)
+	w.current = e
+	if e.geometry == 0 {
+		w.retireExtent()
+		return fmt.Errorf("%w: slots %v of group %d are unavailable", extent.ErrUnavailable, e.unavailable, group.Id)
+	}
+	w.preferredGroups = []uint32{group.Id}
+	e.encoder, err = erasure.NewEncoder(e.geometry)
+	if err != nil {
+		w.retireExtent()
+	}
+	return err
+}
+
+func (w *Writer) retireExtent() {
+	w.retired = append(w.retired, w.current)
+	w.current = nil
+}
+
+// isSealDue reports whether the current extent is old or full, needs repair, or has lost or regained a drive.
+func (w *Writer) isSealDue() bool {
+	e := w.current
+	clusterMap := w.config.Source.Map()
+	group := clusterMap.Groups[cluster.ExtentGroupID(e.row.Id)]
+	geometry, unavailable := w.selectGeometry(clusterMap, group)
+	payloadBytes := uint64(e.blockCount) * uint64(e.geometry.DataShards()) * drive.BlockSize
+	return time.Since(e.openTime) >= cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs) ||
+		payloadBytes >= clusterMap.Settings().ExtentMaxBytes ||
+		group.Generation != e.row.GroupGeneration ||
+		geometry != e.geometry || unavailable != e.unavailable || !e.missing.Subtract(e.unavailable).IsEmpty()
+}
+
+// SealDueExtents seals the extents that should take no more appends. Call it every few seconds. While control is
+// unreachable, the current extent stays in use, because no other one could be allocated.
+func (w *Writer) SealDueExtents(ctx context.Context) error {
+	if !w.config.IsControlConnected() {
+		return nil
+	}
+	if w.current != nil && w.isSealDue() {
+		w.retireExtent()
+	}
+	for len(w.retired) > 0 {
+		e := w.retired[0]
+		shape := cluster.Seal{ExtentID: e.row.Id, Geometry: uint32(e.geometry), BlockCount: e.blockCount, MissingSlots: e.missing}
+		// The drives release their preallocated space unaided.
+		if _, err := seal.RecordSeal(ctx, w.config.Dependencies, shape, nil); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
+			return err
+		}
+		w.retired = w.retired[1:]
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+// Package backuppb holds the messages of recovery extents.
+package backuppb
+
+import (
+	"bytes"
+	"cmp"
+)
+
+// Compare orders two positions of one key. A nil position is the lowest.
+func (p *Position) Compare(other *Position) int {
+	return cmp.Or(cmp.Compare(p.GetGeneration(), other.GetGeneration()), cmp.Compare(p.GetIndex(), other.GetIndex()))
+}
+
+// IsAfter reports whether p is later than other.
+func (p *Position) IsAfter(other *Position) bool { return p.Compare(other) > 0 }
+
+// SelectLater returns the later of two positions.
+func SelectLater(a, b *Position) *Position {
+	if b.IsAfter(a) {
+		return b
+	}
+	return a
+}
+
+// EndsAfter reports whether the end of the span is above key.
+func (s *KeySpan) EndsAfter(key []byte) bool {
+	return len(s.GetEnd()) == 0 || bytes.Compare(key, s.GetEnd()) < 0
+}
+
+// Contains reports whether key is in the span.
+func (s *KeySpan) Contains(key []byte) bool {
+	return bytes.Compare(key, s.GetStart()) >= 0 && s.EndsAfter(key)
+}
+
+// Overlaps reports whether the spans have a key in common.
+func (s *KeySpan) Overlaps(other *KeySpan) bool {
+	return s.EndsAfter(other.GetStart()) && other.EndsAfter(s.GetStart())
+}

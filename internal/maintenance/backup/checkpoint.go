@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// chunkBytes of rows normally fit in one stripe.
+	chunkBytes = 4<<20 - 64<<10
+	// checkpointBytesPerSecond paces the rows that one store reads for checkpoints.
+	checkpointBytesPerSecond = 32 << 20
+	// checkpointLogBytes of changes make a group's checkpoint due, which bounds what a recovery must sort.
+	checkpointLogBytes = 256 << 20
+	// maxClockError is the error of a node's cluster time that the schedule and the retention allow for.
+	maxClockError = 5 * time.Second
+)
+
+// isCheckpointDue reports whether g needs a checkpoint although its log has no gap.
+func (s *Service) isCheckpointDue(g *group, header *clusterpb.Header, nowMs int64) bool {
+	// The groups spread over the last half of the period.
+	periodMs := cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
+	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
+	ageMs := nowMs - g.coverage.CheckpointMs
+	isRequested := g.coverage.CheckpointMs < header.CheckpointRequestedMs && header.CheckpointRequestedMs <= nowMs
+	// The root key can change when the process starts.
+	mayHaveOtherKey := s.config.Cipher != nil && ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds()
+	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.changedBytes >= checkpointLogBytes
+}
+
+// listDueGroups returns the groups with a gap or, if there is none, those whose checkpoint is due.
+func (s *Service) listDueGroups() []uint64 {
+	if groupIDs := s.selectLedGroups((*group).hasGap); len(groupIDs) > 0 {
+		return groupIDs
+	}
+	header := s.config.Source.Map().Header
+	nowMs := s.config.Clock.Now().UnixMilli()
+	return s.selectLedGroups(func(g *group) bool { return s.isCheckpointDue(g, header, nowMs) })
+}
+
+// writeCheckpoints writes at most one checkpoint of each group, one at a time.
+func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
+	isAttempted := map[uint64]bool{}
+	for ctx.Err() == nil {
+		if err := errors.Join(s.rowWriter.SealDueExtents(ctx), s.manifestWriter.SealDueExtents(ctx)); err != nil {
+			return err
+		}
+		groupIDs := slices.DeleteFunc(s.listDueGroups(), func(groupID uint64) bool { return isAttempted[groupID] })
+		if len(groupIDs) == 0 {
+			return nil
+		}
+		groupID := groupIDs[0]
+		isAttempted[groupID] = true
+		// Another voter may know of a newer checkpoint.
+		s.exchangeCoverage(groupIDs[:1]).Wait()
+		if !slices.Contains(s.listDueGroups(), groupID) {
+			continue
+		}
+		err := s.writeCheckpoint(ctx, host, groupID)
+		if _, hasLostLeadership := errors.AsType[*replication.NotLeaderError](err); err != nil && !hasLostLeadership {
+			return fmt.Errorf("group %d: %w", groupID, err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
+	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
+	view, err := host.Read(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	err = s.writeRows(ctx, view, manifest)
+	view.Close()
+	if err != nil {
+		return err
+	}
+	message, err := manifest.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if _, err := s.appendAndVerify(ctx, s.manifestWriter, manifestLabel, message); err != nil {
+		return err
+	}
+	s.checkpoints.Inc()
+	s.publishCoverage(&backuppb.Coverage{GroupId: groupID, Generation: manifest.Position.Generation, Checkpoint: manifest.Position, CheckpointMs: manifest.StartMs})
+	return nil
+}
+
+// writeRows stores the rows of view, and describes them in manifest.
+func (s *Service) writeRows(ctx context.Context, view *replication.View, manifest *backuppb.Manifest) error {
+	descriptor, appliedIndex, err := view.ReadPosition()
+	if err != nil {
+		return err
+	}
+	manifest.Span = GetKeySpan(descriptor)
+	manifest.CellId = descriptor.CellId
+	manifest.Position = makePosition(descriptor, appliedIndex)
+	var rows, firstKey, lastKey []byte
+	writeChunk := func() error {
+		pause := time.Duration(len(rows)) * time.Second / checkpointBytesPerSecond
+		startTime := time.Now()
+		location, err := s.appendAndVerify(ctx, s.rowWriter, rowsLabel, rows)
+		manifest.Chunks = append(manifest.Chunks, &backuppb.Chunk{ExtentId: location.ExtentID, Block: location.Block, FirstKey: firstKey, LastKey: bytes.Clone(lastKey)})
+		s.checkpointBytes.Add(float64(len(rows)))
+		rows = rows[:0]
+		timing.Sleep(ctx, pause-time.Since(startTime))
+		return err
+	}
+	for _, span := range s.config.Schema.ListSpans(manifest.Span) {
+		err := view.ScanPortable(span, func(key, value []byte) error {
+			if len(rows) == 0 {
+				firstKey = bytes.Clone(key)
+			}
+			lastKey = append(lastKey[:0], key...)
+			rows = s.appendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
+			if len(rows) < chunkBytes {
+				return nil
+			}
+			return writeChunk()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return writeChunk()
+}
+
+// appendAndVerify stores message, and reads it back from the drives as a recovery would.
+func (s *Service) appendAndVerify(ctx context.Context, writer *archive.Writer, label string, message []byte) (archive.Location, error) {
+	location, err := writer.Append(ctx, label, message)
+	if err != nil {
+		return location, err
+	}
+	stored, err := archive.ReadMessage(ctx, s.config.Drives, locateOnlineShards(s.config, location.ExtentID), location.Block)
+	if err == nil && !bytes.Equal(stored, message) {
+		err = fmt.Errorf("the message at block %d of extent %#x differs from what was written", location.Block, location.ExtentID)
+	}
+	return location, err
+}
+
+// locateOnlineShards omits the drives for which a read would only wait.
+func locateOnlineShards(config Config, extentID uint64) []drive.Shard {
+	clusterMap := config.Source.Map()
+	return slices.DeleteFunc(extent.LocateShards(clusterMap, extentID), func(shard drive.Shard) bool {
+		return !clusterMap.IsDriveOnline(shard.DriveID) || !config.Drives.IsReachable(shard.NodeID)
+	})
+}

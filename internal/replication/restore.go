@@ -1,0 +1,135 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// A metadata recovery creates its groups in a new incarnation, which is the high part of the generation and of the
+// replica IDs. Their descriptors are therefore newer than all earlier ones for the same keys, and have removed
+// every earlier replica. Such a replica retires when it learns of one, whatever its history.
+const (
+	incarnationGenerationShift = 32
+	incarnationReplicaIDShift  = 20
+)
+
+// GetIncarnation returns the number of the recovery from which a descriptor with that generation descends, or zero.
+func GetIncarnation(generation uint64) uint64 { return generation >> incarnationGenerationShift }
+
+// AssignIncarnation sets the generation and the replica IDs of the first descriptor of a recovered group.
+func AssignIncarnation(descriptor *Descriptor, incarnation uint64) {
+	descriptor.Generation = incarnation << incarnationGenerationShift
+	descriptor.NextReplicaId = incarnation << incarnationReplicaIDShift
+	for _, member := range descriptor.Replicas {
+		member.ReplicaId = descriptor.NextReplicaId
+		descriptor.NextReplicaId++
+	}
+}
+
+func (r *replica) isSupersededBy(descriptor *Descriptor) bool {
+	return GetIncarnation(descriptor.Generation) > GetIncarnation(r.descriptor.Generation)
+}
+
+// retireIfSuperseded starts the retirement of r if descriptor, of another group, was recovered in its place.
+func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
+	if r.isFrozen || !r.isSupersededBy(descriptor) {
+		return
+	}
+	tombstone := r.descriptor.CloneVT()
+	tombstone.Generation++
+	tombstone.Replicas = descriptor.Replicas
+	tombstone.NextReplicaId = descriptor.NextReplicaId
+	r.retire(tombstone)
+}
+
+// RestoreSpec defines a group that a metadata recovery creates.
+type RestoreSpec struct {
+	// Descriptor has passed AssignIncarnation, and its first replica is on this store.
+	Descriptor *Descriptor
+	// ScanRows calls set for the rows in span in ascending order. The keys are those of a Change.
+	ScanRows func(span Span, set func(key, value []byte)) error
+	// Finish adjusts the rows, which batch can read, before the group starts.
+	Finish func(batch *Batch) error
+}
+
+// RestoreGroup creates a group with the given rows. This store leads it, and the other members receive it
+// as a snapshot. It refuses to replace rows: no local replica may overlap the descriptor.
+func (h *Host) RestoreGroup(spec RestoreSpec) error {
+	descriptor := spec.Descriptor
+	if err := h.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
+		return err
+	}
+	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.id {
+		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.id)
+	}
+	if !h.databaseUsers.acquire() {
+		return ErrClosed
+	}
+	defer h.databaseUsers.release()
+	// The session keeps snapshots and other restorations out of the span.
+	session := &snapshotSession{offer: &pb.SnapshotOffer{SessionId: newRandomID(), GroupDescriptor: descriptor}}
+	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.reserveSpan(session) }); err != nil {
+		return err
+	}
+	defer h.inbox.postTask(func() { h.endSnapshotSession(session) })
+	if err := h.ingestRows(session.offer.SessionId, spec); err != nil {
+		return err
+	}
+	batch := newBatch(h.store.database, descriptor)
+	batch.index = initialIndex
+	if err := spec.Finish(batch); err != nil {
+		return errors.Join(err, batch.writes.Close())
+	}
+	_, err := callOnLoop(h, func() (struct{}, error) {
+		h.startCreatedGroup(batch).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
+		return struct{}{}, nil
+	})
+	return err
+}
+
+func (h *Host) reserveSpan(session *snapshotSession) error {
+	descriptor := session.offer.GroupDescriptor
+	if other := cmp.Or(h.directory.byGroupID[descriptor.GroupId], h.directory.findOverlapping(descriptor)); other != nil {
+		return fmt.Errorf("recovered group %d overlaps the replica of group %d", descriptor.GroupId, other.groupID)
+	}
+	return h.addSnapshotSession(session)
+}
+
+// ingestRows stores rows that no replica owns yet. If the restoration then fails, the next owner replaces them.
+func (h *Host) ingestRows(sessionID uint64, spec RestoreSpec) error {
+	ingestion := h.store.NewIngestion(sessionID)
+	defer ingestion.Discard()
+	for _, span := range h.listDataSpans(spec.Descriptor) {
+		ingestion.BeginSpan(span.Start, span.End)
+		if IsLocalRow(span.Start) {
+			span = GetLocalRowSpan()
+		}
+		err := spec.ScanRows(span, func(key, value []byte) { ingestion.Set(makeStoreKey(spec.Descriptor.GroupId, key), value) })
+		if err != nil {
+			return err
+		}
+	}
+	return ingestion.Commit()
+}
+
+// ReadSurvivor returns a view of the applied entries of a replica that cannot be verified, because its group
+// has lost its quorum. It refuses one that is known to differ from the other replicas.
+func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
+	descriptor, err := callOnLoop(h, func() (*Descriptor, error) {
+		switch r := h.directory.byGroupID[groupID]; {
+		case r == nil:
+			return nil, ErrGroupNotFound
+		case r.isDiverged || r.isContradicted():
+			return nil, fmt.Errorf("the replica of group %d has diverged or is contradicted", groupID)
+		default:
+			return r.descriptor, nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.openView(descriptor)
+}
