@@ -8,7 +8,7 @@ linters:
       rules:
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,http1,bench,history,object,maintenance,repair,scrub,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,http1,bench,history,object,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
@@ -19,7 +19,7 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
         interfaces:
           list-mode: lax
-          files: ["!$test", "**/internal/{object,maintenance,repair,scrub,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{object,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/http1, desc: it is in a higher layer}
@@ -31,8 +31,6 @@ linters:
           deny:
             - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/maintenance, desc: it is in a higher layer}
-            - {pkg: github.com/tristore/tristore/internal/repair, desc: it is in a higher layer}
-            - {pkg: github.com/tristore/tristore/internal/scrub, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}
         tiers:
           list-mode: lax

@@ -24,10 +24,10 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/expiry"
 	"github.com/tristore/tristore/internal/maintenance/gc"
 	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/maintenance/repair"
+	"github.com/tristore/tristore/internal/maintenance/scrub"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/repair"
 	"github.com/tristore/tristore/internal/s3"
-	"github.com/tristore/tristore/internal/scrub"
 )
 
 // The subdirectories of a node's index directory.

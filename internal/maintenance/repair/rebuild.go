@@ -13,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
-	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 

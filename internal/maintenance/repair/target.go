@@ -9,7 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
 )
 
 // target is a validated repairpb.Target.

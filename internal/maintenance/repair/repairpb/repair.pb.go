@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/repair/repairpb/repair.proto
+// source: internal/maintenance/repair/repairpb/repair.proto
 
 package repairpb
 
@@ -38,7 +38,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[0]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +50,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[0]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +63,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{0}
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Target) GetExtentId() uint64 {
@@ -131,7 +131,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[1]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +143,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[1]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +156,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{1}
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *RebuildRequest) GetTarget() *Target {
@@ -222,7 +222,7 @@ type RebuildResponse struct {
 
 func (x *RebuildResponse) Reset() {
 	*x = RebuildResponse{}
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[2]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +234,7 @@ func (x *RebuildResponse) String() string {
 func (*RebuildResponse) ProtoMessage() {}
 
 func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[2]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +247,7 @@ func (x *RebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildResponse.ProtoReflect.Descriptor instead.
 func (*RebuildResponse) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{2}
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RebuildResponse) GetNextBlock() uint32 {
@@ -287,7 +287,7 @@ type PartialSumRequest struct {
 
 func (x *PartialSumRequest) Reset() {
 	*x = PartialSumRequest{}
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[3]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +299,7 @@ func (x *PartialSumRequest) String() string {
 func (*PartialSumRequest) ProtoMessage() {}
 
 func (x *PartialSumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[3]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +312,7 @@ func (x *PartialSumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSumRequest.ProtoReflect.Descriptor instead.
 func (*PartialSumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{3}
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartialSumRequest) GetTarget() *Target {
@@ -375,7 +375,7 @@ type PartialSumResponse struct {
 
 func (x *PartialSumResponse) Reset() {
 	*x = PartialSumResponse{}
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[4]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +387,7 @@ func (x *PartialSumResponse) String() string {
 func (*PartialSumResponse) ProtoMessage() {}
 
 func (x *PartialSumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repairpb_repair_proto_msgTypes[4]
+	mi := &file_internal_maintenance_repair_repairpb_repair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +400,7 @@ func (x *PartialSumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialSumResponse.ProtoReflect.Descriptor instead.
 func (*PartialSumResponse) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repairpb_repair_proto_rawDescGZIP(), []int{4}
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartialSumResponse) GetFailedSlotsLow() uint64 {
@@ -417,11 +417,11 @@ func (x *PartialSumResponse) GetFailedSlotsHigh() []uint64 {
 	return nil
 }
 
-var File_internal_repair_repairpb_repair_proto protoreflect.FileDescriptor
+var File_internal_maintenance_repair_repairpb_repair_proto protoreflect.FileDescriptor
 
-const file_internal_repair_repairpb_repair_proto_rawDesc = "" +
+const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\n" +
-	"%internal/repair/repairpb/repair.proto\x12\x0ftristore.repair\"\xbf\x01\n" +
+	"1internal/maintenance/repair/repairpb/repair.proto\x12\x0ftristore.repair\"\xbf\x01\n" +
 	"\x06Target\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12\x12\n" +
@@ -457,29 +457,29 @@ const file_internal_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x11subset_slots_high\x18\a \x03(\x06R\x0fsubsetSlotsHigh\"j\n" +
 	"\x12PartialSumResponse\x12(\n" +
 	"\x10failed_slots_low\x18\x01 \x01(\x04R\x0efailedSlotsLow\x12*\n" +
-	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHighB7Z5github.com/tristore/tristore/internal/repair/repairpbb\x06proto3"
+	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHighBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"
 
 var (
-	file_internal_repair_repairpb_repair_proto_rawDescOnce sync.Once
-	file_internal_repair_repairpb_repair_proto_rawDescData []byte
+	file_internal_maintenance_repair_repairpb_repair_proto_rawDescOnce sync.Once
+	file_internal_maintenance_repair_repairpb_repair_proto_rawDescData []byte
 )
 
-func file_internal_repair_repairpb_repair_proto_rawDescGZIP() []byte {
-	file_internal_repair_repairpb_repair_proto_rawDescOnce.Do(func() {
-		file_internal_repair_repairpb_repair_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_repair_repairpb_repair_proto_rawDesc), len(file_internal_repair_repairpb_repair_proto_rawDesc)))
+func file_internal_maintenance_repair_repairpb_repair_proto_rawDescGZIP() []byte {
+	file_internal_maintenance_repair_repairpb_repair_proto_rawDescOnce.Do(func() {
+		file_internal_maintenance_repair_repairpb_repair_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc), len(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc)))
 	})
-	return file_internal_repair_repairpb_repair_proto_rawDescData
+	return file_internal_maintenance_repair_repairpb_repair_proto_rawDescData
 }
 
-var file_internal_repair_repairpb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_internal_repair_repairpb_repair_proto_goTypes = []any{
+var file_internal_maintenance_repair_repairpb_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_maintenance_repair_repairpb_repair_proto_goTypes = []any{
 	(*Target)(nil),             // 0: tristore.repair.Target
 	(*RebuildRequest)(nil),     // 1: tristore.repair.RebuildRequest
 	(*RebuildResponse)(nil),    // 2: tristore.repair.RebuildResponse
 	(*PartialSumRequest)(nil),  // 3: tristore.repair.PartialSumRequest
 	(*PartialSumResponse)(nil), // 4: tristore.repair.PartialSumResponse
 }
-var file_internal_repair_repairpb_repair_proto_depIdxs = []int32{
+var file_internal_maintenance_repair_repairpb_repair_proto_depIdxs = []int32{
 	0, // 0: tristore.repair.RebuildRequest.target:type_name -> tristore.repair.Target
 	0, // 1: tristore.repair.PartialSumRequest.target:type_name -> tristore.repair.Target
 	2, // [2:2] is the sub-list for method output_type
@@ -489,26 +489,26 @@ var file_internal_repair_repairpb_repair_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_internal_repair_repairpb_repair_proto_init() }
-func file_internal_repair_repairpb_repair_proto_init() {
-	if File_internal_repair_repairpb_repair_proto != nil {
+func init() { file_internal_maintenance_repair_repairpb_repair_proto_init() }
+func file_internal_maintenance_repair_repairpb_repair_proto_init() {
+	if File_internal_maintenance_repair_repairpb_repair_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repairpb_repair_proto_rawDesc), len(file_internal_repair_repairpb_repair_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc), len(file_internal_maintenance_repair_repairpb_repair_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_repair_repairpb_repair_proto_goTypes,
-		DependencyIndexes: file_internal_repair_repairpb_repair_proto_depIdxs,
-		MessageInfos:      file_internal_repair_repairpb_repair_proto_msgTypes,
+		GoTypes:           file_internal_maintenance_repair_repairpb_repair_proto_goTypes,
+		DependencyIndexes: file_internal_maintenance_repair_repairpb_repair_proto_depIdxs,
+		MessageInfos:      file_internal_maintenance_repair_repairpb_repair_proto_msgTypes,
 	}.Build()
-	File_internal_repair_repairpb_repair_proto = out.File
-	file_internal_repair_repairpb_repair_proto_goTypes = nil
-	file_internal_repair_repairpb_repair_proto_depIdxs = nil
+	File_internal_maintenance_repair_repairpb_repair_proto = out.File
+	file_internal_maintenance_repair_repairpb_repair_proto_goTypes = nil
+	file_internal_maintenance_repair_repairpb_repair_proto_depIdxs = nil
 }

@@ -33,7 +33,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
-	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/worker"
 )

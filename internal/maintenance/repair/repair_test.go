@@ -14,7 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/repair/repairpb"
+	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
 )
 
 func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
