@@ -19,10 +19,10 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 const (
-	reopenInterval       = 2 * time.Second
 	defaultCacheBytes    = 64 << 20
 	defaultMemTableBytes = 8 << 20
 )
@@ -73,14 +73,12 @@ type Server struct {
 	transport *rpc.Transport
 	metrics   *serverMetrics
 
-	stop          context.CancelFunc
-	done          chan struct{}
+	workers       *worker.Group
 	replicaChange chan struct{}
 
 	machine atomic.Pointer[state.Machine]
-	host    atomic.Pointer[replication.Host]
+	host    *replication.Host
 	leader  atomic.Pointer[leader]
-	failure atomic.Pointer[error]
 	// deletionStateReader belongs to host, and is set before a leader starts.
 	deletionStateReader atomic.Pointer[deletionStateReader]
 }
@@ -92,40 +90,30 @@ func OpenServer(config ServerConfig) (*Server, error) {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		transport:     config.Client.transport,
 		metrics:       newServerMetrics(config.Registerer),
-		done:          make(chan struct{}),
 		replicaChange: make(chan struct{}, 1),
 	}
 	if err := server.openHost(); err != nil {
 		return nil, err
 	}
 	server.registerHandlers()
-	ctx, stop := context.WithCancel(context.Background())
-	server.stop = stop
-	go server.run(ctx)
+	server.workers = worker.NewGroup()
+	server.workers.Go(func(ctx context.Context) { server.serveHost(ctx, server.host) })
 	return server, nil
 }
 
-// Err returns the cause of a failure of the control store until it is reopened, or nil.
-func (s *Server) Err() error {
-	if failure := s.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
-}
-
-// Host returns the replication host, which a reopening of the store replaces.
-func (s *Server) Host() *replication.Host { return s.host.Load() }
+// Host returns the replication host. After it has failed, the owner closes the server and opens another.
+func (s *Server) Host() *replication.Host { return s.host }
 
 // HandOffLeadership transfers the leadership to another voter. Call it before Close for a graceful shutdown.
 func (s *Server) HandOffLeadership(ctx context.Context) error {
-	return s.host.Load().HandOffLeadership(ctx)
+	return s.host.HandOffLeadership(ctx)
 }
 
 // Close stops the server and closes its store.
-func (s *Server) Close() {
+func (s *Server) Close() error {
 	s.unregisterHandlers()
-	s.stop()
-	<-s.done
+	s.workers.Close()
+	return s.host.Close()
 }
 
 func (s *Server) openHost() error {
@@ -149,44 +137,8 @@ func (s *Server) openHost() error {
 	if err != nil {
 		return fmt.Errorf("open the control store in %s: %w", s.config.Directory, err)
 	}
-	s.host.Store(host)
+	s.host = host
 	return nil
-}
-
-// run serves the store until ctx ends, and reopens it after each failure.
-func (s *Server) run(ctx context.Context) {
-	defer close(s.done)
-	for {
-		host := s.host.Load()
-		s.serveHost(ctx, host)
-		cause := host.Err()
-		if err := host.Close(); err != nil {
-			s.logger.Warn("close the control store", "error", err)
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		s.logger.Error("the control store failed", "error", cause)
-		s.failure.Store(&cause)
-		if !s.reopenHost(ctx) {
-			return
-		}
-		s.failure.Store(nil)
-	}
-}
-
-// reopenHost returns false if ctx ends first. It also waits before the first attempt: a store that
-// opens and fails again must not cause a busy loop, and a heartbeat must report its failure.
-func (s *Server) reopenHost(ctx context.Context) bool {
-	for timing.Sleep(ctx, reopenInterval) {
-		err := s.openHost()
-		if err == nil {
-			return true
-		}
-		s.logger.Error("reopen the control store", "error", err)
-		s.failure.Store(&err)
-	}
-	return false
 }
 
 // runConsistencyChecks compares the replicas of the control group once per audit period.

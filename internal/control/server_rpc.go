@@ -58,7 +58,7 @@ func (s *Server) unregisterHandlers() {
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
 	client := s.config.Client
 	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.config.Identity.ClusterID()}
-	status, _ := s.host.Load().Status(controlGroupID)
+	status, _ := s.host.Status(controlGroupID)
 	leaderID := status.LeaderNodeID
 	if trusted := client.getTrustedLeader(); leaderID == 0 && trusted != nil {
 		leaderID = trusted.nodeID

@@ -77,21 +77,10 @@ func (r *Runner) Schedule(task string, job func(context.Context) error) {
 	})
 }
 
-// waitForInterval waits for one collection interval, following changes of that setting.
-// It returns false once ctx has ended.
 func (r *Runner) waitForInterval(ctx context.Context) bool {
-	start := time.Now()
-	for {
-		changed := r.Source.MapChanged()
-		interval := cluster.Duration(r.Source.Map().Settings().CollectionIntervalMs)
-		select {
-		case <-time.After(interval - time.Since(start)):
-			return true
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
+	return worker.WaitForInterval(ctx, r.Source.MapChanged, func() time.Duration {
+		return cluster.Duration(r.Source.Map().Settings().CollectionIntervalMs)
+	})
 }
 
 // CallWithTimeout runs call under CallTimeout.

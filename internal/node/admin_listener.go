@@ -66,7 +66,7 @@ func (n *Node) startAdminListener() error {
 
 // Gather implements prometheus.Gatherer for all metrics of the node.
 func (n *Node) Gather() ([]*dto.MetricFamily, error) {
-	return n.controlStore.appendGatherer(n.indexStore.appendGatherer(prometheus.Gatherers{n.registry})).Gather()
+	return appendGatherer(appendGatherer(prometheus.Gatherers{n.registry}, n.indexStore), n.controlStore).Gather()
 }
 
 func (n *Node) newAdminHandler() http.Handler {

@@ -36,6 +36,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
 	"github.com/tristore/tristore/internal/trace"
+	"github.com/tristore/tristore/internal/worker"
 )
 
 // Node is a running node. Its exported fields are for tests and are not modified.
@@ -62,8 +63,8 @@ type Node struct {
 	// The parts of the roles, each nil without its role.
 	driveService *drive.Service
 	s3Server     *s3.Server
-	indexStore   *storeSupervisor[*indexserver.Server]
-	controlStore *storeSupervisor[*control.Server]
+	indexStore   *worker.Supervisor[openStore[*indexserver.Server]]
+	controlStore *worker.Supervisor[openStore[*control.Server]]
 	writer       *writer.Writer
 	packer       *packer.Packer
 
@@ -230,10 +231,7 @@ func (n *Node) buildReport() control.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
-	_, report.IndexFailure = n.indexStore.load()
-	var controlServer *control.Server
-	if controlServer, report.ControlFailure = n.controlStore.load(); controlServer != nil {
-		report.ControlFailure = controlServer.Err()
-	}
+	_, report.IndexFailure = n.indexStore.Load()
+	_, report.ControlFailure = n.controlStore.Load()
 	return report
 }

@@ -59,55 +59,46 @@ func (n *Node) startControl() error {
 		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: rootOwner, Admin: true,
 		CreatedMs: n.environment.Now().UnixMilli(),
 	}
-	// The server reopens its store by itself once it has opened it.
-	n.controlStore = superviseStore(ControlStoreDirectory, n.identity, n.logger, func(registerer prometheus.Registerer) (openStore[*control.Server], error) {
-		server, err := control.OpenServer(control.ServerConfig{
+	n.controlStore = superviseStore(n, ControlStoreDirectory, func(registerer prometheus.Registerer) (*control.Server, error) {
+		return control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
-		if err != nil {
-			return openStore[*control.Server]{}, err
-		}
-		return openStore[*control.Server]{server: server, close: func() error { server.Close(); return nil }}, nil
 	})
-	n.addCloser(n.controlStore.close)
+	n.addCloser(n.controlStore.Close)
 	return nil
 }
 
 // ControlServer returns the control store, or nil if the node lacks the role or the store did not open.
 func (n *Node) ControlServer() *control.Server {
-	server, _ := n.controlStore.load()
-	return server
+	store, _ := n.controlStore.Load()
+	return store.server
 }
 
 func (n *Node) startIndex() {
-	n.indexStore = superviseStore(IndexStoreDirectory, n.identity, n.logger, func(registerer prometheus.Registerer) (openStore[*indexserver.Server], error) {
+	n.indexStore = superviseStore(n, IndexStoreDirectory, func(registerer prometheus.Registerer) (*indexserver.Server, error) {
 		owner, err := n.identity.AdmitStore()
 		if err != nil {
-			return openStore[*indexserver.Server]{}, err
+			return nil, err
 		}
-		server, err := indexserver.Open(indexserver.Config{
+		return indexserver.Open(indexserver.Config{
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
-		if err != nil {
-			return openStore[*indexserver.Server]{}, err
-		}
-		return openStore[*indexserver.Server]{server: server, host: server.Host(), close: server.Close}, nil
 	})
-	n.addCloser(n.indexStore.close)
+	n.addCloser(n.indexStore.Close)
 }
 
 // IndexServer returns the index store, or nil if the node lacks the role or the store has failed.
 func (n *Node) IndexServer() *indexserver.Server {
-	server, _ := n.indexStore.load()
-	return server
+	store, _ := n.indexStore.Load()
+	return store.server
 }
 
 // upgradeLabel ends the adoption of an earlier release's stores, if all stores of the node are open.

@@ -14,7 +14,7 @@ func (n *Node) listHosts() (hosts []*replication.Host) {
 	if server := n.IndexServer(); server != nil {
 		hosts = append(hosts, server.Host())
 	}
-	if server := n.ControlServer(); server != nil && server.Host() != nil {
+	if server := n.ControlServer(); server != nil {
 		hosts = append(hosts, server.Host())
 	}
 	return hosts

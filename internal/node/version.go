@@ -14,8 +14,8 @@ const versionCheckInterval = 250 * time.Millisecond
 
 // checkVersion returns an error if this binary is too old for the node's stores, or cannot run at the cluster version.
 func (n *Node) checkVersion() error {
-	_, indexFailure := n.indexStore.load()
-	_, controlFailure := n.controlStore.load()
+	_, indexFailure := n.indexStore.Load()
+	_, controlFailure := n.controlStore.Load()
 	err := errors.Join(indexFailure, controlFailure)
 	if !errors.Is(err, release.ErrUnknownEncoding) {
 		err = n.Control.CheckVersion()

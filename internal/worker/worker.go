@@ -4,6 +4,9 @@ package worker
 import (
 	"context"
 	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // Group is a set of goroutines that end together.
@@ -37,4 +40,19 @@ func (g *Group) Repeat(wait func(context.Context) bool, job func(context.Context
 func (g *Group) Close() {
 	g.cancel()
 	g.goroutines.Wait()
+}
+
+// WaitForInterval waits for an interval that can change: it calls getInterval again whenever the channel
+// of getChanged is closed. It returns false once ctx has ended.
+func WaitForInterval(ctx context.Context, getChanged func() <-chan struct{}, getInterval func() time.Duration) bool {
+	start := time.Now()
+	for ctx.Err() == nil {
+		changed := getChanged()
+		remaining := getInterval() - time.Since(start)
+		if remaining <= 0 {
+			return true
+		}
+		timing.WaitForWakeup(ctx, remaining, changed)
+	}
+	return false
 }

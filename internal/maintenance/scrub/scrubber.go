@@ -71,23 +71,16 @@ func computeRoundInterval(clusterMap *cluster.Map) time.Duration {
 	return max(min(cluster.Duration(clusterMap.Settings().ScrubPeriodMs)/4, maxRoundInterval), minRoundInterval)
 }
 
-// waitForRound waits until one round interval after start, or until a map change satisfies isDue.
+// waitForRound waits for one round interval, or until a map change satisfies isDue.
 // It returns false once ctx has ended.
-func (s *Scrubber) waitForRound(ctx context.Context, start time.Time, isDue func(*cluster.Map) bool) bool {
-	for ctx.Err() == nil {
-		changed := s.config.Source.MapChanged()
+func (s *Scrubber) waitForRound(ctx context.Context, isDue func(*cluster.Map) bool) bool {
+	return worker.WaitForInterval(ctx, s.config.Source.MapChanged, func() time.Duration {
 		clusterMap := s.config.Source.Map()
 		if isDue(clusterMap) {
-			return true
+			return 0
 		}
-		select {
-		case <-time.After(computeRoundInterval(clusterMap) - time.Since(start)):
-			return true
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return false
+		return computeRoundInterval(clusterMap)
+	})
 }
 
 func (s *Scrubber) logFailure(ctx context.Context, task string, err error) {

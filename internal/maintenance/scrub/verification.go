@@ -37,7 +37,7 @@ func findCompleteSlots(row *clusterpb.Extent) erasure.SlotSet {
 func (s *Scrubber) runVerifications(ctx context.Context) {
 	var requestedMs int64
 	isRequested := func(clusterMap *cluster.Map) bool { return clusterMap.Header.ScrubRequestedMs != requestedMs }
-	for s.waitForRound(ctx, time.Now(), isRequested) {
+	for s.waitForRound(ctx, isRequested) {
 		requestedMs = s.config.Source.Map().Header.ScrubRequestedMs
 		// Groups share few drives, and each drive enforces the scrub rate.
 		var groups sync.WaitGroup
