@@ -72,7 +72,7 @@ func (c *connection) serve() {
 	defer cancel()
 	c.emptyRequest = (&http.Request{URL: &c.url, Header: make(http.Header, 16), RemoteAddr: c.socket.RemoteAddr().String()}).WithContext(ctx)
 	c.response = response{connection: c, header: make(http.Header, 16)}
-	c.stream = stream{conn: c.socket, options: c.options}
+	c.stream = stream{conn: tcp.WrapDirect(c.socket), options: c.options}
 	tcp.LimitUnsentBytes(c.socket, maxUnsentBytes)
 	headTimeout := c.options.HeadTimeout
 	if c.isRefused {
@@ -102,7 +102,7 @@ func (c *connection) recoverHandlerPanic() {
 }
 
 func (c *connection) startTLS(timeout time.Duration) bool {
-	c.stream.records = &recordBatcher{Conn: c.socket}
+	c.stream.records = &recordBatcher{Conn: c.stream.conn}
 	conn := tls.Server(c.stream.records, c.options.TLS)
 	if c.socket.SetDeadline(time.Now().Add(timeout)) != nil {
 		return false

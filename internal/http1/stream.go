@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/tcp"
 )
 
 const (
@@ -95,6 +96,10 @@ func (s *stream) write(buffered, data []byte) error {
 }
 
 func (s *stream) writePair(first, second []byte) error {
+	if direct, isDirect := s.conn.(*tcp.DirectConn); isDirect {
+		_, err := direct.WritePair(first, second)
+		return err
+	}
 	if len(second) == 0 && (s.records == nil || len(first) <= maxRecordBytes) {
 		_, err := s.conn.Write(first)
 		return err

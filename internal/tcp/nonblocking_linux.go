@@ -18,7 +18,14 @@ func WriteAvailable(descriptor uintptr, data []byte) (int, error) {
 	return transferBytes(syscall.SYS_WRITE, descriptor, data)
 }
 
-func transferBytes(systemCall, descriptor uintptr, data []byte) (int, error) {
+func writeAvailablePair(descriptor uintptr, first, second []byte) (int, error) {
+	vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}}
+	vectors[0].SetLen(len(first))
+	vectors[1].SetLen(len(second))
+	return transferBytes(syscall.SYS_WRITEV, descriptor, vectors[:])
+}
+
+func transferBytes[Element byte | syscall.Iovec](systemCall, descriptor uintptr, data []Element) (int, error) {
 	for {
 		count, _, errno := syscall.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
 		if errno == 0 {

@@ -1,0 +1,106 @@
+package tcp
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// DirectConn is a TCP connection that transfers bytes as ReadAvailable does, and waits in the runtime's
+// network poller. It is safe for concurrent use.
+type DirectConn struct {
+	net.Conn
+	rawConn     syscall.RawConn
+	read, write transfer
+}
+
+// transfer holds the arguments and results of a callback of syscall.RawConn, so that a call allocates no closure.
+type transfer struct {
+	mutex         sync.Mutex
+	callback      func(descriptor uintptr) (isDone bool)
+	first, second []byte
+	count         int
+	err           error
+}
+
+// WrapDirect returns a DirectConn for a TCP connection, and any other connection unchanged.
+func WrapDirect(conn net.Conn) net.Conn {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return conn
+	}
+	rawConn, _ := tcpConn.SyscallConn() // It fails only for a nil connection.
+	c := &DirectConn{Conn: conn, rawConn: rawConn}
+	c.read.callback = c.read.tryRead
+	c.write.callback = c.write.tryWrite
+	return c
+}
+
+// Read implements net.Conn.
+func (c *DirectConn) Read(output []byte) (int, error) {
+	if len(output) == 0 {
+		return 0, nil
+	}
+	return c.read.runCallback(c.rawConn.Read, output, nil)
+}
+
+// Write implements net.Conn.
+func (c *DirectConn) Write(data []byte) (int, error) { return c.WritePair(data, nil) }
+
+// WritePair writes first and then second, with one system call if the socket has space.
+func (c *DirectConn) WritePair(first, second []byte) (int, error) {
+	return c.write.runCallback(c.rawConn.Write, first, second)
+}
+
+// CloseWrite shuts down the sending side.
+func (c *DirectConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+func (t *transfer) runCallback(callUntilDone func(func(uintptr) bool) error, first, second []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.first = first
+	t.second = second
+	t.count = 0
+	t.err = nil
+	if err := callUntilDone(t.callback); err != nil {
+		t.err = err
+	}
+	t.first = nil
+	t.second = nil
+	return t.count, t.err
+}
+
+func (t *transfer) tryRead(descriptor uintptr) bool {
+	count, err := ReadAvailable(descriptor, t.first)
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
+		return false
+	case err != nil:
+		t.err = os.NewSyscallError("read", err)
+	case count == 0:
+		t.err = io.EOF
+	}
+	t.count = count
+	return true
+}
+
+func (t *transfer) tryWrite(descriptor uintptr) bool {
+	for len(t.first)+len(t.second) > 0 {
+		count, err := writeAvailablePair(descriptor, t.first, t.second)
+		if errors.Is(err, syscall.EAGAIN) {
+			return false
+		}
+		if err != nil {
+			t.err = os.NewSyscallError("writev", err)
+			break
+		}
+		t.count += count
+		firstCount := min(count, len(t.first))
+		t.first = t.first[firstCount:]
+		t.second = t.second[count-firstCount:]
+	}
+	return true
+}
