@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tristore/tristore/internal/timing"
 )
 
 // lockInterval separates the checks for a newly mounted drive, and bounds the wait for a hung one.
@@ -60,9 +58,17 @@ func isSameFile(first, second *os.File) bool {
 func holdLock(ctx context.Context, path string, firstResult chan<- error, logger *slog.Logger) {
 	lock := directoryLock{path: path}
 	defer lock.release()
+	// The tickers of all paths start together and do not drift, so they share one wake-up of the process.
+	ticker := time.NewTicker(lockInterval)
+	defer ticker.Stop()
 	previousErr := lock.acquire()
 	firstResult <- previousErr
-	for timing.Sleep(ctx, lockInterval) {
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 		err := lock.acquire()
 		if err != nil && previousErr == nil {
 			logger.Error("lock a newly mounted directory", "error", err)

@@ -10,7 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-const versionCheckInterval = 250 * time.Millisecond
+const versionCheckInterval = time.Second
 
 // checkVersion returns an error if this binary is too old for the node's stores, or cannot run at the cluster version.
 func (n *Node) checkVersion() error {
