@@ -2,9 +2,12 @@ package tcp
 
 import "golang.org/x/sys/unix"
 
-// unpacedAlgorithm is built into every kernel, and permitted to every user.
-const unpacedAlgorithm = "reno"
+const (
+	networkAlgorithm = "bbr"
+	// unpacedAlgorithm is built into every kernel, and permitted to every user.
+	unpacedAlgorithm = "reno"
+)
 
-func disablePacing(descriptor uintptr) {
-	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, unpacedAlgorithm) // It affects only speed.
+func setCongestionControl(descriptor int, algorithm string) error {
+	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 }

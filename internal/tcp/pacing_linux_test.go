@@ -56,14 +56,20 @@ func (s unconnectedSocket) Control(configure func(uintptr)) error {
 	return nil
 }
 
-func TestOtherAddressesKeepTheDefaultAlgorithm(t *testing.T) {
+func TestOtherAddressesUseBBR(t *testing.T) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer unix.Close(descriptor)
-	expected := readAlgorithm(t, descriptor)
+	const expected = "bbr"
+	if err := setCongestionControl(descriptor, expected); err != nil {
+		t.Skipf("the kernel does not permit BBR: %v", err)
+	}
 	for _, address := range []string{"192.0.2.1:9000", "0.0.0.0:9000", "[::]:9000", ":9000"} {
+		if err := setCongestionControl(descriptor, unpacedAlgorithm); err != nil {
+			t.Fatal(err)
+		}
 		if err := configureSocket("tcp", address, unconnectedSocket{descriptor: descriptor}); err != nil {
 			t.Fatal(err)
 		}

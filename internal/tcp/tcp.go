@@ -1,8 +1,9 @@
-// Package tcp opens TCP sockets. Those on a loopback address do not pace their segments.
+// Package tcp opens TCP sockets and selects their congestion control.
 //
-// Where BBR is the default congestion control, the kernel arms a timer for each segment, although a
-// loopback path has no queue to protect. Every other socket keeps the host's setting. See
-// journal/read-path.md.
+// Sockets use BBR if the kernel permits it. The loss-based algorithms shrink their window after 200 ms
+// without traffic and after every lost packet, so a read on a rarely used connection takes several round
+// trips. Sockets on a loopback address are the exception: BBR arms a timer for each segment, although that
+// path has no queue to protect. See journal/wake-ups.md and journal/read-path.md.
 package tcp
 
 import (
@@ -23,9 +24,12 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func configureSocket(_, resolvedAddress string, socket syscall.RawConn) error {
+	algorithm := networkAlgorithm
 	// An address without a host does not parse, and is not a loopback address.
-	if address, _ := netip.ParseAddrPort(resolvedAddress); !address.Addr().IsLoopback() {
-		return nil
+	if address, _ := netip.ParseAddrPort(resolvedAddress); address.Addr().IsLoopback() {
+		algorithm = unpacedAlgorithm
 	}
-	return socket.Control(disablePacing)
+	return socket.Control(func(descriptor uintptr) {
+		_ = setCongestionControl(int(descriptor), algorithm) // It affects only speed.
+	})
 }
