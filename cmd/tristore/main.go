@@ -16,6 +16,16 @@ type exitCoder interface {
 	ExitCode() int
 }
 
+// init runs on the main thread. An exec from another thread would lose the parent-death signal.
+func init() {
+	if len(os.Args) < 2 || os.Args[1] != "server" {
+		return
+	}
+	if err := restartWithTimerSlack(); err != nil {
+		fmt.Fprintln(os.Stderr, "tristore:", err) // The slack affects only speed.
+	}
+}
+
 func main() {
 	// The first signal cancels the command's context, and a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -34,8 +34,7 @@ type Options struct {
 	DataDirectory string
 	// Executable is the tristore binary.
 	Executable string
-	// ProcessorCounts has, by name, the nodes that run as on a machine of their own: with that GOMAXPROCS
-	// and the default timer slack.
+	// ProcessorCounts overrides the GOMAXPROCS of nodes, by name.
 	ProcessorCounts map[string]int
 	// OnNodeExit, if set, is called when a node exits after Start has returned and before Stop.
 	OnNodeExit func(name string, state *os.ProcessState)

@@ -9,9 +9,6 @@ import (
 	"runtime"
 	"strconv"
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // process is one run of "tristore server".
@@ -37,21 +34,6 @@ func computeProcessorShare(processorCount, nodeCount int) int {
 	return min(processorCount, max(minProcessorCount, (processorCount+nodeCount-1)/nodeCount))
 }
 
-// startWithTimerSlack starts command with a larger timer slack, which it inherits from this thread.
-// The Go runtime's monitor thread polls every 20 µs in each busy process, and that costs a sixth of a
-// development cluster's CPU time. A node with its own machine keeps the default, because the monitor
-// also reclaims the processors of blocked system calls (journal/single-machine-roofline.md).
-func startWithTimerSlack(command *exec.Cmd) error {
-	const timerSlack = 200 * time.Microsecond
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	// The slack affects only speed. Zero restores the thread's default.
-	setSlack := func(slack time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) }
-	setSlack(timerSlack)
-	defer setSlack(0)
-	return command.Start()
-}
-
 // LogPath returns the file that receives the output of a node.
 func (c *Cluster) LogPath(name string) string {
 	return filepath.Join(c.directory, "logs", name+".log")
@@ -71,17 +53,15 @@ func (c *Cluster) StartNode(name string) error {
 	defer logFile.Close()
 	command := exec.Command(c.options.Executable, "server", "--config", c.ConfigPath(), "--node", name)
 	command.Stdout, command.Stderr = logFile, logFile
-	startCommand := (*exec.Cmd).Start
 	processorCount := c.options.ProcessorCounts[name]
 	if processorCount == 0 {
-		startCommand = startWithTimerSlack
 		processorCount = computeProcessorShare(runtime.GOMAXPROCS(0), len(c.Config.Nodes))
 	}
 	// A later entry takes precedence, so GOMAXPROCS in the environment overrides the share.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...)
 	// The terminal's SIGINT reaches only the parent, and no node outlives a killed parent.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := startCommand(command); err != nil {
+	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}
 	started := &process{command: command, exited: make(chan struct{})}
