@@ -32,6 +32,8 @@ Not built: recycling deleted files, so that appends overwrite written blocks and
 helps only a cluster that deletes as fast as it writes, and stale blocks would read as corrupt instead of
 absent, which makes sealing less certain.
 
+`pwritev` and `fdatasync` were later replaced by one asynchronous write; see [wake-ups.md](wake-ups.md).
+
 ## Reads
 
 A read opens the file, reads and closes it. A descriptor cache would save a few microseconds, and would

@@ -1,0 +1,93 @@
+# The cost of a wake-up
+
+## Problem
+
+On separate machines, storage nodes spent 2,850 µs per PUT, more than the gateways, although they only decrypt,
+check and write bytes. The cost followed the number of units and not their size. A storage node is idle between two
+units, so each one wakes it, at a cost of about 35 context switches.
+
+`go run ./test/cost` reproduces that on one machine: 3 gateways at 300 PUT/s, 12 index and 42 storage processes,
+18+18, 20 ms between sites, and ext4 on one virtual disk. A storage process gets a sixth of the units that it gets behind
+18 gateways, and a timer delays two thirds of its replies, so the figures are higher than on separate machines.
+
+## Roofline
+
+A PUT of the main job causes 2.6 synced writes and 0.8 reads. A write needs two wake-ups, for the request and for the
+completion, and so does a read that misses the cache: 7 per PUT. A context switch cost about 25 µs here, by the slope of
+the table below. The kernel's file and socket calls, AES-GCM, CRC32C and the copies are 38% of the final profile, or about 730 µs.
+The floor is therefore **about 900 µs per PUT at 2.6 units**, with a runtime that costs nothing. Only fewer units lower it.
+
+## Options
+
+Three alternating runs of 4 s on an otherwise idle 32-core AMD EPYC virtual machine. Each row includes those above it. CPU
+is in µs per PUT; kernel threads are not counted. The number of syncs per PUT varied from 2.4 to 3.0 between runs, and storage CPU with it.
+
+| Change | Storage | Its context switches | Gateway | Index |
+| --- | --- | --- | --- | --- |
+| None | 3,950; 4,215; 3,698 | 107–123 | 2,155; 2,177; 2,030 | 2,509; 2,356; 2,188 |
+| No ping after an answered call | 3,867; 3,980; 3,943 | 106–114 | 2,150; 2,171; 2,155 | 2,392; 2,384; 2,343 |
+| Socket calls bypass the scheduler | 4,434; 3,756; 3,739 | 106–120 | 2,370; 1,988; 1,950 | 2,186; 1,994; 1,975 |
+| Senders write their own frames | 3,792; 3,762; 3,547 | 102–111 | 2,059; 1,985; 1,860 | 2,159; 1,813; 1,929 |
+| `O_DSYNC` in place of `fdatasync` | 3,440; 3,747; 4,000 | 92–115 | 1,935; 2,025; 2,161 | 2,054; 2,053; 2,002 |
+| `io_submit` | 2,607; 2,555; 2,317 | 53–55 | 2,159; 2,062; 1,920 | 2,031; 1,824; 1,861 |
+| **Timer slack of 200 µs** | 1,925; 2,095; 1,904 | 39–42 | 1,742; 1,822; 1,681 | 1,674; 1,735; 1,568 |
+| Not kept: a slack of 1 ms | 1,974; 1,976; 1,850 | 36–38 | 1,694; 1,728; 1,655 | 1,450; 1,542; 1,396 |
+| Not kept: 200 µs, and direct reads for clients | 2,312; 2,140; 1,994 | 42–45 | 2,015; 1,876; 1,795 | 1,693; 1,819; 1,673 |
+
+PUT p99 was 150 to 162 ms in every run, and GET p99 59 to 73 ms.
+
+- **Pings** gain nothing here, because three gateways keep all their connections busy. On a connection that is used less than
+  four times a second, a call now takes two frames and not four.
+- **Socket calls** save the index 15%. I expected storage to gain too, but the file calls that followed woke the runtime's monitor thread anyway.
+- **Writing on the sender's goroutine** is within the noise here. The injected delay bypasses it for two thirds of the
+  frames. It is limited to the data lane, because a burst of index replies would take two packets in place of one.
+- **A blocking `O_DSYNC` write** saves a system call and nothing measurable. The cost is the monitor, which polls for as long as a thread waits.
+- **`io_submit`** saves a third of storage CPU. The sync moves to a kernel thread, whose time is not in the table.
+- **Timer slack** saves 17% over all roles. The monitor starts before `main`, and `AllThreadsSyscall` is unavailable with cgo, so `tristore server`
+  executes itself again. 1 ms saves another 5%, but a thread that blocks in a cached read or a log sync would then hold its processor for 2 ms.
+- **Direct reads** for clients would be asynchronous too. They gained nothing, and would lose the page cache.
+
+## Why this form of asynchronous I/O
+
+- The default seccomp profiles of Docker and containerd deny io_uring, and permit `io_submit`.
+- `RWF_NOWAIT` would let the connection's reader submit the write. It is refused whenever the filesystem would wait, so it
+  needs a second, blocking path. Without it `io_submit` can wait for a journal, and as a raw system call it would then stop the whole process
+  for one hung drive. It therefore stays an ordinary call on the file's goroutine, and still wakes the monitor.
+- Each transfer has its own context and eventfd. A shared one needs a goroutine that distributes the completions, and each hand-off wakes a thread.
+- `O_DSYNC` syncs only the written range. Sealing and repair already synced a file before they relied on blocks of an earlier process.
+  The in-memory filesystem now models the range too.
+
+Eight appenders wrote to preallocated files on a loop device, and the filesystem was shut down without a log flush, eight times. That
+shows the filesystem's part, and not the drive's cache.
+
+| Acknowledged writes that were lost | XFS | ext4 |
+| --- | --- | --- |
+| `io_submit` with `O_DSYNC` | 0 of 4,867 | 0 of 3,575 |
+| Without `O_DSYNC`, as a control | 33,251 of 33,757 | 40,723 of 41,287 |
+
+## What remains
+
+One profile of the storage processes, on a busy machine:
+
+| Part | % |
+| --- | --- |
+| Go's scheduler: polling, parking and waking threads | 25 |
+| The monitor thread, and waking it | 14 |
+| Receiving and decrypting | 14 |
+| Submitting writes and reading their completions | 12 |
+| Opening and reading files | 10 |
+| Encrypting and sending | 9 |
+| Trailers | 3 |
+| Stack growth of new goroutines | 3 |
+
+The aim of 900 µs is missed by a factor of two. A stripe sends one unit to each machine, and frames for one peer already share a
+write, so there are no messages left to merge.
+
+An idle storage node took 0.4% of a core. Nine directory locks were checked on timers that drifted apart, and the version four times a second. They now
+take two wake-ups per second in place of thirteen.
+
+## TCP
+
+With CUBIC, a connection restarts slow start after one retransmission timeout without traffic, and shrinks its window on every loss. No socket option
+disables the restart, but BBR does neither, and can be selected per socket. The kernel of these measurements has no netem and already defaults to BBR, so
+this change's gain was not measured.
