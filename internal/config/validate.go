@@ -89,7 +89,8 @@ func (c *Cluster) validate(v *validator) error {
 	if len(v.problems) > 0 {
 		return errors.Join(v.problems...)
 	}
-	return c.BuildTopology().Validate(int(settings.GroupWidth))
+	topology := c.BuildTopology()
+	return errors.Join(topology.Validate(int(settings.GroupWidth)), topology.CheckRepackWidth(int(settings.RepackGroupWidth)))
 }
 
 func (v *validator) checkNode(index int, node *Node) {

@@ -77,3 +77,13 @@ func (h *Hedger) TakeToken(slots erasure.SlotSet) bool {
 func (h *Hedger) ReturnToken() {
 	h.usedTokens.Add(-min(h.config.ReadsPerWastedHedge, h.usedTokens.Load()))
 }
+
+// readsPerWideRequest is the number of reads that pay for one request of a hedge that decodes a wide stripe.
+const readsPerWideRequest = 10
+
+// ChargeWideHedge accounts for a hedge that asks requestCount slots of a wide stripe. It is paid even if it
+// wins, because up to a hundred requests delay other reads.
+func (h *Hedger) ChargeWideHedge(requestCount int) {
+	limit := 2 * h.config.MaxWastedHedges * h.config.ReadsPerWastedHedge
+	h.usedTokens.Store(min(h.usedTokens.Load()+int64(requestCount)*readsPerWideRequest, limit))
+}

@@ -43,6 +43,17 @@ func ValidateRepackWidth(width int) error {
 	return nil
 }
 
+// CheckRepackWidth returns an error if a site has too few drives for a group of that width.
+func (t Topology) CheckRepackWidth(width int) error {
+	for index, site := range t.countResources() {
+		if site.drives < width/SiteCount {
+			return fmt.Errorf("setting repack_group_width is %d, which needs %d data drives per site; site %q has %d",
+				width, width/SiteCount, t.SiteNames[index], site.drives)
+		}
+	}
+	return nil
+}
+
 // CreateMissingGroups adds the missing ingest groups, and the wide ones if repackWidth is wide. Their IDs follow
 // those of the existing groups. With an error of CreateGroups, it returns the groups that it has added.
 func (l *Layout) CreateMissingGroups(ingestWidth, repackWidth int) ([]Group, error) {

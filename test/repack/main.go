@@ -106,16 +106,30 @@ func (s *scenario) measureRepacking(ctx context.Context) error {
 		return err
 	}
 	used, duration, err := s.measureMetrics(ctx, func() error {
-		return errors.Join(s.startRepacking(ctx), s.WaitUntilNoExtent(ctx, func(class *clusterpb.ExtentClass) bool {
-			return harness.MayAwaitRepacking(class) || class.State == clusterpb.Extent_QUARANTINED
-		}))
+		return errors.Join(s.startRepacking(ctx), s.waitUntilSettled(ctx))
 	})
 	movedBytes := used[rewrittenBytesMetric]
 	processorSeconds := used[processorMetric] - idle[processorMetric]*duration.Seconds()/idleWindow.Seconds()
 	log.Printf("moved %.0f MB in %.0f s; %.1f CPU seconds per GB above idle; per byte, %.2f bytes read, %.2f written and %.2f sent between nodes",
 		movedBytes/1e6, duration.Seconds(), processorSeconds/movedBytes*1e9, used[`tristore_drive_bytes_total{class="repack",direction="read"}`]/movedBytes,
-		used[`tristore_drive_bytes_total{class="repack",direction="write"}`]/movedBytes, used[`tristore_rpc_received_bytes_total{lane="scrub"}`]/movedBytes)
+		used[writtenBytesMetric]/movedBytes, used[`tristore_rpc_received_bytes_total{lane="scrub"}`]/movedBytes)
 	return err
+}
+
+// waitUntilSettled returns once the inputs are deleted, and no merge of outputs has begun for three collection intervals.
+func (s *scenario) waitUntilSettled(ctx context.Context) error {
+	for {
+		used, _, err := s.measureMetrics(ctx, func() error {
+			err := s.WaitUntilNoExtent(ctx, func(class *clusterpb.ExtentClass) bool {
+				return harness.MayAwaitRepacking(class) || class.State == clusterpb.Extent_QUARANTINED
+			})
+			timing.Sleep(ctx, 6*time.Second)
+			return err
+		})
+		if err != nil || used[writtenBytesMetric] == 0 {
+			return err
+		}
+	}
 }
 
 func (s *scenario) measureClients(ctx context.Context) error {
@@ -127,7 +141,7 @@ func (s *scenario) measureClients(ctx context.Context) error {
 			}
 			return err
 		})
-		log.Printf("%s: the repacker wrote %.0f MB/s to the drives", name, used[`tristore_drive_bytes_total{class="repack",direction="write"}`]/1e6/duration.Seconds())
+		log.Printf("%s: the repacker wrote %.0f MB/s to the drives", name, used[writtenBytesMetric]/1e6/duration.Seconds())
 		return err
 	}
 	return errors.Join(s.SetDiskSpeed(ctx, s.nodes, drivefs.HardDiskSpeed()), runWindow("without repacking"),

@@ -21,6 +21,7 @@ import (
 
 const (
 	rewrittenBytesMetric = "tristore_gc_rewritten_bytes_total"
+	writtenBytesMetric   = `tristore_drive_bytes_total{class="repack",direction="write"}`
 	processorMetric      = "process_cpu_seconds_total"
 	clientLabels         = `{class="client",origin="client"}`
 )

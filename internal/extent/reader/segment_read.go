@@ -267,7 +267,11 @@ func (s *segmentRead) requestGlobalSources(columns format.BlockRange) error {
 	expected, spareCount := succeeded.Union(timely), s.countSpareSources()
 	if s.geometry.Surplus(expected) < spareCount {
 		candidates := s.sortCandidates(s.geometry.Slots().Subtract(expected.Union(late).Union(s.failed)))
-		for slot := range s.geometry.SelectSources(expected, slices.Values(candidates), spareCount).All() {
+		sources := s.geometry.SelectSources(expected, slices.Values(candidates), spareCount)
+		if spareCount > 0 && s.geometry.Width() > erasure.MaxIngestWidth {
+			s.reader.hedger.ChargeWideHedge(sources.Count())
+		}
+		for slot := range sources.All() {
 			s.startFetch(format.Segment{Slot: slot, Blocks: columns})
 		}
 	}
