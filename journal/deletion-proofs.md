@@ -39,7 +39,8 @@ so they are compared up to the earlier end.
 A control leader whose stored extent sequence was too low issued the IDs of existing extents again. A test that rewrote the
 row showed it. Confirming each allocation in two sites would add two round trips to all of them, and would pass if the reissued
 row equalled the existing one. The sequence is read from the store only when the state machine starts, so the leader compares
-the sequence itself, once per term, and allocations wait for that.
+the sequence itself, once per term, and allocations wait for that. The same test gave a new bucket the ID of an
+existing one, so the comparison and the wait also cover the creation of buckets.
 
 A trim to the sealed length also rested on the leader's row, and ignored a suspension. The sealer now removes no block that it counted itself,
 and repair none that it found. The scrubber removes the others, after a read in two sites.

@@ -65,7 +65,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		s.leader.Store(l)
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
-		goroutines.Go(func() { l.checkExtentSequence(ctx) })
+		goroutines.Go(func() { l.checkSequences(ctx) })
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })

@@ -146,11 +146,13 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 			return nil, err
 		}
 	}
-	allocation := command.GetAllocate()
-	if allocation != nil {
+	if issuesID(command) {
 		if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
 			return nil, err
 		}
+	}
+	allocation := command.GetAllocate()
+	if allocation != nil {
 		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
 		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
 		allocation.GroupIds = l.chooseGroups(allocation)

@@ -27,7 +27,7 @@ type DeletionStateRequest struct {
 	ClusterId         uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	GroupId           uint32                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ExtentIds         []uint64               `protobuf:"fixed64,3,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
-	ReadsOnlySequence bool                   `protobuf:"varint,4,opt,name=reads_only_sequence,json=readsOnlySequence,proto3" json:"reads_only_sequence,omitempty"` // Selects last_extent_sequence instead of the other fields.
+	ReadsOnlySequence bool                   `protobuf:"varint,4,opt,name=reads_only_sequence,json=readsOnlySequence,proto3" json:"reads_only_sequence,omitempty"` // Selects last_extent_sequence and last_bucket_id instead of the other fields.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -98,6 +98,7 @@ type DeletionState struct {
 	QuarantinePeriodMs       int64                  `protobuf:"varint,3,opt,name=quarantine_period_ms,json=quarantinePeriodMs,proto3" json:"quarantine_period_ms,omitempty"`
 	DeletionsSuspendedReason string                 `protobuf:"bytes,4,opt,name=deletions_suspended_reason,json=deletionsSuspendedReason,proto3" json:"deletions_suspended_reason,omitempty"`
 	LastExtentSequence       uint64                 `protobuf:"varint,5,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
+	LastBucketId             uint64                 `protobuf:"varint,6,opt,name=last_bucket_id,json=lastBucketId,proto3" json:"last_bucket_id,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -167,6 +168,13 @@ func (x *DeletionState) GetLastExtentSequence() uint64 {
 	return 0
 }
 
+func (x *DeletionState) GetLastBucketId() uint64 {
+	if x != nil {
+		return x.LastBucketId
+	}
+	return 0
+}
+
 var File_internal_control_controlpb_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
@@ -178,13 +186,14 @@ const file_internal_control_controlpb_deletion_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\x03 \x03(\x06R\textentIds\x12.\n" +
-	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\x94\x02\n" +
+	"\x13reads_only_sequence\x18\x04 \x01(\bR\x11readsOnlySequence\"\xba\x02\n" +
 	"\rDeletionState\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.tristore.cluster.GroupR\x05group\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\x120\n" +
 	"\x14quarantine_period_ms\x18\x03 \x01(\x03R\x12quarantinePeriodMs\x12<\n" +
 	"\x1adeletions_suspended_reason\x18\x04 \x01(\tR\x18deletionsSuspendedReason\x120\n" +
-	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequenceB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
+	"\x14last_extent_sequence\x18\x05 \x01(\x04R\x12lastExtentSequence\x12$\n" +
+	"\x0elast_bucket_id\x18\x06 \x01(\x04R\flastBucketIdB9Z7github.com/tristore/tristore/internal/control/controlpbb\x06proto3"
 
 var (
 	file_internal_control_controlpb_deletion_proto_rawDescOnce sync.Once

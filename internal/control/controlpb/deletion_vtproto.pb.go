@@ -53,6 +53,7 @@ func (m *DeletionState) CloneVT() *DeletionState {
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
+	r.LastBucketId = m.LastBucketId
 	if rhs := m.Group; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Group }); ok {
 			r.Group = vtpb.CloneVT()
@@ -159,6 +160,9 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	if this.LastExtentSequence != that.LastExtentSequence {
 		return false
 	}
+	if this.LastBucketId != that.LastBucketId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -261,6 +265,11 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastBucketId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBucketId))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LastExtentSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExtentSequence))
@@ -387,6 +396,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.LastExtentSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastExtentSequence))
+	}
+	if m.LastBucketId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBucketId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -725,6 +737,25 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastExtentSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBucketId", wireType)
+			}
+			m.LastBucketId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBucketId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

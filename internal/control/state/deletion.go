@@ -10,7 +10,7 @@ func ReadDeletionState(reader Reader, request *controlpb.DeletionStateRequest) (
 	if request.ReadsOnlySequence {
 		counters := &controlpb.Counters{}
 		_, err := readRow(reader, []byte{prefixCounters}, counters)
-		return &controlpb.DeletionState{LastExtentSequence: counters.LastExtentSequence}, err
+		return &controlpb.DeletionState{LastExtentSequence: counters.LastExtentSequence, LastBucketId: counters.LastBucketId}, err
 	}
 	entities := &clusterpb.MapUpdate{}
 	for _, key := range [][]byte{buildMapEntityKey('h', nil), buildMapEntityKey('g', encodeID(uint64(request.GroupId)))} {
