@@ -176,3 +176,10 @@ removed them; it is now the sum of the spans that the store owns. And a range be
 In `TestManyGatewaysSpreadOverAllCells` the first cell used to fall to 40 to 50% of its share, and now
 falls to about 70%. In one of three runs the objective was missed again at 5.4 s, during the moves.
 Within a cell, the busiest store still leads about 1.4 times the mean at that scale.
+
+## Moves in an idle cluster
+
+In simulation seeds 14245, 15211, 15232 and 15243, ranges moved between two cells about once a second without any client.
+The first guess, noise in the size estimates, was wrong. A log of each decision in seed 14245 showed moves by load, of ranges with no write
+and one read per second. All four seeds had a `range_write_limit` of 10, from which the threshold of a busy cell was derived: 3 requests
+per second. Background jobs sent 7 to 27, to different ranges in each second. The limit now lowers the thresholds only where writes are offered.

@@ -3,6 +3,7 @@ package index_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -118,6 +119,27 @@ func TestSizeOfACellExcludesRangesThatHaveLeft(t *testing.T) {
 		f.expectSuccess(f.client.Move(f.ctx, makeKey("z"), 2))
 		if actual := measureSize(); actual < initialSize/3 || actual > initialSize*2/3 {
 			t.Errorf("the cell has %d bytes, expected about half of %d", actual, initialSize)
+		}
+	})
+}
+
+// The collector and the auditor read an idle cluster at such rates.
+func TestSparseReadsMoveNothingUnderALowWriteLimit(t *testing.T) {
+	options := limitWrites(10, true)
+	options.CellCount = 2
+	runFixture(t, options, func(f *fixture) {
+		names := f.splitAtQuantiles(generateNames(makePhotoNames(1, "album"), 10), 10)
+		f.gatherLeaderships(1)
+		for readIndex := range 200 {
+			if _, err := f.client.Get(f.ctx, makeKey(names[readIndex%len(names)])); !errors.Is(err, index.ErrNotFound) {
+				t.Fatalf("the read returned %v, expected ErrNotFound", err)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		for _, status := range f.listRanges() {
+			if status.CellId != 1 || getLeaderID(status) != 1 {
+				t.Errorf("a range has cell %d and leader %d, expected 1 and 1", status.CellId, getLeaderID(status))
+			}
 		}
 	})
 }

@@ -46,8 +46,9 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 		return nil
 	}
 	ownLoad := sumCellLoad(s.listLoads(), ownCell)
+	hasWrites := slices.ContainsFunc(ranges, func(r measuredRange) bool { return r.rates.offered > 0 })
 	// A cell is busy at the load of one full range, or when it needs more than the fewest leaders.
-	isBusy := len(ranges) > 0 && ownLoad >= min(s.computeFullRangeLoad(), minLeaderCount)
+	isBusy := len(ranges) > 0 && ownLoad >= min(s.computeFullRangeLoad(hasWrites), minLeaderCount)
 	if !isBusy && !includeSize {
 		return nil
 	}
@@ -135,10 +136,9 @@ func (s *Server) moveBySize(replicas []replication.ReplicaStatus, ranges []measu
 	if lowest := plan.findLowestAmount(); lowest >= min(minTargetShare*plan.ownAmount, plan.ownAmount-max(maxBytes, minSizeDifference)) {
 		return nil
 	}
-	busyLoad := s.computeBusyLoad()
 	replicas = slices.DeleteFunc(replicas, func(status replication.ReplicaStatus) bool {
 		return !status.IsLeader || slices.ContainsFunc(ranges, func(r measuredRange) bool {
-			return r.descriptor.GroupId == status.Descriptor.GroupId && s.computeLoad(r.rates) >= busyLoad
+			return r.descriptor.GroupId == status.Descriptor.GroupId && s.isRangeBusy(r.rates)
 		})
 	})
 	plan.quota = min(plan.quota*float64(len(replicas))/float64(replicaCount), maxBytes)

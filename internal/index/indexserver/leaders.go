@@ -113,11 +113,11 @@ func (s *Server) balanceLeaders(ranges []measuredRange) {
 // afterwards still lead clearly less than this store did, which prevents a transfer back.
 func (s *Server) planTransfers(ranges []measuredRange) (transfers []leaderTransfer) {
 	const tolerance, margin = 1.2, 1.4
-	loads, minLoad := s.listLoads(), s.computeBusyLoad()
+	loads := s.listLoads()
 	ownLoad, givenLoads := sumLedLoad(s.load.Load()), make(map[uint32]float64)
 	for _, candidate := range ranges {
 		load := s.computeLoad(candidate.rates)
-		if load < minLoad || candidate.descriptor.IsChangingMembership() {
+		if !s.isRangeBusy(candidate.rates) || candidate.descriptor.IsChangingMembership() {
 			continue
 		}
 		voters := listVoters(candidate.descriptor, loads)

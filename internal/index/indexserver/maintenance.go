@@ -62,19 +62,25 @@ func (s *Server) runMaintenance() {
 	}
 }
 
-// computeFullRangeLoad returns the load of a range at its capacity in writes.
-func (s *Server) computeFullRangeLoad() float64 {
-	return s.computeLoad(rangeRates{offered: rangeRates{}.computeCapacity(s.config.Source.Map().Settings().RangeWriteLimit, s.config.TargetRequestRate)})
+// computeFullRangeLoad returns the load of a range at its capacity in writes. range_write_limit does not
+// limit reads, so it applies only if hasWrites is set. Otherwise a low limit would make the few reads of
+// background jobs move ranges forever.
+func (s *Server) computeFullRangeLoad(hasWrites bool) float64 {
+	var writeLimit uint32
+	if hasWrites {
+		writeLimit = s.config.Source.Map().Settings().RangeWriteLimit
+	}
+	return s.computeLoad(rangeRates{offered: rangeRates{}.computeCapacity(writeLimit, s.config.TargetRequestRate)})
 }
 
-// computeBusyLoad returns the load from which a range is worth a leader transfer or a pre-split.
-func (s *Server) computeBusyLoad() float64 {
-	return min(s.computeFullRangeLoad(), 1) / 8
+// isRangeBusy reports whether a range with these rates is worth a leader transfer or a pre-split.
+func (s *Server) isRangeBusy(rates rangeRates) bool {
+	return s.computeLoad(rates) >= min(s.computeFullRangeLoad(rates.offered > 0), 1)/8
 }
 
 // maintainRanges also returns the load that this store led during the tick, by assigned cell.
 func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measuredRange, loadByCell map[uint32]float64) {
-	loadByCell, busyLoad := make(map[uint32]float64), s.computeBusyLoad()
+	loadByCell = make(map[uint32]float64)
 	settings, obstructedCount := s.config.Source.Map().Settings(), 0
 	for _, active := range s.listActiveRanges() {
 		rates := active.measureRates(elapsed)
@@ -99,7 +105,8 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 			obstructedCount++
 		}
 
-		if active.busyTickCount++; s.computeLoad(rates) < busyLoad || rates.offered < rates.reads/4 {
+		active.busyTickCount++
+		if !s.isRangeBusy(rates) || rates.offered < rates.reads/4 {
 			active.busyTickCount = 0
 		}
 		if active.busyTickCount > 0 && active.busyTickCount%presplitTicks == 0 && !settings.DisablePresplit {

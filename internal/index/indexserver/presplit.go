@@ -32,7 +32,7 @@ func (s *Server) startPresplit(active *activeRange, descriptor *replication.Desc
 // followPredecessor takes one step toward the cell and leader of today's counterpart of the range,
 // unless the range has load of its own, by which it is balanced.
 func (s *Server) followPredecessor(ctx context.Context, descriptor *replication.Descriptor, cellID, leaderID uint32) error {
-	if rates, _ := s.findActiveRange(descriptor).describe(); s.computeLoad(rates) >= s.computeBusyLoad() {
+	if rates, _ := s.findActiveRange(descriptor).describe(); s.isRangeBusy(rates) {
 		return nil
 	}
 	if load := s.listLoads()[leaderID]; descriptor.CellId == cellID && load != nil && !load.DeclinesLeadership {
