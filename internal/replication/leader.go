@@ -38,9 +38,6 @@ type followerState struct {
 	hasFailedTransfer bool
 	// isSecondary is set if a quorum of other followers answers sooner.
 	isSecondary bool
-	// See holdHeartbeatResponse.
-	heldResponse  *pb.Message
-	nextProbeTick uint64
 }
 
 func newLeaderState() *leaderState {
@@ -67,9 +64,6 @@ func (r *replica) tickLeader() bool {
 	r.updateFollowerProgress()
 	isWaiting := r.contactLaggingFollowers()
 	r.selectSecondaryFollowers()
-	for _, follower := range l.followers {
-		r.releaseHeartbeatResponse(follower)
-	}
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 {
 			r.node.TransferLeader(r.id) // aborts the transfer

@@ -221,8 +221,10 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if isSteady && r.leader != nil {
-			r.handleFollowerResponse(message)
-			return
+			if !r.checkFollowerCommit(message) {
+				return
+			}
+			r.leader.getFollower(message.FromReplicaId).commitIndex = message.Commit
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.prepareForVoteRequest(message)
@@ -244,18 +246,4 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 	if !isSteady {
 		r.drainReady()
 	}
-}
-
-// handleFollowerResponse takes a response, of the current term, to an append or a heartbeat of this leader.
-func (r *replica) handleFollowerResponse(message *pb.Message) {
-	if !r.checkFollowerCommit(message) {
-		return
-	}
-	follower := r.leader.getFollower(message.FromReplicaId)
-	follower.commitIndex = message.Commit
-	if raftpb.MessageType(message.RaftType) == raftpb.MsgHeartbeatResp && r.holdHeartbeatResponse(message) {
-		return
-	}
-	r.step(decodeRaftMessage(message))
-	r.releaseHeartbeatResponse(follower)
 }
