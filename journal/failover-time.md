@@ -48,6 +48,20 @@ No request failed. In an earlier run of all five cases, after the return, the lo
 Elections in 20 s of `TestAdverseConditionsCauseNoElectionStorm`, five runs: none at 70 ms between sites; none when 1% of the
 writes to a connection take 220 ms; one when some store is always stalled for 50 to 350 ms.
 
+With real processes (`test/cost -pause-site`, as in [raft-batching.md](raft-batching.md#deferring-what-no-request-waits-for)), the second of the pause
+had a PUT p99 of 381, 365 and 373 ms, and a GET p99 of 307, 299 and 324 ms. On a machine with a load average near 100 the timeouts grow, and PUT p99 was 365 to 664 ms.
+
+### The return
+
+Virtual time hid a stall, because computation takes none. With real processes, the second of the site's return had a PUT p99 of 991, 381 and 631 ms, and two leaders
+were once silent for 2.5 s. Their stacks showed the event loop reading and encoding old entries. Raft answers every heartbeat response of a follower in the probe state
+with up to 1 MiB of entries, and a resumed follower answers hundreds of queued read rounds.
+
+| Remedy | Result |
+| --- | --- |
+| Pass Raft one such response per tick (commit 70e8bed) | With the budget below, the leader read 7.9 MB and not 8.9 MB for a backlog of 5 MB. Removed. |
+| **A budget of 1 MiB per 20 ms for all catch-up reads of a store** | It also bounds the first burst after a long outage, which is 8 MiB for each follower and group. At 1,800 PUT/s on a loaded machine, the return of a site had a PUT p99 of 215 ms (one run), and 860 and 844 ms without it. |
+
 ### What was wrong at first
 
 - **Ranking candidates by group alone.** After a site cut, a candidate needs five of six votes, so nearly the longest log. If the leader's

@@ -54,6 +54,37 @@ tick, except for splits and membership changes. Three alternating runs, load ave
 messages a second fell to 29,000, but CPU did not measurably change (385, 486, 448 µs against 443, 431, 443),
 because the messages share envelopes anyway. A larger gain was expected.
 
+## Deferring what no request waits for
+
+On separate machines the index cost 1,250 µs per PUT at 5,000 PUT/s, nearly all of it fixed. With reads, a round had three envelopes for each
+follower: the append, the read response, and the acknowledgment after the sync. Commit b915757 selects each remedy by a letter in the variable `X`.
+
+`test/cost -gateways-per-site 6 -nodes-per-site 4 -drives-per-node 1 -rate 278 -size-scale 0.02` offers 5,000 PUT/s of the main job to 42 processes.
+On an otherwise idle 32-core machine, in three alternating runs of 6 s:
+
+| | Index CPU, µs per PUT | Envelopes per PUT | Log syncs per PUT | PUT p50, ms | GET p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 943, 1,060, 1,075 | 1.13, 1.49, 1.56 | 0.25, 0.45, 0.48 | 124, 97, 95 | 53, 47, 47 |
+| **A, C and T** | 869, 895, 852 | 0.83, 0.82, 0.84 | 0.39, 0.37, 0.39 | 95, 97, 95 | 49, 50, 49 |
+
+The first run waited for its host's processors. Each remedy alone ran only on a machine with a load average of 45 to 90. A starved run has larger batches and
+lower counts, so compare runs of similar latency; **these runs do not separate the gains in CPU time**.
+
+| Variant | PUT p50, ms | Index CPU, µs | Envelopes | Log syncs |
+| --- | --- | --- | --- | --- |
+| None | 103, 120, 186 | 896, 796, 503 | 1.39, 1.18, 0.83 | 0.42, 0.33, 0.19 |
+| A: followers apply every 100 ms or 32 KiB | 137 | 596 | 1.01 | 0.27 |
+| C: the read response waits for the acknowledgment | 105 | 800 | 0.98 | 0.40 |
+| T: followers beyond the quorum get an envelope every 28 ms | 118 | 637 | 0.93 | 0.28 |
+| A, C and T | 93, 108, 116 | 898, 690, 655 | 0.89, 0.74, 0.69 | 0.42, 0.32, 0.30 |
+| Those and R: rounds of half the commit latency | 110 | 680 | 0.56 | 0.24 |
+
+R was not kept: it showed no gain in CPU time, and delays every request.
+
+The wrong guess was that half of the envelopes would cost half of the CPU. The aim of 500 µs was missed, and the commit is no faster. In a profile with one leader,
+before these changes, system calls were 22%, applies 22%, peeks 13%, the scheduler 10% and confirmed reads 6%. The event loop was 6%. Searches in the memtable's
+skiplist, spread over those, were 26%. Peeks, with one or two unbatched calls per GET, are the next candidate.
+
 ## Other figures
 
 | Case | Result | Load average |
