@@ -76,3 +76,18 @@ A check waited for the replicas that were live at its start, and its grace perio
 A replica that restarts after it has durably applied the request never reports. The leader then started no other check
 until the timeout, and an upgraded group served nothing meanwhile. The check now stops waiting for replicas that are
 down or have restarted. A first reproduction passed, because replicas that crash before the apply repeat it and report.
+
+## Cost of all the metadata safeguards
+
+Three alternating runs of `403234c` and `eb0c86b` on an otherwise idle 32-core AMD EPYC virtual machine. The later commit has
+the ledger, the history poll, rollback evidence, cluster IDs, the second election round, the check for unknown fields, and also
+the fixes for hot keys and readiness, so no share is known alone.
+
+| | `403234c` | `eb0c86b` |
+| --- | --- | --- |
+| Main job, 2,500 PUT/s, 20 ms: server CPU per operation, µs | 2,194; 2,099; 2,038 | 2,276; 2,198; 2,161 |
+| The same: PUT p99, ms | 145; 141; 145 | 162; 150; 150 |
+| Opening a store with 200 million entries and 10,071 ranges, s | 1.14; 0.85; 0.83 | 1.07; 1.25; 1.11 |
+| Restart of nine such stores, until every replica is confirmed (and verified), s | 12.3; 9.3; 9.2 | 13.6; 14.9; 14.7 |
+
+The main job costs about 5% more, and the restart takes 1.6 times as long. A single earlier run on a busy machine had suggested that it was faster.

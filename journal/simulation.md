@@ -126,3 +126,33 @@ That run precedes `test/apimodel` and the delimiter listings. With both, all of 
 | `54a529c` | 70000 | 600 |
 
 In the 900, nodes logged a stripe or record as unrecoverable five times, although every key read back. In the cases that were traced, acknowledged objects were unreadable for up to 19 s, because they needed shards on drives that had been replaced while absent. `4c4c57d` reads those drives ([sealing.md](sealing.md#former-drives)), and none of the 600 logged such a report.
+
+## Metadata faults, an operator and a health oracle
+
+10,000 passing schedules had missed the loss of files in one store, foreign directories, restored sites and untruthful health.
+The schedules had no such faults, and nothing compared health with the stores. The one fault that was meant to damage index
+tables listed the wrong directory, and had never flipped a bit.
+
+Every schedule now has a metadata fault or a random operator. Independent damage to each file nearly always gives a store that
+does not open, which is the harmless case, so `test/storedamage` mostly rolls back whole classes of files. Two thirds of the
+schedules have 32 KiB memtables, because the default hardly flushes in 20 s.
+
+| Commit | Schedules | Failures |
+| --- | --- | --- |
+| `15a9648`, before the fixes | 96 | 49: two histories that were not linearizable, and otherwise statuses that were better than the stores, or a final check that was too strict |
+| `e1db17a` | about 750 | 16 |
+| `4958ca1` | about 700 | 8 |
+| `5d322b6` | about 5,150 | at least 10 |
+
+| Failure | Cause |
+| --- | --- |
+| **An acknowledged object was lost** (seed 12366, one in 5,150) | `safe-to-stop` took drive states from the map, which lags by seconds, and approved ten drives in 0.7 s. The guard now makes each node examine its drives. |
+| No recovery with one site wiped | Witness rules that were too strict. One case does need `attest`, and the harness now derives it from its own knowledge. |
+| An intact replica was contradicted | A late witness of a restore that was already detected protected an uncommitted suffix. |
+| The drives did not empty | The round trips of two-site proofs made collection slower than the churn of empty extents. |
+| A hang | Pebble repeats the compactions of a failed store without a pause. |
+| A panic | The control leader exported a status before its node had a map. |
+
+Four failures were the harness's own. A correction that a slow start had delayed never ran. The oracle took a foreign descriptor
+for the newest. A restore brought back a drive that had been removed, which needs an operator. And the model took an error in
+the body of a 200 for a successful copy, which looked like a violation of linearizability.
