@@ -1,8 +1,6 @@
 package apimodel
 
 import (
-	"crypto/md5"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 
@@ -33,7 +31,7 @@ func (w *Workload) prepareBucketRequest(random *rand.Rand) func() {
 		method, write = http.MethodDelete, step{description: "empty-bucket", condition: exists, written: emptyBucket}
 	case draw < 35 || draw >= 60 && draw < 70:
 		body = payload.Generate(random.Uint64(), payload.MinimumSize)
-		method, write = http.MethodPut, step{description: "fill-bucket", condition: exists, written: fmt.Sprintf(`"%x"`, md5.Sum(body))}
+		method, write = http.MethodPut, step{description: "fill-bucket", condition: exists, written: computeETag(body)}
 	case draw < 85:
 		// Concurrent deletions of one bucket can all succeed.
 		method, key = http.MethodDelete, ""
@@ -68,7 +66,7 @@ func (w *Workload) readBucket(target *keyHistory) error {
 	state := absent
 	switch {
 	case result.isSuccess():
-		state = fmt.Sprintf(`"%x"`, md5.Sum(result.body))
+		state = computeETag(result.body)
 	case result.errorCode == noSuchKey:
 		state = emptyBucket
 	case result.errorCode != noSuchBucket:

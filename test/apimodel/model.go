@@ -1,6 +1,6 @@
-// Package apimodel sends conditional writes, copies, range reads and bucket deletions to a cluster under
-// faults, and checks that each key and bucket is linearizable. Package history cannot: its checker is fast
-// because it allows only unconditional writes of unique bodies.
+// Package apimodel sends conditional writes, copies, range reads, versioned requests and bucket deletions
+// to a cluster under faults, and checks that each key and bucket is linearizable. Package history cannot:
+// its checker is fast because it allows only unconditional writes of unique bodies.
 package apimodel
 
 import (
@@ -47,10 +47,14 @@ type step struct {
 	// isOptional is set if the request also succeeds, without effect, when the condition does not hold.
 	isOptional bool
 	written    string
+	// transition, if not nil, replaces condition, and written then only describes the step.
+	transition func(state string) (isPossible bool, next string)
 }
 
 func (s step) apply(state string) (isPossible bool, next string) {
 	switch {
+	case s.transition != nil:
+		return s.transition(state)
 	case !s.condition.holds(state):
 		return s.end == never || s.isOptional, state
 	case s.isWrite:

@@ -27,6 +27,8 @@ const (
 	maxStepCount       = 100
 	// partCopyIntervalFactor times Config.MeanInterval separates the part copies.
 	partCopyIntervalFactor = 4
+	// expiryIntervalFactor does the same for the scans of the lifecycle rules.
+	expiryIntervalFactor = 16
 )
 
 // Config describes the cluster and the load.
@@ -51,6 +53,8 @@ type Workload struct {
 	random    *rand.Rand
 	// Each kind of request has its own random source, so that one does not change the draws of another.
 	partCopyRandom, bucketRandom *rand.Rand
+	versionRandom, expiryRandom  *rand.Rand
+	lastRuleTime                 time.Time
 	requestCount                 atomic.Uint64
 	unvisitedKeys                []*keyHistory
 
@@ -60,7 +64,10 @@ type Workload struct {
 	// buckets are the histories of the buckets that are created and deleted.
 	buckets      []*keyHistory
 	activeBucket *keyHistory
-	versions     map[string]version // by ETag
+	// versionedKeys are the histories of the keys in versionedBucket.
+	versionedKeys      []*keyHistory
+	activeVersionedKey *keyHistory
+	versions           map[string]version // by ETag
 	// answerCounts counts the responses by kind of request and status.
 	answerCounts map[string]int
 	wrongAnswers []error
@@ -74,6 +81,8 @@ type keyHistory struct {
 	unresolvedCount int
 	// lastETag is the last version that a response showed. Conditions name it.
 	lastETag string
+	// versions is empty unless the key is in versionedBucket.
+	versions []acknowledgedVersion
 }
 
 // New returns a Workload. It sends nothing.
@@ -84,16 +93,17 @@ func New(config Config) *Workload {
 		transport: &http.Transport{DialContext: config.Dial, DisableKeepAlives: true},
 		clock:     history.NewClock(), random: rand.New(rand.NewPCG(config.Seed, 4)),
 		partCopyRandom: rand.New(rand.NewPCG(config.Seed, 5)), bucketRandom: rand.New(rand.NewPCG(config.Seed, 6)),
+		versionRandom: rand.New(rand.NewPCG(config.Seed, 7)), expiryRandom: rand.New(rand.NewPCG(config.Seed, 8)),
 		versions: map[string]version{}, answerCounts: map[string]int{},
 	}
 }
 
 // CreateBucket must succeed before Run.
 func (w *Workload) CreateBucket() error {
-	if result := w.send(http.MethodPut, "", nil, nil); result.errorCode != "BucketAlreadyOwnedByYou" {
+	if result := w.send(http.MethodPut, "", nil, nil); !result.isSuccess() && result.errorCode != "BucketAlreadyOwnedByYou" {
 		return result.getError()
 	}
-	return nil
+	return w.createVersionedBucket()
 }
 
 // Run starts requests in an open loop until ctx ends, and waits for them.
@@ -114,6 +124,12 @@ func (w *Workload) Run(ctx context.Context) {
 		}
 	})
 	repeat(w.partCopyRandom, partCopyIntervalFactor*w.config.MeanInterval, func() { requests.Go(w.preparePartCopy(w.partCopyRandom)) })
+	repeat(w.expiryRandom, expiryIntervalFactor*w.config.MeanInterval, func() { requests.Go(w.prepareExpiry(w.expiryRandom)) })
+	repeat(w.versionRandom, w.config.MeanInterval, func() {
+		for range 1 + w.versionRandom.IntN(3) {
+			requests.Go(w.prepareVersionRequest(w.versionRandom))
+		}
+	})
 	repeat(w.bucketRandom, w.config.MeanInterval, func() {
 		for range 1 + w.bucketRandom.IntN(3) {
 			requests.Go(w.prepareBucketRequest(w.bucketRandom))
@@ -137,12 +153,12 @@ func acquireHistory(active **keyHistory, all *[]*keyHistory, namePrefix string) 
 	return key
 }
 
-// visitKeys calls visitKey for all keys and visitBucket for all buckets at once. After a failure, the next
-// call continues with those that failed.
-func (w *Workload) visitKeys(visitKey, visitBucket func(*keyHistory) error) error {
+// visitKeys calls the matching function for all keys, buckets and versioned keys at once. After a failure, the
+// next call continues with those that failed.
+func (w *Workload) visitKeys(visitKey, visitBucket, visitVersionedKey func(*keyHistory) error) error {
 	keys := w.unvisitedKeys
 	if len(keys) == 0 {
-		keys = slices.Concat(w.keys, w.buckets)
+		keys = slices.Concat(w.keys, w.buckets, w.versionedKeys)
 	}
 	failures := make([]error, len(keys))
 	var requests sync.WaitGroup
@@ -150,6 +166,8 @@ func (w *Workload) visitKeys(visitKey, visitBucket func(*keyHistory) error) erro
 		visit := visitKey
 		if slices.Contains(w.buckets, key) {
 			visit = visitBucket
+		} else if slices.Contains(w.versionedKeys, key) {
+			visit = visitVersionedKey
 		}
 		requests.Go(func() { failures[index] = visit(key) })
 	}
@@ -170,18 +188,26 @@ func (w *Workload) ReadBack() error {
 			return result.getError()
 		}
 		return nil
-	}, w.readBucket)
+	}, w.readBucket, w.readAllVersions)
 }
 
-// DeleteKeys empties the buckets, and records nothing. Repeat it until it succeeds.
+// DeleteKeys checks that the lifecycle rule has acted, empties the buckets, and records nothing.
+// Repeat it until it succeeds.
 func (w *Workload) DeleteKeys() error {
-	return w.visitKeys(func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() }, w.deleteBucketObject)
+	if err := w.checkExpiry(); err != nil {
+		return err
+	}
+	if err := w.deleteAllVersions(); err != nil {
+		return err
+	}
+	deleteKey := func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() }
+	return w.visitKeys(deleteKey, w.deleteBucketObject, func(*keyHistory) error { return nil })
 }
 
 // Check returns the wrong answers, and the keys and buckets that are not linearizable.
 func (w *Workload) Check() error {
 	violations := slices.Clone(w.wrongAnswers)
-	for _, key := range slices.Concat(w.keys, w.buckets) {
+	for _, key := range slices.Concat(w.keys, w.buckets, w.versionedKeys) {
 		if err := checkSteps(key.steps); err != nil {
 			violations = append(violations, fmt.Errorf("%s: %w", key.name, err))
 		}

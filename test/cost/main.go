@@ -25,6 +25,7 @@ type options struct {
 	putRatePerGateway, sizeScale       float64
 	workload, rangeWriteLimit          string
 	pausesNode, pausesSite             bool
+	isVersioned                        bool
 	idleWindow, warmUp, window         time.Duration
 }
 
@@ -45,6 +46,7 @@ func main() {
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of the measured load")
 	flag.BoolVar(&o.pausesNode, "pause-node", false, "repeat the load while the busiest index leader is paused for half of -window")
 	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
+	flag.BoolVar(&o.isVersioned, "versioning", false, "enable versioning on the bucket")
 	o.NodeBandwidth = new(config.Size)
 	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
@@ -90,6 +92,11 @@ func (o *options) assignRoles() error {
 }
 
 func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
+	if o.isVersioned {
+		if err := c.EnableVersioning(ctx); err != nil {
+			return err
+		}
+	}
 	if o.idleWindow > 0 {
 		timing.Sleep(ctx, o.warmUp)
 		err := measureUsage(ctx, c, "idle second", func() (float64, error) {

@@ -5,15 +5,21 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/object"
 )
+
+func (f *fixture) enableVersioning() {
+	requireError(f.t, f.store().ConfigureBucket(f.t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) {
+		bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
+	}), nil)
+}
 
 func TestNoncurrentVersionsSurviveRepackingAndAreCollectedAfterDeletion(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const versionCount, size = 20, 10_000
-		requireError(t, f.store().ConfigureBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) {
-			bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
-		}), nil)
+		f.enableVersioning()
 		var versions []*object.Object
 		for seed := range uint64(versionCount) {
 			f.putObject("photo", generateBytes(seed, size))
@@ -39,4 +45,19 @@ func TestNoncurrentVersionsSurviveRepackingAndAreCollectedAfterDeletion(t *testi
 		}
 		f.waitUntilDrivesAreEmpty()
 	}, "repack_age=15s")
+}
+
+func TestAuditChecksAHistoryThatExceedsAPage(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const versionCount, rowBytes = 20, 256 << 10
+		f.enableVersioning()
+		for id := range uint64(versionCount) {
+			row := &indexpb.Object{VersionId: id, Checksum: make([]byte, rowBytes), Locators: []*clusterpb.Locator{{ExtentId: 1<<60 + id, Length: 1}}}
+			_, err := f.Node(0).Index.Put(t.Context(), index.Key{BucketID: f.BucketID, Name: "dangling"}, f.Node(0).Control.Map().Header.Epoch, row, index.Conditions{})
+			requireError(t, err, nil)
+		}
+		if actual := f.audit().DanglingCount; actual != versionCount {
+			t.Errorf("the audit found %d dangling entries, expected %d", actual, versionCount)
+		}
+	})
 }
