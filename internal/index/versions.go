@@ -125,8 +125,8 @@ type VersionScan struct {
 	Prefix []byte
 	Limit  int
 	// NeedsHistory skips the keys that have no noncurrent version and no delete marker.
-	NeedsHistory     bool
-	IncludesLocators bool
+	NeedsHistory                   bool
+	IncludesLocators, IncludesTags bool
 }
 
 // ScanVersions returns one page of one range from cursor on, which has the scan's prefix. A page can be
@@ -134,7 +134,7 @@ type VersionScan struct {
 func (c *Client) ScanVersions(ctx context.Context, scan VersionScan, cursor VersionCursor) ([]*indexpb.ListedVersion, VersionCursor, error) {
 	result, err := c.read(ctx, &indexpb.Read{
 		Kind: indexpb.Read_LIST_VERSIONS, Key: cursor.Key, BelowVersionNumber: cursor.BelowVersionNumber,
-		Prefix: scan.Prefix, Limit: uint32(scan.Limit), NeedsHistory: scan.NeedsHistory, IncludesLocators: scan.IncludesLocators,
+		Prefix: scan.Prefix, Limit: uint32(scan.Limit), NeedsHistory: scan.NeedsHistory, IncludesLocators: scan.IncludesLocators, IncludesTags: scan.IncludesTags,
 	})
 	return result.GetDetails().GetVersions(), getNextCursor(result.GetDetails()), err
 }

@@ -91,8 +91,7 @@ type Evaluator struct {
 	Rules Rules
 	Now   time.Time
 
-	successorModifiedMs int64  // When the next version of the same key became noncurrent.
-	noncurrentCount     uint32 // The noncurrent objects of the key so far, without delete markers.
+	noncurrentCount uint32 // The noncurrent objects of the key so far, without delete markers.
 }
 
 // EvaluateNext returns a rule that has expired the next version of the listing, and its action, or a nil rule.
@@ -100,11 +99,9 @@ type Evaluator struct {
 func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.LifecycleRule, indexpb.Expiry_Action) {
 	version := listed.Object
 	subject := Subject{Key: listed.Key, HasContent: !version.IsDeleteMarker, Size: version.Size, Tags: version.Tags}
-	noncurrentSinceMs := e.successorModifiedMs
-	e.successorModifiedMs = version.ModifiedMs
 	if !listed.IsLatest {
 		rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-			return hasElapsed(rule.NoncurrentDays, noncurrentSinceMs, e.Now) && e.noncurrentCount >= rule.NewerNoncurrentVersions
+			return hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs, e.Now) && e.noncurrentCount >= rule.NewerNoncurrentVersions
 		})
 		if subject.HasContent {
 			e.noncurrentCount++

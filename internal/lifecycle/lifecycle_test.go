@@ -51,6 +51,9 @@ func TestRulesExpireExactlyTheirVersions(t *testing.T) {
 			var actual []int
 			for i, listed := range listing {
 				listed.IsLatest = i == 0 || listing[i-1].Key != listed.Key
+				if !listed.IsLatest {
+					listed.NoncurrentSinceMs = listing[i-1].Object.ModifiedMs
+				}
 				if rule, _ := evaluator.EvaluateNext(listed); rule != nil {
 					actual = append(actual, i)
 				}

@@ -103,7 +103,7 @@ func isNeutralHeader(canonicalName string) bool {
 	switch feature {
 	case "Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Security-Token", "Signature", "Signedheaders": // The signature.
 	case "Api-Version", "Cf-Id", "Sdk-Invocation-Id", "Sdk-Request", "Te", "User-Agent": // The client or a proxy.
-	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer": // States that no object has.
+	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer", "Transition-Default-Minimum-Object-Size": // States that no object has.
 	default:
 		return !isAmzHeader
 	}

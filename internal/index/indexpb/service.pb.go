@@ -1144,6 +1144,7 @@ type Read struct {
 	BelowVersionNumber *uint64 `protobuf:"varint,21,opt,name=below_version_number,json=belowVersionNumber,proto3,oneof" json:"below_version_number,omitempty"` // The other versions of key are skipped.
 	NeedsHistory       bool    `protobuf:"varint,22,opt,name=needs_history,json=needsHistory,proto3" json:"needs_history,omitempty"`                           // Skips the keys that have no noncurrent version and no delete marker.
 	IncludesLocators   bool    `protobuf:"varint,23,opt,name=includes_locators,json=includesLocators,proto3" json:"includes_locators,omitempty"`
+	IncludesTags       bool    `protobuf:"varint,24,opt,name=includes_tags,json=includesTags,proto3" json:"includes_tags,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1258,6 +1259,13 @@ func (x *Read) GetNeedsHistory() bool {
 func (x *Read) GetIncludesLocators() bool {
 	if x != nil {
 		return x.IncludesLocators
+	}
+	return false
+}
+
+func (x *Read) GetIncludesTags() bool {
+	if x != nil {
+		return x.IncludesTags
 	}
 	return false
 }
@@ -1525,12 +1533,13 @@ func (x *Details) GetNextBelowVersionNumber() uint64 {
 
 // ListedVersion is a version or, if object is absent, a common prefix.
 type ListedVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // An object key.
-	Object        *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"` // Its summary, tags and version fields.
-	IsLatest      bool                   `protobuf:"varint,3,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Key               string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`       // An object key.
+	Object            *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"` // Its summary and version fields.
+	IsLatest          bool                   `protobuf:"varint,3,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	NoncurrentSinceMs int64                  `protobuf:"varint,4,opt,name=noncurrent_since_ms,json=noncurrentSinceMs,proto3" json:"noncurrent_since_ms,omitempty"` // The modified_ms of the next newer version, in the same snapshot.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListedVersion) Reset() {
@@ -1582,6 +1591,13 @@ func (x *ListedVersion) GetIsLatest() bool {
 		return x.IsLatest
 	}
 	return false
+}
+
+func (x *ListedVersion) GetNoncurrentSinceMs() int64 {
+	if x != nil {
+		return x.NoncurrentSinceMs
+	}
+	return 0
 }
 
 // ListedUpload is an upload or, if upload is absent, a common prefix.
@@ -2471,7 +2487,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x126\n" +
 	"\tmutations\x18\x03 \x03(\v2\x18.tristore.index.MutationR\tmutations\x12'\n" +
-	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\x90\x05\n" +
+	"\x10relay_to_node_id\x18\x04 \x01(\rR\rrelayToNodeId\"\xb5\x05\n" +
 	"\x04Read\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tristore.index.Read.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -2485,7 +2501,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bselector\x18\x14 \x01(\v2\x1f.tristore.index.VersionSelectorR\bselector\x125\n" +
 	"\x14below_version_number\x18\x15 \x01(\x04H\x00R\x12belowVersionNumber\x88\x01\x01\x12#\n" +
 	"\rneeds_history\x18\x16 \x01(\bR\fneedsHistory\x12+\n" +
-	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\"\xb3\x01\n" +
+	"\x11includes_locators\x18\x17 \x01(\bR\x10includesLocators\x12#\n" +
+	"\rincludes_tags\x18\x18 \x01(\bR\fincludesTags\"\xb3\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03GET\x10\x01\x12\x0e\n" +
@@ -2526,11 +2543,12 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"modifiedMs\x129\n" +
 	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
 	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01B\x1c\n" +
-	"\x1a_next_below_version_number\"n\n" +
+	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06object\x18\x02 \x01(\v2\x16.tristore.index.ObjectR\x06object\x12\x1b\n" +
-	"\tis_latest\x18\x03 \x01(\bR\bisLatest\"P\n" +
+	"\tis_latest\x18\x03 \x01(\bR\bisLatest\x12.\n" +
+	"\x13noncurrent_since_ms\x18\x04 \x01(\x03R\x11noncurrentSinceMs\"P\n" +
 	"\fListedUpload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x06upload\x18\x02 \x01(\v2\x16.tristore.index.UploadR\x06upload\"\xf5\x01\n" +

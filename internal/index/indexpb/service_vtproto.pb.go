@@ -300,6 +300,7 @@ func (m *Read) CloneVT() *Read {
 	r.Selector = m.Selector.CloneVT()
 	r.NeedsHistory = m.NeedsHistory
 	r.IncludesLocators = m.IncludesLocators
+	r.IncludesTags = m.IncludesTags
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -476,6 +477,7 @@ func (m *ListedVersion) CloneVT() *ListedVersion {
 	r.Key = m.Key
 	r.Object = m.Object.CloneVT()
 	r.IsLatest = m.IsLatest
+	r.NoncurrentSinceMs = m.NoncurrentSinceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1209,6 +1211,9 @@ func (this *Read) EqualVT(that *Read) bool {
 	if this.IncludesLocators != that.IncludesLocators {
 		return false
 	}
+	if this.IncludesTags != that.IncludesTags {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1445,6 +1450,9 @@ func (this *ListedVersion) EqualVT(that *ListedVersion) bool {
 		return false
 	}
 	if this.IsLatest != that.IsLatest {
+		return false
+	}
+	if this.NoncurrentSinceMs != that.NoncurrentSinceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2654,6 +2662,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesTags {
+		i--
+		if m.IncludesTags {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IncludesLocators {
 		i--
 		if m.IncludesLocators {
@@ -3081,6 +3101,11 @@ func (m *ListedVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoncurrentSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoncurrentSinceMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsLatest {
 		i--
@@ -4210,6 +4235,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.IncludesLocators {
 		n += 3
 	}
+	if m.IncludesTags {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4356,6 +4384,9 @@ func (m *ListedVersion) SizeVT() (n int) {
 	}
 	if m.IsLatest {
 		n += 2
+	}
+	if m.NoncurrentSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoncurrentSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6619,6 +6650,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesLocators = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesTags", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesTags = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7493,6 +7544,25 @@ func (m *ListedVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLatest = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoncurrentSinceMs", wireType)
+			}
+			m.NoncurrentSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoncurrentSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,21 +39,29 @@ func (v *versionIterator) seekKey(key []byte) {
 	v.updateHistoryKey(v.history.SeekGE(appendEscaped([]byte{prefixHistory}, key)))
 }
 
-// seekBelowVersion moves past the versions of key whose number is at least versionNumber. It reports
-// whether the current version is one of them.
-func (v *versionIterator) seekBelowVersion(key []byte, versionNumber uint64) (skipsCurrent bool, err error) {
+// seekBelowVersion moves past the versions of key whose number is at least versionNumber, and returns
+// the oldest of them, or nil.
+func (v *versionIterator) seekBelowVersion(key []byte, versionNumber uint64) (*indexpb.Object, error) {
 	v.seekKey(key)
 	firstKey, source := v.peekRow()
 	if !bytes.Equal(firstKey, key) {
-		return false, nil
+		return nil, nil
 	}
-	var current indexpb.Object
-	if err := decodeIteratorRow(source, &current); err != nil || current.VersionNumber < versionNumber {
-		return false, err
+	skipped := new(indexpb.Object)
+	if err := decodeIteratorRow(source, skipped); err != nil || skipped.VersionNumber < versionNumber {
+		return nil, err
+	}
+	startRowKey := indexkey.Successor(makeHistoryKey(key, versionNumber))
+	v.updateHistoryKey(v.history.SeekLT(startRowKey))
+	if bytes.Equal(v.historyKey, key) {
+		skipped = new(indexpb.Object)
+		if err := decodeIteratorRow(v.history, skipped); err != nil {
+			return nil, err
+		}
 	}
 	v.updateObjectKey(v.objects.SeekGE(MakeObjectKey(indexkey.Successor(key))))
-	v.updateHistoryKey(v.history.SeekGE(indexkey.Successor(makeHistoryKey(key, versionNumber))))
-	return true, nil
+	v.updateHistoryKey(v.history.SeekGE(startRowKey))
+	return skipped, nil
 }
 
 // peekRow returns the key of the next row and the iterator that is at it. The key is nil at the end.
@@ -95,22 +103,26 @@ func (r *Reader) listVersions(read *indexpb.Read, details *indexpb.Details) erro
 	return cmp.Or(err, versions.err)
 }
 
-func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details) error {
-	var previousKey []byte
+func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details) (err error) {
+	previousKey := read.Key
+	var successor *indexpb.Object // The next newer version of the same key.
 	if read.BelowVersionNumber == nil {
 		v.seekKey(read.Key)
-	} else if skipsCurrent, err := v.seekBelowVersion(read.Key, *read.BelowVersionNumber); err != nil {
+	} else {
+		successor, err = v.seekBelowVersion(read.Key, *read.BelowVersionNumber)
+	}
+	if err != nil {
 		return err
-	} else if skipsCurrent {
-		previousKey = read.Key
 	}
 	byteCount := 0
 	for key, source := v.peekRow(); key != nil; key, source = v.peekRow() {
-		isLatest := !bytes.Equal(key, previousKey)
+		if !bytes.Equal(key, previousKey) {
+			successor = nil
+		}
 		if len(details.Versions) == getLimit(read) || byteCount >= maxScannedBytes {
 			details.NextKey = key
-			if !isLatest {
-				details.NextBelowVersionNumber = new(details.Versions[len(details.Versions)-1].Object.VersionNumber)
+			if successor != nil {
+				details.NextBelowVersionNumber = new(successor.VersionNumber)
 			}
 			return nil
 		}
@@ -124,21 +136,27 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 			return err
 		}
 		byteCount += version.SizeVT()
-		removeUnlistedFields(version, read.IncludesLocators)
-		details.Versions = append(details.Versions, &indexpb.ListedVersion{Key: string(indexkey.Name(key)), Object: version, IsLatest: isLatest})
+		removeUnlistedFields(version, read)
+		details.Versions = append(details.Versions, &indexpb.ListedVersion{
+			Key: string(indexkey.Name(key)), Object: version, IsLatest: successor == nil, NoncurrentSinceMs: successor.GetModifiedMs(),
+		})
+		successor = version
 		previousKey = key
 		v.advanceSource(source)
 	}
 	return nil
 }
 
-func removeUnlistedFields(version *indexpb.Object, includesLocators bool) {
+func removeUnlistedFields(version *indexpb.Object, read *indexpb.Read) {
 	version.Checksum = nil
 	version.ContentType = ""
 	version.Headers = nil
 	version.UploadId = nil
 	version.Parts = nil
-	if !includesLocators {
+	if !read.IncludesTags {
+		version.Tags = nil
+	}
+	if !read.IncludesLocators {
 		version.Locators = nil
 	}
 }

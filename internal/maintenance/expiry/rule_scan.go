@@ -77,7 +77,7 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 }
 
 func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory bool) error {
-	scan := index.VersionScan{Prefix: indexkey.Encode(s.bucket.Id, prefix), Limit: versionPageSize, NeedsHistory: needsHistory}
+	scan := index.VersionScan{Prefix: indexkey.Encode(s.bucket.Id, prefix), Limit: versionPageSize, NeedsHistory: needsHistory, IncludesTags: true}
 	span := s.span.Intersect(indexkey.PrefixSpan(scan.Prefix))
 	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules}
 	for cursor := (index.VersionCursor{Key: span.Start}); span.Contains(cursor.Key); {
