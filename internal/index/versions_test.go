@@ -216,15 +216,18 @@ func TestRangeOfDeleteMarkersHasASplitKey(t *testing.T) {
 		names := []string{"a", "b", "c", "d", "e"}
 		for _, name := range names {
 			f.putDeleteMarker(name, 1)
+			f.putDeleteMarker(name, 2)
 		}
 		route := f.locate("a")
 		view, err := f.Server(route.LeaderNodeId).Host().ReadLocal(route.RangeId)
 		f.expectSuccess(err)
 		defer view.Close()
-		key, err := rangestate.FindKeyAtSize(view, 2, func(key []byte) (uint64, error) {
-			return uint64(slices.Index(names, string(indexkey.Name(key)))), nil
-		})
-		f.expectSuccess(err)
-		expectEqual(f, "split key", key, indexkey.Encode(bucketID, "c"))
+		for targetBytes, expected := range map[uint64]string{0: "b", 2: "c"} {
+			key, err := rangestate.FindKeyAtSize(view, targetBytes, func(key []byte) (uint64, error) {
+				return uint64(slices.Index(names, string(indexkey.Name(key)))), nil
+			})
+			f.expectSuccess(err)
+			expectEqual(f, "split key", key, indexkey.Encode(bucketID, expected))
+		}
 	})
 }

@@ -111,11 +111,22 @@ func TestRulesExpireWhatIsDueInClusterTime(t *testing.T) {
 	}
 }
 
-func TestRuleDeletesFromAnUnversionedBucketUntilItIsRemoved(t *testing.T) {
+func TestRuleDeletesFromAnUnversionedBucketUnlessSuspendedOrRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
 		f.putRules("", "<Expiration><Days>1</Days></Expiration>")
 		f.requireSuccess(http.MethodPut, "first", "content")
+		setSuspension := func(reason string) {
+			requireNoError(t, f.Node(0).Control.ChangeMap(t.Context(), func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+				header := m.Header.CloneVT()
+				header.DeletionsSuspendedReason = reason
+				return &clusterpb.MapUpdate{Header: header}, nil
+			}))
+		}
+		setSuspension("operator")
+		f.runWithClocksAhead(2, f.ListNodes()...)
+		f.requireEntries("Version:first")
+		setSuspension("")
 		f.runWithClocksAhead(2, f.ListNodes()...)
 		f.requireEntries("")
 		f.requireSuccess(http.MethodPut, "second", "content")

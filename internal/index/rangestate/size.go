@@ -53,7 +53,7 @@ func (r keyedRows) bisectBySize(view *replication.View, targetBytes uint64, esti
 	}
 	defer iterator.Close()
 	copyKey := func() []byte { return r.parseKey(iterator.Key()) }
-	if !iterator.First() || !iterator.Next() {
+	if !iterator.First() || !iterator.SeekGE(r.makeRowKey(indexkey.Successor(copyKey()))) {
 		return nil, iterator.Error()
 	}
 	low := copyKey()
