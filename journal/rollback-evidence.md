@@ -61,6 +61,13 @@ The witnesses below were inferred from the logs, and each case then became a scr
 
 Seed 1508 looked alike, but was [a retirement that blocked a quorum](cluster-identity.md#a-retirement-that-blocked-a-quorum).
 
+**The rule for replaced stores could not apply to control.** A node with an empty index directory opened no store until the control
+leader had sent it a map, and the election waited for that store. The rule's test used bare replication hosts, which open at once.
+Seeds 15084 and 17069 reproduced rarely, so a short schedule of random stops, followed by the loss of a site, was run instead: 14 of the first 77 never
+recovered. The node needs only its cluster ID and its mount point from the map, and now takes them from the maps of five control nodes. All 17 schedules that had failed
+by the 90th, and 110 new ones, then recovered.
+Opening the store without them was rejected, because an unmounted drive would then count as replaced.
+
 ## Cost
 
 `BenchmarkPropose` at 80,000 commands/s, with and without the counter, the witnessed counters and the check of appends.

@@ -126,6 +126,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		client.seeds[seed.Id] = seed
 	}
 	client.currentMap.Store(cluster.NewEmptyMap())
+	config.Identity.SetMapSource(client.getNewestMap)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
 	}, func() float64 {

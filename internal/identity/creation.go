@@ -51,7 +51,7 @@ func (r *Resolver) coordinateCreation(ctx context.Context) {
 // prepareCreation surveys the nodes, and proposes a cluster ID to the voters. It reuses an ID that a
 // voter has recorded, because an interrupted attempt may have created stores with it.
 func (r *Resolver) prepareCreation(ctx context.Context) error {
-	responses := r.surveyNodes(ctx)
+	responses := r.surveyNodes(ctx, r.config.Seeds)
 	if err := r.checkCreation(responses); err != nil {
 		return err
 	}

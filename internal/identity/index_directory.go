@@ -32,7 +32,7 @@ func (r *Resolver) admitDirectory(next *state) (replication.Owner, error) {
 	case err == nil:
 		err = r.checkLabel(next, found)
 	}
-	if err == nil && next.hasMap && (isUnlabeled || found.stage == stageProposed) {
+	if err == nil && next.isRegistered && (isUnlabeled || found.stage == stageProposed) {
 		err = r.writeLabel(next.clusterID, stageJoined)
 	}
 	if err != nil {
@@ -59,7 +59,7 @@ func (r *Resolver) checkLabel(current *state, found label) error {
 }
 
 func (r *Resolver) checkUnlabeledDirectory(current *state) error {
-	if !current.hasMap {
+	if !current.isRegistered {
 		return fmt.Errorf("index directory %s is empty or has no valid label: %w", r.config.Directory, ErrUndecided)
 	}
 	expected := cmp.Or(current.mountPoint, current.knownMountPoint)

@@ -19,8 +19,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/identity/identitypb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -54,6 +56,8 @@ type state struct {
 	// hasJoined reports that the node or one of its directories has been part of a running cluster.
 	hasJoined bool
 	hasMap    bool
+	// isRegistered reports that a map, or a survey of other nodes' maps, has given knownMountPoint.
+	isRegistered bool
 	// knownMountPoint is the index directory's mount point according to the map, and mountPoint is the
 	// one that this process has last used.
 	knownMountPoint, mountPoint string
@@ -71,10 +75,12 @@ func (s *state) isConflicted() bool { return s.hasJoined && s.clusterID == 0 }
 // opens no store and does not contact control until a survey of the other nodes has chosen a cluster;
 // the directories of any other cluster then fail one by one. If there is no evidence, the node joins the
 // cluster of the first map that it receives or, as a control voter, the one that is proposed to it.
+// Without a control leader, a control node joins the cluster in whose maps a quorum of the others find it.
 type Resolver struct {
 	config    Config
 	transport *rpc.Transport
 	drives    []*driveProbe
+	getMap    func() *cluster.Map
 	// evidence has the cluster ID of each directory that had one at the start, by path.
 	evidence map[string]uint64
 
@@ -90,7 +96,7 @@ type Resolver struct {
 // NewResolver reads the node's directories. One that cannot be read is no evidence.
 func NewResolver(config Config) *Resolver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	r := &Resolver{config: config, updateToken: make(chan struct{}, 1)}
+	r := &Resolver{config: config, getMap: cluster.NewEmptyMap, updateToken: make(chan struct{}, 1)}
 	for _, filesystem := range config.Drives {
 		r.drives = append(r.drives, &driveProbe{filesystem: filesystem})
 	}
@@ -119,6 +125,7 @@ func (r *Resolver) Start(transport *rpc.Transport) {
 	r.stop = stop
 	r.goroutines.Go(func() { r.resolveConflict(ctx) })
 	r.goroutines.Go(func() { r.coordinateCreation(ctx) })
+	r.goroutines.Go(func() { r.surveyRegistration(ctx) })
 }
 
 // Close stops a started Resolver.
@@ -149,23 +156,17 @@ func (r *Resolver) AcceptMap(m *clusterpb.MapUpdate) error {
 	if current := r.state.Load(); current.hasMap && current.clusterID == m.Header.ClusterId {
 		return nil
 	}
+	registration := &identitypb.Registration{ClusterId: m.Header.ClusterId}
+	for _, node := range m.Nodes {
+		if node.Id == r.config.NodeID {
+			registration.IndexMountPoint = node.IndexMountPoint
+		}
+	}
 	return r.updateState(func(next *state) error {
-		if err := r.adoptClusterID(next, m.Header.ClusterId); err != nil {
+		if err := r.adoptRegistration(next, registration); err != nil {
 			return fmt.Errorf("accept the map: %w", err)
 		}
-		isFirstJoin := !next.hasJoined
-		next.hasJoined = true
 		next.hasMap = true
-		for _, node := range m.Nodes {
-			if node.Id == r.config.NodeID {
-				next.knownMountPoint = node.IndexMountPoint
-			}
-		}
-		if isFirstJoin && r.config.Directory != "" {
-			if _, err := r.admitDirectory(next); err != nil {
-				r.config.Logger.Error("label the index directory", "error", err)
-			}
-		}
 		return nil
 	})
 }
@@ -190,7 +191,7 @@ func (r *Resolver) updateState(modify func(next *state) error) error {
 	if err := modify(&next); err != nil || next == *current {
 		return err
 	}
-	isDecisive := next.clusterID != current.clusterID || next.hasMap != current.hasMap
+	isDecisive := next.clusterID != current.clusterID || next.isRegistered != current.isRegistered
 	if isDecisive {
 		next.changed = make(chan struct{})
 		defer close(current.changed)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/identity/identitypb"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -50,9 +51,10 @@ func (r *Resolver) countLocalVotes() voteCounts {
 	return votes
 }
 
-func (r *Resolver) handleSurvey(context.Context, *rpc.Empty) (*identitypb.SurveyResponse, error) {
+func (r *Resolver) handleSurvey(ctx context.Context, _ *rpc.Empty) (*identitypb.SurveyResponse, error) {
 	current := r.state.Load()
 	response := &identitypb.SurveyResponse{ClusterId: current.clusterID, HasJoined: current.hasJoined, HasMap: current.hasMap}
+	response.Registration = r.findRegistration(rpc.PeerFromContext(ctx))
 	if current.isConflicted() {
 		response.ClusterId = r.countLocalVotes().findMajority()
 	}
@@ -69,14 +71,14 @@ func (r *Resolver) handleSurvey(context.Context, *rpc.Empty) (*identitypb.Survey
 	return response, nil
 }
 
-// surveyNodes returns the response of each node of the cluster file that answers, by node ID.
-func (r *Resolver) surveyNodes(ctx context.Context) map[uint32]*identitypb.SurveyResponse {
+// surveyNodes returns the response of each of seeds that answers, by node ID.
+func (r *Resolver) surveyNodes(ctx context.Context, seeds []*clusterpb.Node) map[uint32]*identitypb.SurveyResponse {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	responses := map[uint32]*identitypb.SurveyResponse{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, seed := range r.config.Seeds {
+	for _, seed := range seeds {
 		calls.Go(func() {
 			response, err := surveyMethod.Call(ctx, r.transport, seed.Id, rpc.LaneMetadata, &rpc.Empty{})
 			if err == nil {
@@ -116,7 +118,7 @@ func (r *Resolver) resolveConflict(ctx context.Context) {
 	}
 	r.config.Logger.Error("the node's directories belong to different clusters; asking the other nodes", "directories", r.describeEvidence())
 	for {
-		if clusterID := chooseCluster(r.surveyNodes(ctx), len(r.config.Seeds)); clusterID != 0 {
+		if clusterID := chooseCluster(r.surveyNodes(ctx, r.config.Seeds), len(r.config.Seeds)); clusterID != 0 {
 			r.config.Logger.Warn("the other nodes have decided the node's cluster", "cluster_id", fmt.Sprintf("%016x", clusterID))
 			_ = r.updateState(func(next *state) error { // It returns the result of this function.
 				next.clusterID = clusterID

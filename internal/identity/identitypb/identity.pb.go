@@ -33,7 +33,9 @@ type SurveyResponse struct {
 	// This process has received a map of cluster_id.
 	HasMap bool `protobuf:"varint,3,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
 	// Names a drive that has not answered, so that has_joined may be wrongly false.
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Of the caller. Absent if neither the cached map nor that of the local control replica lists it.
+	Registration  *Registration `protobuf:"bytes,5,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,66 @@ func (x *SurveyResponse) GetFailure() string {
 	return ""
 }
 
+func (x *SurveyResponse) GetRegistration() *Registration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+// Registration is what a map says about one node.
+type Registration struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId       uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	IndexMountPoint string                 `protobuf:"bytes,2,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Registration) Reset() {
+	*x = Registration{}
+	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Registration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Registration) ProtoMessage() {}
+
+func (x *Registration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Registration.ProtoReflect.Descriptor instead.
+func (*Registration) Descriptor() ([]byte, []int) {
+	return file_internal_identity_identitypb_identity_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Registration) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Registration) GetIndexMountPoint() string {
+	if x != nil {
+		return x.IndexMountPoint
+	}
+	return ""
+}
+
 // Proposal gives a control voter the ID of the cluster that is about to be created.
 type Proposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -106,7 +168,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[1]
+	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +180,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[1]
+	mi := &file_internal_identity_identitypb_identity_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +193,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_identity_identitypb_identity_proto_rawDescGZIP(), []int{1}
+	return file_internal_identity_identitypb_identity_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Proposal) GetClusterId() uint64 {
@@ -145,14 +207,19 @@ var File_internal_identity_identitypb_identity_proto protoreflect.FileDescriptor
 
 const file_internal_identity_identitypb_identity_proto_rawDesc = "" +
 	"\n" +
-	"+internal/identity/identitypb/identity.proto\x12\x11tristore.identity\"\x81\x01\n" +
+	"+internal/identity/identitypb/identity.proto\x12\x11tristore.identity\"\xc6\x01\n" +
 	"\x0eSurveyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"has_joined\x18\x02 \x01(\bR\thasJoined\x12\x17\n" +
 	"\ahas_map\x18\x03 \x01(\bR\x06hasMap\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\")\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12C\n" +
+	"\fregistration\x18\x05 \x01(\v2\x1f.tristore.identity.RegistrationR\fregistration\"Y\n" +
+	"\fRegistration\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\")\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterIdB;Z9github.com/tristore/tristore/internal/identity/identitypbb\x06proto3"
@@ -169,17 +236,19 @@ func file_internal_identity_identitypb_identity_proto_rawDescGZIP() []byte {
 	return file_internal_identity_identitypb_identity_proto_rawDescData
 }
 
-var file_internal_identity_identitypb_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_identity_identitypb_identity_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_identity_identitypb_identity_proto_goTypes = []any{
 	(*SurveyResponse)(nil), // 0: tristore.identity.SurveyResponse
-	(*Proposal)(nil),       // 1: tristore.identity.Proposal
+	(*Registration)(nil),   // 1: tristore.identity.Registration
+	(*Proposal)(nil),       // 2: tristore.identity.Proposal
 }
 var file_internal_identity_identitypb_identity_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: tristore.identity.SurveyResponse.registration:type_name -> tristore.identity.Registration
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_identity_identitypb_identity_proto_init() }
@@ -193,7 +262,7 @@ func file_internal_identity_identitypb_identity_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_identity_identitypb_identity_proto_rawDesc), len(file_internal_identity_identitypb_identity_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
