@@ -91,3 +91,10 @@ take two wake-ups per second in place of thirteen.
 With CUBIC, a connection restarts slow start after one retransmission timeout without traffic, and shrinks its window on every loss. No socket option
 disables the restart, but BBR does neither, and can be selected per socket. The kernel of these measurements has no netem and already defaults to BBR, so
 this change's gain was not measured.
+
+## Repair on hard disks: not shown
+
+A write can wait for one repair read before its data and for another before its sync. The commit "Start no background operation during
+a short burst of client I/O" defers background work for up to 100 ms while a drive serves clients. It was reverted, because I could not show a gain. In one
+pair of runs of `test/rebuild` on a machine with a load average of 70, PUT p99 without and with repair was 207 and 926 ms before, and 223 and 991 ms
+with it; one of 672 PUTs failed in the latter. I gave every run on an idle machine too short a timeout: the preload alone takes 35 s, and a run of 3 GB more than 62 s.

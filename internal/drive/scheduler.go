@@ -20,9 +20,6 @@ const (
 	// clientMemory is how long after a client operation the repair classes together, and each lower class, run only
 	// one operation each, so that the next client operation does not queue behind several at the device.
 	clientMemory = 10 * time.Second
-	// clientBurstDuration is how long a drive that is continuously busy with clients starts no background
-	// operation. One that started meanwhile would come between a client's write and its sync.
-	clientBurstDuration = 100 * time.Millisecond
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second
 	slowOperationDuration = time.Second
@@ -56,7 +53,6 @@ type scheduler struct {
 type classState struct {
 	runningCount int
 	waiters      []*waiter
-	busyTime     time.Time // When runningCount last rose from zero. It is set only for clients.
 	finishTime   time.Time // Of the last operation.
 	pauseEnd     time.Time
 }
@@ -112,15 +108,9 @@ func (s *scheduler) release(finished grant) {
 	state.runningCount--
 	state.finishTime = now
 	s.finishedCount++
-	duration := now.Sub(finished.startTime)
-	s.finishedDuration += duration
+	s.finishedDuration += now.Sub(finished.startTime)
 	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))
-	pause := duration * (100 - percent) / percent
-	if percent < 100 && !s.classes[ClassClient].finishTime.After(finished.startTime) {
-		// The operation had the device to itself, so none of its duration counts towards the clients' share.
-		pause += duration
-	}
-	state.pauseEnd = now.Add(min(pause, maxPause))
+	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-percent)/percent, maxPause))
 	s.dispatchLocked(now)
 }
 
@@ -143,9 +133,6 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		if state.runningCount >= maxClientOperations {
 			return untilRelease
 		}
-		if state.runningCount == 0 {
-			state.busyTime = now
-		}
 		state.runningCount++
 		return 0
 	}
@@ -165,13 +152,9 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 	if hasRecentClient && class < ClassScrub {
 		runningCount = s.classes[ClassRepairCritical].runningCount + s.classes[ClassRepairUrgent].runningCount + s.classes[ClassRepair].runningCount
 	}
-	clients := &s.classes[ClassClient]
-	burstEnd := clients.busyTime.Add(clientBurstDuration)
 	switch {
 	case runningCount >= maxRunningCount:
 		return untilRelease
-	case clients.runningCount > 0 && now.Before(burstEnd):
-		return burstEnd.Sub(now)
 	case isContended && now.Before(state.pauseEnd):
 		return min(state.pauseEnd.Sub(now), activityWindow)
 	case bytesPerSecond > 0 && now.Before(*rateTime):
