@@ -46,9 +46,10 @@ type ServerConfig struct {
 	// CacheBytes and MemTableBytes size the store; the defaults are 64 MiB and 8 MiB.
 	CacheBytes    int64
 	MemTableBytes uint64
-	// MaxLogBytes and DriveWitness are those of replication.Config.
+	// MaxLogBytes, DriveWitness and Observer are those of replication.Config.
 	MaxLogBytes  int
 	DriveWitness replication.DriveWitness
+	Observer     replication.ChangeObserver
 
 	// SiteNames, Settings and AccessKeys complete the state of a new cluster, and are ignored once
 	// the cluster exists. Nil Settings select the defaults.
@@ -130,6 +131,7 @@ func (s *Server) openHost() error {
 		MemTableBytes:    cmp.Or(s.config.MemTableBytes, defaultMemTableBytes),
 		MaxLogBytes:      s.config.MaxLogBytes,
 		DriveWitness:     s.config.DriveWitness,
+		Observer:         s.config.Observer,
 		// No object request waits for control, and every node must register with a new leader.
 		DisablesEarlyFailover: true,
 		Logger:                s.logger, Registerer: s.config.Registerer, FaultHook: s.config.FaultHook,

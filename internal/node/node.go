@@ -32,6 +32,7 @@ import (
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
@@ -69,6 +70,9 @@ type Node struct {
 	packer       *packer.Packer
 
 	storeWitness  *drive.StoreWitness
+	indexBackup   *backup.Service
+	controlBackup *backup.Service
+	secretCipher  *backup.SecretCipher
 	adminService  *admin.Service
 	traceRecorder trace.Recorder
 
@@ -114,6 +118,9 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	if err := n.startClients(); err != nil {
+		return err
+	}
+	if err := n.newBackupServices(); err != nil {
 		return err
 	}
 	if n.self.HasRole(config.RoleControl) {
@@ -215,7 +222,7 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 }
 
 func (n *Node) buildReport() control.Report {
-	report := control.Report{Contradiction: n.findContradiction()}
+	report := control.Report{Contradiction: n.findContradiction(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
 	if n.driveService != nil {
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports

@@ -64,6 +64,7 @@ func (n *Node) startControl() error {
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
+			Observer:   n.controlBackup,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
 			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
@@ -88,6 +89,7 @@ func (n *Node) startIndex() {
 			Transport: n.Transport, Source: n.Control, MarkBootstrapped: n.Control.MarkIndexBootstrapped,
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
+			Observer:      n.indexBackup,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
@@ -120,6 +122,7 @@ func (n *Node) startStorage() {
 		Transport:      n.Transport, Source: n.Control, Directories: n.environment.Drives, Logger: n.logger, Registerer: n.registry,
 	})
 	n.storeWitness.SetService(n.driveService)
+	drive.ServeRecoveryAccess(n.Transport, n.environment.Drives)
 	dependencies := n.buildExtentDependencies("background")
 	repackReader := n.startReader(reader.Config{Dependencies: dependencies, Background: true, Class: drive.ClassRepack})
 	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})

@@ -56,11 +56,12 @@ type Config struct {
 	// it until the map shows the flag.
 	MarkBootstrapped func(ctx context.Context) error
 
-	// CacheBytes, MemTableBytes, MaxLogBytes and DriveWitness are those of replication.Config.
+	// CacheBytes, MemTableBytes, MaxLogBytes, DriveWitness and Observer are those of replication.Config.
 	CacheBytes    int64
 	MemTableBytes uint64
 	MaxLogBytes   int
 	DriveWitness  replication.DriveWitness
+	Observer      replication.ChangeObserver
 	// TargetRequestRate is the request messages per second that one store should serve as a leader
 	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
 	TargetRequestRate float64
@@ -111,7 +112,7 @@ func Open(config Config) (*Server, error) {
 	host, err := replication.Open(replication.Config{
 		Name: "index", Transport: config.Transport, FS: config.FS, Directory: config.Directory, Owner: config.Owner, UsesCells: true,
 		FirstMethod: firstReplicationMethod, Callers: rpc.IndexNodes, Application: application{s},
-		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness,
+		CacheBytes: config.CacheBytes, MemTableBytes: config.MemTableBytes, MaxLogBytes: config.MaxLogBytes, DriveWitness: config.DriveWitness, Observer: config.Observer,
 		Logger: config.Logger, Registerer: config.Registerer, FaultHook: config.FaultHook,
 	})
 	if err != nil {
