@@ -58,6 +58,9 @@ func printStatus(output io.Writer, report statusReport) {
 	fields.addField("Version", "%s", describeClusterVersion(report.Version))
 	if report.Control.Reachable {
 		fields.addField("Redundancy", "%s", describeMargins(redundancy))
+		if report.Recovery.Enabled {
+			fields.addField("Recovery", "the last verified recovery point is %.0f s old", report.Recovery.PointAgeSeconds)
+		}
 		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 		fields.addField("Control", "%s, leader %s", formatVoters(report.Control.VotersUp), report.Control.Leader)
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))
@@ -177,6 +180,7 @@ func newCapacityCommand(flags *adminFlags) *cobra.Command {
 			rows.addRow("garbage", formatBytes(report.GarbageBytes), "deleted data that awaits compaction")
 			rows.addRow("parity", formatBytes(report.ParityBytes), "of live data, padding and garbage")
 			rows.addRow("quarantined", formatBytes(report.QuarantinedBytes), fmt.Sprintf("%d extents", report.QuarantinedExtents))
+			rows.addRow("recovery", formatBytes(report.RecoveryBytes), fmt.Sprintf("checkpoints and change logs in %d extents", report.RecoveryExtents))
 			rows.addRow("open", formatBytes(report.OpenBytes), fmt.Sprintf("%d open extents, preallocation and files that await deletion", report.OpenExtents))
 			rows.addRow("all shards", formatBytes(report.ShardBytes), fmt.Sprintf("including %s of data in %s incomplete uploads", formatBytes(report.Uploads.Bytes), uploadCount))
 			rows.addRow("available", formatBytes(report.AvailableBytes), "of "+formatBytes(report.TotalBytes)+" online")

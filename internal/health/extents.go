@@ -69,7 +69,7 @@ func (s *Snapshot) describeRedundancy() adminapi.Redundancy {
 			margin := layout.ComputeExtentMargin(erasure.Geometry(class.Geometry), class.MissingSlots())
 			bar := histogram[margin]
 			histogram[margin] = adminapi.MarginCount{Margin: margin, ExtentCount: bar.ExtentCount + class.ExtentCount, DataBytes: bar.DataBytes + countDataBytes(class)}
-			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite {
+			if _, isTwoSite := erasure.Geometry(class.Geometry).ExcludedSite(); isTwoSite && !class.IsRecovery {
 				redundancy.TwoSiteExtents += class.ExtentCount
 			}
 		}
@@ -88,6 +88,11 @@ func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 		capacity.ShardBytes += site.ShardBytes
 	}
 	for _, class := range s.IterateClasses() {
+		if class.IsRecovery {
+			capacity.RecoveryExtents += class.ExtentCount
+			capacity.RecoveryBytes += countShardBytes(class)
+			continue
+		}
 		switch class.State {
 		case clusterpb.Extent_OPEN:
 			capacity.OpenExtents += class.ExtentCount
@@ -113,7 +118,7 @@ func (s *Snapshot) describeCapacity(sites []adminapi.SiteStatus) adminapi.Capaci
 		capacity.RepackBacklogExtents += extentCount
 	}
 	// The drives report less than the table holds while shards are missing or offline.
-	tableBytes := capacity.LiveBytes + capacity.PaddingBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes
+	tableBytes := capacity.LiveBytes + capacity.PaddingBytes + capacity.GarbageBytes + capacity.ParityBytes + capacity.QuarantinedBytes + capacity.RecoveryBytes
 	capacity.ShardBytes = max(capacity.ShardBytes, tableBytes)
 	capacity.OpenBytes = capacity.ShardBytes - tableBytes
 	return capacity

@@ -79,7 +79,9 @@ var (
 		"If this persists: add a drive to that site, end its maintenance, or restore the drives that unreadable data needs.")
 	repairPending = defineKind("REPAIR_PENDING", warning, "placement groups have missing shards",
 		"None while 'tristore admin progress' shows a rate.")
-	clockWrong   = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s", "Synchronize their clocks.")
+	clockWrong       = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s", "Synchronize their clocks.")
+	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",
+		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")
 	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
 		"Raise scrub_bytes_per_second or scrub_period.")
 	rangeCannotSplit = defineKind("RANGE_CANNOT_SPLIT", warning, "index ranges are overloaded and cannot split",

@@ -14,9 +14,11 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/bench/s3client"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // convergenceTimeout bounds each stage of recovery after the last fault.
@@ -61,7 +63,7 @@ func (c *testCluster) listShardFiles() (paths []string) {
 	return paths
 }
 
-// checkShardFiles reads the drives directly. Every extent must have one file per slot, all of one size, with valid blocks only.
+// checkShardFiles reads the drives directly. Every object extent must have one file per slot, all of one size, with valid blocks only.
 func (c *testCluster) checkShardFiles() error {
 	type extentFiles struct {
 		slots uint64
@@ -74,6 +76,9 @@ func (c *testCluster) checkShardFiles() error {
 		var slot int
 		if _, err := fmt.Sscanf(filepath.Base(path), "%x.%d", &extentID, &slot); err != nil {
 			return fmt.Errorf("unexpected file %s: %w", path, err)
+		}
+		if cluster.IsRecoveryExtent(extentID) { // Some are always open. The status and a recovery check them.
+			continue
 		}
 		content, err := os.ReadFile(path)
 		if err != nil {
@@ -135,20 +140,16 @@ func (c *testCluster) verifyConvergence() {
 	c.logEvent("converged: %d keys, ranges by cell %v, %d valid shard files", audit.KeyCount, rangeCounts, len(c.listShardFiles()))
 }
 
-// verifyNoOrphans deletes every key, and requires that all shard files disappear.
+// verifyNoOrphans deletes every key, and requires that all shard files of that time disappear.
 func (c *testCluster) verifyNoOrphans() {
 	c.t.Helper()
-	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"range_write_limit": "0"}})
+	callAdmin(c, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"range_write_limit": "0", "checkpoint_period": "10s"}})
 	client := c.newS3Client()
 	c.waitUntil(convergenceTimeout, func() error { return deleteAllObjects(client) })
 	c.waitUntil(convergenceTimeout, c.modelWorkload.DeleteKeys)
-	c.waitUntil(convergenceTimeout, func() error {
-		if paths := c.listShardFiles(); len(paths) > 0 {
-			return fmt.Errorf("%d shard files remain after every object was deleted, such as %s", len(paths), paths[0])
-		}
-		return nil
-	})
-	c.logEvent("all objects deleted, and no shard file remains")
+	recoveryExtents := harness.RecoveryExtentBound{}
+	c.waitUntil(convergenceTimeout, func() error { return recoveryExtents.CheckFiles(c.listShardFiles()) })
+	c.logEvent("all objects deleted, no object extent remains, and recovery extents expire")
 }
 
 func deleteAllObjects(client *s3client.Client) error {

@@ -26,6 +26,7 @@ func newScheduleSettings() map[string]string {
 		"range_write_limit": "150", "range_max_bytes": "1MiB", "extent_max_age": "10s", "epoch_interval": "2s",
 		"writer_lease": "6s", "rebuild_delay": "8s", "voter_replacement_delay": "6s", "collection_interval": "3s", "repack_age": "2s",
 		"quarantine_period": "1s", "scrub_period": "20s", "audit_period": "30s", "scrub_bytes_per_second": "0", "abandoned_upload_age": "60s",
+		"checkpoint_period": "20s",
 	}
 }
 

@@ -51,11 +51,11 @@ func (c *Cluster) WaitUntilNoExtent(ctx context.Context, matches func(*clusterpb
 	}
 }
 
-// CountExtents returns the extents with data in the classes that match.
+// CountExtents returns the extents with objects in the classes that match.
 func CountExtents(summaries []*clusterpb.GroupSummary, matches func(*clusterpb.ExtentClass) bool) (extentCount uint64) {
 	for _, summary := range summaries {
 		for _, class := range summary.Classes {
-			if class.BlockCount > 0 && matches(class) {
+			if class.BlockCount > 0 && !class.IsRecovery && matches(class) {
 				extentCount += class.ExtentCount
 			}
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/audit"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/harness"
 )
 
 type hook func(ctx context.Context, nodeIndex int, point fault.Point)
@@ -156,7 +157,9 @@ func (f *fixture) listExtents() (rows []*clusterpb.Extent) {
 		query.GroupIDs = append(query.GroupIDs, groupID)
 	}
 	requireError(f.t, cluster.VisitExtents(f.t.Context(), f.Node(0).Control, query, func(row *clusterpb.Extent) error {
-		rows = append(rows, row)
+		if !cluster.IsRecoveryExtent(row.Id) {
+			rows = append(rows, row)
+		}
 		return nil
 	}), nil)
 	return rows
@@ -203,7 +206,7 @@ func (f *fixture) listShardFiles() (files []drivefs.Entry) {
 	for _, nodeIndex := range f.ListNodes() {
 		for _, filesystem := range f.Disks(nodeIndex).Drives {
 			for _, file := range filesystem.ListFiles() {
-				if strings.HasPrefix(file.Name, "shards/") {
+				if strings.HasPrefix(file.Name, "shards/") && !harness.IsRecoveryFile(file.Name) {
 					files = append(files, file)
 				}
 			}

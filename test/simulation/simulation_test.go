@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
+	"github.com/tristore/tristore/test/harness"
 )
 
 var (
@@ -66,7 +67,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 		MaxLogBytes: choose(random, 0, 2<<10),
 		Settings: map[string]string{
 			"epoch_interval": "1s", "node_down_timeout": "3s", "writer_lease": "4s", "collection_interval": "1s",
-			"scrub_period": "15s", "audit_period": "15s", "abandoned_upload_age": "20s",
+			"scrub_period": "15s", "audit_period": "15s", "abandoned_upload_age": "20s", "checkpoint_period": "20s",
 			"extent_max_age":          choose(random, "6s", "12s"),
 			"extent_max_bytes":        choose(random, "256KiB", "1GiB"),
 			"quarantine_period":       choose(random, "0s", "3s"),
@@ -170,7 +171,8 @@ func (s *simulation) verify(checkOptions history.Options) {
 	}
 	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
 	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
-	s.waitUntil("the drives are empty", s.checkDrivesEmpty)
+	recoveryExtents := harness.RecoveryExtentBound{}
+	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
 	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.AnswerCounts())
 	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
 		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")

@@ -20,17 +20,26 @@ type Status struct {
 	Time   time.Time `json:"time"`
 	Health Severity  `json:"health"`
 	// Converged means healthy, with no abandoned or two-site extent, no fence and no move.
-	Converged  bool          `json:"converged"`
-	Findings   []Finding     `json:"findings"`
-	Version    VersionStatus `json:"version"`
-	Sites      []SiteStatus  `json:"sites"`
-	Control    ControlStatus `json:"control"`
-	Index      IndexStatus   `json:"index"`
-	Redundancy Redundancy    `json:"redundancy"`
-	Capacity   Capacity      `json:"capacity"`
-	Repair     Progress      `json:"repair"`
-	Moves      Progress      `json:"moves"`
-	Scrub      ScrubStatus   `json:"scrub"`
+	Converged  bool           `json:"converged"`
+	Findings   []Finding      `json:"findings"`
+	Version    VersionStatus  `json:"version"`
+	Sites      []SiteStatus   `json:"sites"`
+	Control    ControlStatus  `json:"control"`
+	Index      IndexStatus    `json:"index"`
+	Redundancy Redundancy     `json:"redundancy"`
+	Capacity   Capacity       `json:"capacity"`
+	Repair     Progress       `json:"repair"`
+	Moves      Progress       `json:"moves"`
+	Scrub      ScrubStatus    `json:"scrub"`
+	Recovery   RecoveryStatus `json:"recovery"`
+}
+
+// RecoveryStatus describes the copy of the index and of control on the data drives.
+type RecoveryStatus struct {
+	// Enabled is false until the cluster version allows it.
+	Enabled bool `json:"enabled"`
+	// PointAgeSeconds is the age of the oldest change that the last verified recovery point lacks.
+	PointAgeSeconds float64 `json:"point_age_seconds"`
 }
 
 // VersionStatus is the progress of an upgrade.
@@ -134,6 +143,9 @@ type Capacity struct {
 	GarbageBytes     uint64 `json:"garbage_bytes"`
 	ParityBytes      uint64 `json:"parity_bytes"`
 	QuarantinedBytes uint64 `json:"quarantined_bytes"`
+	// RecoveryBytes and RecoveryExtents hold checkpoints and change logs. No other figure counts those extents.
+	RecoveryBytes   uint64 `json:"recovery_bytes"`
+	RecoveryExtents uint64 `json:"recovery_extents"`
 	// OpenBytes is the rest: open extents, preallocated space, and files that await deletion.
 	OpenBytes uint64 `json:"open_bytes"`
 

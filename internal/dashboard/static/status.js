@@ -105,7 +105,7 @@ function createProgress({ repair, moves, scrub }) {
 function createCapacity({ capacity }) {
   const parts = [
     ["blue", capacity.live_bytes, "Live data"],
-    ["purple", capacity.parity_bytes + capacity.padding_bytes, "Parity and padding"],
+    ["purple", capacity.parity_bytes + capacity.padding_bytes + capacity.recovery_bytes, "Parity and overhead"],
     ["teal", capacity.open_bytes, "Open extents"],
     ["orange", capacity.garbage_bytes, "Garbage"],
     ["gray", capacity.quarantined_bytes, "Quarantined"],

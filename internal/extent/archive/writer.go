@@ -232,13 +232,13 @@ func (w *Writer) retireExtent() {
 }
 
 // isSealDue reports whether the current extent is old or full, needs repair, or has lost or regained a drive.
-func (w *Writer) isSealDue() bool {
+func (w *Writer) isSealDue(maxAge time.Duration) bool {
 	e := w.current
 	clusterMap := w.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(e.row.Id)]
 	geometry, unavailable := w.selectGeometry(clusterMap, group)
 	payloadBytes := uint64(e.blockCount) * uint64(e.geometry.DataShards()) * drive.BlockSize
-	return time.Since(e.openTime) >= cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs) ||
+	return time.Since(e.openTime) >= maxAge ||
 		payloadBytes >= clusterMap.Settings().ExtentMaxBytes ||
 		group.Generation != e.row.GroupGeneration ||
 		geometry != e.geometry || unavailable != e.unavailable || !e.missing.Subtract(e.unavailable).IsEmpty()
@@ -246,11 +246,11 @@ func (w *Writer) isSealDue() bool {
 
 // SealDueExtents seals the extents that should take no more appends. Call it every few seconds. While control is
 // unreachable, the current extent stays in use, because no other one could be allocated.
-func (w *Writer) SealDueExtents(ctx context.Context) error {
+func (w *Writer) SealDueExtents(ctx context.Context, maxAge time.Duration) error {
 	if !w.config.IsControlConnected() {
 		return nil
 	}
-	if w.current != nil && w.isSealDue() {
+	if w.current != nil && w.isSealDue(maxAge) {
 		w.retireExtent()
 	}
 	for len(w.retired) > 0 {

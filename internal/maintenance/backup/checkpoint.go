@@ -28,7 +28,19 @@ const (
 	checkpointLogBytes = 256 << 20
 	// maxClockError is the error of a node's cluster time that the schedule and the retention allow for.
 	maxClockError = 5 * time.Second
+	// requestedSealDelay is the time that the writers have to seal their extents after a request for checkpoints.
+	requestedSealDelay = 3 * LogInterval
 )
+
+// computeMaxExtentAge makes the writers seal the extents that they opened before the last request for checkpoints.
+func (s *Service) computeMaxExtentAge() time.Duration {
+	header := s.config.Source.Map().Header
+	requestAgeMs := s.config.Clock.Now().UnixMilli() - header.CheckpointRequestedMs
+	if requestAgeMs < 0 {
+		return cluster.Duration(header.Settings.ExtentMaxAgeMs)
+	}
+	return cluster.Duration(min(requestAgeMs, header.Settings.ExtentMaxAgeMs))
+}
 
 // isCheckpointDue reports whether g needs a checkpoint although its log has no gap.
 func (s *Service) isCheckpointDue(g *group, header *clusterpb.Header, nowMs int64) bool {
@@ -36,7 +48,8 @@ func (s *Service) isCheckpointDue(g *group, header *clusterpb.Header, nowMs int6
 	periodMs := cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
 	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
 	ageMs := nowMs - g.coverage.CheckpointMs
-	isRequested := g.coverage.CheckpointMs < header.CheckpointRequestedMs && header.CheckpointRequestedMs <= nowMs
+	requestedStartMs := header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
+	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
 	// The root key can change when the process starts.
 	mayHaveOtherKey := s.config.Cipher != nil && ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds()
 	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.changedBytes >= checkpointLogBytes
@@ -56,7 +69,8 @@ func (s *Service) listDueGroups() []uint64 {
 func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
 	isAttempted := map[uint64]bool{}
 	for ctx.Err() == nil {
-		if err := errors.Join(s.rowWriter.SealDueExtents(ctx), s.manifestWriter.SealDueExtents(ctx)); err != nil {
+		maxAge := s.computeMaxExtentAge()
+		if err := errors.Join(s.rowWriter.SealDueExtents(ctx, maxAge), s.manifestWriter.SealDueExtents(ctx, maxAge)); err != nil {
 			return err
 		}
 		groupIDs := slices.DeleteFunc(s.listDueGroups(), func(groupID uint64) bool { return isAttempted[groupID] })

@@ -21,7 +21,7 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// RequestCheckpoints makes every group write a checkpoint. The recovery extents that were sealed before
+// RequestCheckpoints makes every group write a checkpoint. The recovery extents that were opened before
 // the call are then quarantined, and deleted after the quarantine period.
 func RequestCheckpoints(ctx context.Context, client *control.Client) error {
 	now, err := client.WaitForTime(ctx)
@@ -33,7 +33,7 @@ func RequestCheckpoints(ctx context.Context, client *control.Client) error {
 			return nil, nil
 		}
 		header := m.Header.CloneVT()
-		header.CheckpointRequestedMs = now.Add(maxClockError).UnixMilli() + 1
+		header.CheckpointRequestedMs = now.UnixMilli()
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
 }
@@ -124,18 +124,19 @@ func findHorizon(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Exte
 }
 
 // retireExtents quarantines the extents that are empty or were sealed before horizonMs. If a later one is damaged
-// beyond repair, it requests the checkpoints that replace it.
+// beyond repair or due for erasure, it requests the checkpoints that replace it.
 func (r *retention) retireExtents(ctx context.Context, rows map[uint64]*clusterpb.Extent, horizonMs int64) error {
 	for _, row := range rows {
-		header := r.config.Source.Map().Header
+		clusterMap := r.config.Source.Map()
 		var err error
 		switch {
 		case row.State != clusterpb.Extent_SEALED:
 		case row.SealedMs >= horizonMs && row.BlockCount > 0:
-			if (row.Unrecoverable || row.HasWrongParity) && header.CheckpointRequestedMs-maxClockError.Milliseconds() <= row.SealedMs {
+			needsReplacement := row.Unrecoverable || row.HasWrongParity || clusterMap.IsErasureDue(row, r.config.Clock.Now().UnixMilli())
+			if needsReplacement && clusterMap.Header.CheckpointRequestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
 				err = r.config.RequestCheckpoints(ctx)
 			}
-		case header.DeletionsSuspendedReason == "":
+		case clusterMap.Header.DeletionsSuspendedReason == "":
 			_, err = cluster.ModifyExtent(ctx, r.config.Table, row, func(current *clusterpb.Extent) bool {
 				wasSealed := current.State == clusterpb.Extent_SEALED
 				current.State = clusterpb.Extent_QUARANTINED

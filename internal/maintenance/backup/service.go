@@ -164,7 +164,7 @@ func (s *Service) writeLog(ctx context.Context, host *replication.Host) error {
 	// Another voter may know that the changes are in the log.
 	s.exchangeCoverage(s.selectLedGroups((*group).lacksChanges)).Wait()
 	err := s.appendChanges(ctx)
-	return errors.Join(err, s.logWriter.SealDueExtents(ctx))
+	return errors.Join(err, s.logWriter.SealDueExtents(ctx, s.computeMaxExtentAge()))
 }
 
 func (s *Service) appendChanges(ctx context.Context) error {

@@ -1,0 +1,36 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// maxRecoveryPointAge is the most that a metadata recovery may lose (I16).
+const maxRecoveryPointAge = 10 * time.Second
+
+// getRecoveryLag returns zero for a node that is down, because it leads no group.
+func (s *Snapshot) getRecoveryLag(node *clusterpb.Node) time.Duration {
+	if node.Down {
+		return 0
+	}
+	return cluster.Duration(s.heartbeats[node.Id].GetRecoveryLagMs())
+}
+
+func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
+	status := adminapi.RecoveryStatus{Enabled: s.Supports(release.MetadataRecovery)}
+	for _, node := range s.Nodes {
+		status.PointAgeSeconds = max(status.PointAgeSeconds, s.getRecoveryLag(node).Seconds())
+	}
+	return status
+}
+
+func (s *Snapshot) addRecoveryFindings(findings *findingList) {
+	for _, node := range s.listSortedNodes() {
+		lag := s.getRecoveryLag(node)
+		findings.addIf(lag > maxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
+	}
+}
