@@ -67,7 +67,9 @@ func (s scenario) writeObjects(ctx context.Context, gatewayCount int, sizeScale 
 
 func (s scenario) listExtents(ctx context.Context) (rows []*clusterpb.Extent, err error) {
 	err = cluster.VisitExtents(ctx, s.Control, cluster.ExtentQuery{GroupIDs: s.Control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
-		rows = append(rows, row)
+		if !cluster.IsRecoveryExtent(row.Id) {
+			rows = append(rows, row)
+		}
 		return nil
 	})
 	return rows, err

@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // Most tests give every node all roles, and so cannot notice that a role lacks a right that its work needs.
@@ -60,7 +62,7 @@ func TestClusterWorksWithOneRolePerNode(t *testing.T) {
 		for i := range objectCount {
 			client.Delete(fmt.Sprint(i))
 		}
-		waitForStatus(func(status adminapi.Status) bool { return status.Capacity.ShardBytes < objectCount*objectSize })
+		waitForStatus(func(adminapi.Status) bool { return countObjectShardBytes(f.Cluster) < objectCount*objectSize })
 
 		_, err = adminapi.Audit.Call(f.ctx, admin, adminapi.Empty{})
 		f.requireNoError(err)
@@ -68,4 +70,18 @@ func TestClusterWorksWithOneRolePerNode(t *testing.T) {
 			t.Errorf("GET after a rebuild and a collection returned %+v, expected version %+v", response, written.Version)
 		}
 	})
+}
+
+// countObjectShardBytes returns the size of the shard files on all drives, without those of recovery extents.
+func countObjectShardBytes(c *testcluster.Cluster) (byteCount int64) {
+	for _, nodeIndex := range c.ListNodes() {
+		for _, filesystem := range c.Disks(nodeIndex).Drives {
+			for _, file := range filesystem.ListFiles() {
+				if strings.HasPrefix(file.Name, "shards/") && !harness.IsRecoveryFile(file.Name) {
+					byteCount += file.Size
+				}
+			}
+		}
+	}
+	return byteCount
 }

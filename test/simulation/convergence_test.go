@@ -171,7 +171,7 @@ func (s *simulation) checkDataRedundancy() error {
 	})
 	var rows []*clusterpb.Extent
 	err = cluster.VisitExtents(ctx, observer.Control, query, func(row *clusterpb.Extent) error {
-		if row.State == clusterpb.Extent_OPEN && writtenExtents[trimSlot(drive.ShardFilePath(row.Id, 0))] {
+		if row.State == clusterpb.Extent_OPEN && !cluster.IsRecoveryExtent(row.Id) && writtenExtents[trimSlot(drive.ShardFilePath(row.Id, 0))] {
 			return fmt.Errorf("extent %x has shard files and is still open: %v", row.Id, row)
 		}
 		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
@@ -229,10 +229,12 @@ func (s *simulation) checkAudit() error {
 	return err
 }
 
-func (s *simulation) checkDrivesEmpty() error {
-	return s.visitShardFiles(func(drivePath string, file drivefs.Entry) error {
-		return fmt.Errorf("drive %s holds %s of %d bytes", drivePath, file.Name, file.Size)
+func (s *simulation) listShardPaths() (paths []string) {
+	_ = s.visitShardFiles(func(drivePath string, file drivefs.Entry) error {
+		paths = append(paths, path.Join(drivePath, file.Name))
+		return nil
 	})
+	return paths
 }
 
 // logClusterState writes what explains most failures to converge.

@@ -28,24 +28,35 @@ const (
 	checkpointLogBytes = 256 << 20
 	// maxClockError is the error of a node's cluster time that the schedule and the retention allow for.
 	maxClockError = 5 * time.Second
+	// maxExtentAge bounds the time for which an extent is open, and so neither scrubbed nor repaired.
+	maxExtentAge = 10 * time.Minute
 	// requestedSealDelay is the time that the writers have to seal their extents after a request for checkpoints.
 	requestedSealDelay = 3 * LogInterval
 )
 
-// computeMaxExtentAge makes the writers seal the extents that they opened before the last request for checkpoints.
+// computeMaxExtentAge keeps the age small against the periods within which extents expire. It also makes the writers
+// seal the extents that they opened before the last request for checkpoints.
 func (s *Service) computeMaxExtentAge() time.Duration {
-	header := s.config.Source.Map().Header
-	requestAgeMs := s.config.Clock.Now().UnixMilli() - header.CheckpointRequestedMs
-	if requestAgeMs < 0 {
-		return cluster.Duration(header.Settings.ExtentMaxAgeMs)
+	clusterMap := s.config.Source.Map()
+	ageMs := min(maxExtentAge.Milliseconds(), getCheckpointPeriodMs(clusterMap.Header)/4)
+	if clusterMap.HasErasurePeriod() {
+		ageMs = min(ageMs, cluster.ComputeErasureCycleMs(clusterMap.Settings())/4)
 	}
-	return cluster.Duration(min(requestAgeMs, header.Settings.ExtentMaxAgeMs))
+	if requestAgeMs := s.config.Clock.Now().UnixMilli() - clusterMap.Header.CheckpointRequestedMs; requestAgeMs >= 0 {
+		ageMs = min(ageMs, requestAgeMs)
+	}
+	return cluster.Duration(ageMs)
+}
+
+// getCheckpointPeriodMs returns the default until control has set the period after an upgrade.
+func getCheckpointPeriodMs(header *clusterpb.Header) int64 {
+	return cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
 }
 
 // isCheckpointDue reports whether g needs a checkpoint although its log has no gap.
 func (s *Service) isCheckpointDue(g *group, header *clusterpb.Header, nowMs int64) bool {
 	// The groups spread over the last half of the period.
-	periodMs := cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
+	periodMs := getCheckpointPeriodMs(header)
 	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
 	ageMs := nowMs - g.coverage.CheckpointMs
 	requestedStartMs := header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()

@@ -163,8 +163,9 @@ func (s *Service) writeLog(ctx context.Context, host *replication.Host) error {
 	}
 	// Another voter may know that the changes are in the log.
 	s.exchangeCoverage(s.selectLedGroups((*group).lacksChanges)).Wait()
-	err := s.appendChanges(ctx)
-	return errors.Join(err, s.logWriter.SealDueExtents(ctx, s.computeMaxExtentAge()))
+	// The seal comes first, so that an extent that has just lost a drive stays complete.
+	sealErr := s.logWriter.SealDueExtents(ctx, s.computeMaxExtentAge())
+	return errors.Join(sealErr, s.appendChanges(ctx))
 }
 
 func (s *Service) appendChanges(ctx context.Context) error {
