@@ -180,7 +180,7 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		hasUnrecoverable := false
 		for _, class := range s.summaries[groupID].GetClasses() {
 			if cluster.IsSealedData(class) {
-				missing = missing.Union(class.MissingSlots())
+				missing = missing.Union(s.selectReportedSlots(group, class))
 				hasUnrecoverable = hasUnrecoverable || class.Unrecoverable
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -33,4 +34,13 @@ func (s *Snapshot) addRecoveryFindings(findings *findingList) {
 		lag := s.getRecoveryLag(node)
 		findings.addIf(lag > maxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
 	}
+}
+
+// selectReportedSlots returns the missing slots of class that deserve a finding of their own. An idle cluster
+// writes recovery extents too, so their slots on offline drives would repeat every finding about a node.
+func (s *Snapshot) selectReportedSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) erasure.SlotSet {
+	if class.IsRecovery {
+		return class.MissingSlots().Intersect(cluster.SelectSlots(group, s.IsDriveOnline))
+	}
+	return class.MissingSlots()
 }

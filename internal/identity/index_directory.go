@@ -62,6 +62,11 @@ func (r *Resolver) checkUnlabeledDirectory(current *state) error {
 	if !current.isRegistered {
 		return fmt.Errorf("index directory %s is empty or has no valid label: %w", r.config.Directory, ErrUndecided)
 	}
+	return r.checkMountPoint(current)
+}
+
+// checkMountPoint refuses the bare mount point of an unmounted drive.
+func (r *Resolver) checkMountPoint(current *state) error {
 	expected := cmp.Or(current.mountPoint, current.knownMountPoint)
 	if strings.HasPrefix(r.config.Directory+"/", expected+"/") && len(r.findMountPoint()) < len(expected) {
 		return fmt.Errorf("index directory %s was on mount point %s, which is not mounted", r.config.Directory, expected)

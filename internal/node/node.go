@@ -144,6 +144,7 @@ func (n *Node) start() (err error) {
 		}
 	}
 	n.startAdmin()
+	n.serveRecovery()
 	n.Control.SetReporter(n.buildReport)
 	if n.self.AdminAddress == "" {
 		return nil

@@ -50,19 +50,22 @@ const (
 
 func (n *Node) divideMemory(divisor int64) int64 { return int64(n.self.MemoryLimit) / divisor }
 
+func (n *Node) buildRootKey() *clusterpb.AccessKey {
+	return &clusterpb.AccessKey{
+		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: rootOwner, Admin: true,
+		CreatedMs: n.environment.Now().UnixMilli(),
+	}
+}
+
 func (n *Node) startControl() error {
 	settings, err := n.cluster.BuildSettings()
 	if err != nil {
 		return err
 	}
-	rootKey := &clusterpb.AccessKey{
-		Id: n.environment.RootKey.AccessKey, Secret: n.environment.RootKey.SecretKey, Owner: rootOwner, Admin: true,
-		CreatedMs: n.environment.Now().UnixMilli(),
-	}
 	n.controlStore = superviseStore(n, ControlStoreDirectory, func(registerer prometheus.Registerer) (*control.Server, error) {
 		return control.OpenServer(control.ServerConfig{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
-			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{rootKey},
+			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:   n.controlBackup,
 			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,

@@ -9,18 +9,15 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"syscall"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/devcluster"
-	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -85,17 +82,11 @@ func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.DiscardHandler)
-	c.Control, err = control.NewClient(control.ClientConfig{
-		Node: &clusterpb.Node{Id: pki.AdminNodeID, Name: pki.AdminName}, Seeds: c.Config.BuildMapNodes(), Logger: logger,
-		Identity: identity.NewResolver(identity.Config{NodeID: pki.AdminNodeID}),
-	})
+	c.Control, c.Transport, err = control.ConnectAsAdministrator(c.Config.BuildMapNodes(), rpc.Config{Credentials: credentials})
 	if err != nil {
 		return err
 	}
-	c.Transport = rpc.New(rpc.Config{NodeID: pki.AdminNodeID, Resolve: c.Control.ResolveAddress, Credentials: credentials, Logger: logger})
 	defer c.Transport.Close()
-	c.Control.Start(c.Transport)
 	defer c.Control.Close()
 	if _, err := c.Control.RefreshMap(ctx); err != nil {
 		return err

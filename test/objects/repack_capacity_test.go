@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/test/harness"
 )
 
 func (f *fixture) waitForGeometry(key string, expected erasure.Geometry) {
@@ -75,11 +76,11 @@ func TestRepackingInNearlyFullClusterLeavesSpaceForClients(t *testing.T) {
 		photos := f.putPhotos(300, 30_000)
 		f.waitUntilCollected()
 		initialBytes := f.countShardBytes()
-		for _, nodeIndex := range f.ListNodes() {
-			f.Disks(nodeIndex).Drives[0].SetCapacity(initialBytes / 12 * 100 / 90)
-		}
+		capacity := initialBytes / 12 * 100 / 90
+		f.setObjectCapacity(capacity)
 		f.changeHeader(func(header *clusterpb.Header) { header.Settings.RepackAgeMs = 1 })
 		f.WaitUntil(func() error {
+			f.setObjectCapacity(capacity)
 			for _, entity := range f.Node(0).Control.Map().Drives {
 				if entity.Full {
 					t.Fatalf("drive %s is full for clients", entity.Path)
@@ -114,4 +115,18 @@ func TestFullSiteDoesNotStopPuts(t *testing.T) {
 		f.waitForGeometry("late", erasure.DefaultGeometry(12))
 		f.requireContents(photos)
 	})
+}
+
+// setObjectCapacity gives each drive byteCount bytes besides its recovery extents, which would soon fill so small a drive.
+func (f *fixture) setObjectCapacity(byteCount int64) {
+	for _, nodeIndex := range f.ListNodes() {
+		filesystem := f.Disks(nodeIndex).Drives[0]
+		capacity := byteCount
+		for _, file := range filesystem.ListFiles() {
+			if harness.IsRecoveryFile(file.Name) {
+				capacity += file.Size
+			}
+		}
+		filesystem.SetCapacity(capacity)
+	}
 }

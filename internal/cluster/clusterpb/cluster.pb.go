@@ -589,6 +589,8 @@ type Header struct {
 	CheckpointRequestedMs int64 `protobuf:"varint,40,opt,name=checkpoint_requested_ms,json=checkpointRequestedMs,proto3" json:"checkpoint_requested_ms,omitempty"`
 	// Describes the last metadata recovery until an operator releases it. Deletions are suspended meanwhile.
 	RecoveryHold string `protobuf:"bytes,41,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	// The highest incarnation that a metadata recovery has begun.
+	RecoveryIncarnation uint64 `protobuf:"varint,42,opt,name=recovery_incarnation,json=recoveryIncarnation,proto3" json:"recovery_incarnation,omitempty"`
 	// Whatever was deleted before this time is erased, whatever the period.
 	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -742,6 +744,13 @@ func (x *Header) GetRecoveryHold() string {
 		return x.RecoveryHold
 	}
 	return ""
+}
+
+func (x *Header) GetRecoveryIncarnation() uint64 {
+	if x != nil {
+		return x.RecoveryIncarnation
+	}
+	return 0
 }
 
 func (x *Header) GetErasureRequestedMs() int64 {
@@ -3102,7 +3111,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\xc3\x06\n" +
+	" \x01(\bR\flacksSecrets\"\xf6\x06\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3122,7 +3131,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10audited_until_ms\x18\x1e \x03(\x03R\x0eauditedUntilMs\x12L\n" +
 	"\x10dangling_entries\x18\x1f \x03(\v2!.tristore.cluster.DanglingEntriesR\x0fdanglingEntries\x126\n" +
 	"\x17checkpoint_requested_ms\x18( \x01(\x03R\x15checkpointRequestedMs\x12#\n" +
-	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x120\n" +
+	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x121\n" +
+	"\x14recovery_incarnation\x18* \x01(\x04R\x13recoveryIncarnation\x120\n" +
 	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"D\n" +
 	"\x0fDanglingEntries\x12\x1b\n" +
 	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x14\n" +

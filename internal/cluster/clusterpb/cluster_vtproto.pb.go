@@ -99,6 +99,7 @@ func (m *Header) CloneVT() *Header {
 	r.ClusterVersion = m.ClusterVersion
 	r.CheckpointRequestedMs = m.CheckpointRequestedMs
 	r.RecoveryHold = m.RecoveryHold
+	r.RecoveryIncarnation = m.RecoveryIncarnation
 	r.ErasureRequestedMs = m.ErasureRequestedMs
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
@@ -1007,6 +1008,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.RecoveryHold != that.RecoveryHold {
+		return false
+	}
+	if this.RecoveryIncarnation != that.RecoveryIncarnation {
 		return false
 	}
 	if this.ErasureRequestedMs != that.ErasureRequestedMs {
@@ -2233,6 +2237,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RecoveryIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryIncarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.RecoveryHold) > 0 {
 		i -= len(m.RecoveryHold)
@@ -4542,6 +4553,9 @@ func (m *Header) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecoveryIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryIncarnation))
+	}
 	if m.ErasureRequestedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureRequestedMs))
 	}
@@ -6320,6 +6334,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryHold = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryIncarnation", wireType)
+			}
+			m.RecoveryIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasureRequestedMs", wireType)

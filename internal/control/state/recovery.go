@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -37,8 +39,9 @@ func ReadRecoveryExtents(reader Reader, clusterMap *cluster.Map) (map[uint64]*cl
 
 // Recovery completes the rows that a metadata recovery has restored.
 type Recovery struct {
-	// Hold is the new Header.RecoveryHold.
-	Hold string
+	// Incarnation and Hold are the arguments of BeginIncarnation.
+	Incarnation uint64
+	Hold        string
 	// ListNewerExtents returns the extents that have shard files and a sequence number above afterSequence.
 	ListNewerExtents func(afterSequence uint64) []uint64
 	// AccessKeys replace the restored ones with the same IDs.
@@ -59,7 +62,7 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 		if group == nil {
 			continue
 		}
-		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + RecoveryAdvance - 1, GroupGeneration: group.Generation}
+		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + RecoveryAdvance, GroupGeneration: group.Generation}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return err
 		}
@@ -76,8 +79,7 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	change.Header.TombstoneFloor = m.counters.MapVersion
 	change.Header.Epoch += RecoveryAdvance
 	change.Header.IndexBootstrapped = true
-	change.Header.RecoveryHold = recovery.Hold
-	change.Header.DeletionsSuspendedReason = recovery.Hold
+	BeginIncarnation(change.Header, recovery.Incarnation, recovery.Hold)
 	for _, group := range change.Groups {
 		group.Generation += RecoveryAdvance
 		group.State = clusterpb.Group_FENCING
@@ -86,4 +88,14 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 		return err
 	}
 	return m.Commit(writer)
+}
+
+// BeginIncarnation records a recovery in header, and suspends deletions with the reason hold. It starts a new epoch,
+// and makes the writers give up the extents of all earlier ones.
+func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string) {
+	header.RecoveryIncarnation = incarnation
+	header.RecoveryHold = hold
+	header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, hold)
+	header.CollectableEpoch = header.Epoch
+	header.Epoch++
 }

@@ -146,13 +146,13 @@ func (s *Service) writeRows(ctx context.Context, view *replication.View, manifes
 		timing.Sleep(ctx, pause-time.Since(startTime))
 		return err
 	}
-	for _, span := range s.config.Schema.ListSpans(manifest.Span) {
+	for _, span := range s.config.Schema.listSpans(manifest.Span) {
 		err := view.ScanPortable(span, func(key, value []byte) error {
 			if len(rows) == 0 {
 				firstKey = bytes.Clone(key)
 			}
 			lastKey = append(lastKey[:0], key...)
-			rows = s.appendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
+			rows = s.AppendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
 			if len(rows) < chunkBytes {
 				return nil
 			}

@@ -45,7 +45,7 @@ type Schema struct {
 	LogKind cluster.ExtentKind
 	// exchangeMethod merges the coverage of the request, and returns the receiver's for the same groups.
 	exchangeMethod rpc.Method[*backuppb.CoverageList, *backuppb.CoverageList]
-	listRowSpans   func(keys *backuppb.KeySpan) []replication.Span
+	ListRowSpans   func(keys *backuppb.KeySpan) []replication.Span
 	// isOmitted selects the rows that only recognize retries, which a recovery fences.
 	isOmitted func(key []byte) bool
 }
@@ -56,7 +56,7 @@ var (
 		Store:          IndexStore,
 		LogKind:        cluster.IndexLogExtent,
 		exchangeMethod: rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](700, "backup.ExchangeIndexCoverage", rpc.IndexNodes),
-		listRowSpans: func(keys *backuppb.KeySpan) []replication.Span {
+		ListRowSpans: func(keys *backuppb.KeySpan) []replication.Span {
 			return rangestate.GetRowSpans(indexkey.Span{Start: keys.GetStart(), End: keys.GetEnd()})
 		},
 		isOmitted: func(key []byte) bool { return replication.IsLocalRow(key) && rangestate.IsResultRow(key[1:]) },
@@ -65,14 +65,14 @@ var (
 		Store:          ControlStore,
 		LogKind:        cluster.CatalogExtent,
 		exchangeMethod: rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](701, "backup.ExchangeControlCoverage", rpc.ControlNodes),
-		listRowSpans:   func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.AllRows()} },
+		ListRowSpans:   func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.AllRows()} },
 		isOmitted:      state.IsResultRow,
 	}
 )
 
-// ListSpans returns, in key order, the spans of the group-local rows and of the rows of a group that owns keys.
-func (s Schema) ListSpans(keys *backuppb.KeySpan) []replication.Span {
-	return append([]replication.Span{replication.GetLocalRowSpan()}, s.listRowSpans(keys)...)
+// listSpans returns, in key order, the spans of the group-local rows and of the rows of a group that owns keys.
+func (s Schema) listSpans(keys *backuppb.KeySpan) []replication.Span {
+	return append([]replication.Span{replication.GetLocalRowSpan()}, s.ListRowSpans(keys)...)
 }
 
 // GetKeySpan returns the keys that descriptor owns.

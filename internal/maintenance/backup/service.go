@@ -79,8 +79,11 @@ func NewService(config Config) *Service {
 	}
 }
 
-// appendRow appends the stored form of change, unless the schema omits its row.
-func (s *Service) appendRow(encoded []byte, change replication.Change) []byte {
+// Schema returns that of the store.
+func (s *Service) Schema() Schema { return s.config.Schema }
+
+// AppendRow appends the stored form of change, unless the schema omits its row.
+func (s *Service) AppendRow(encoded []byte, change replication.Change) []byte {
 	if s.config.Schema.isOmitted(change.Key) {
 		return encoded
 	}
@@ -96,7 +99,7 @@ func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint6
 	defer s.encodingBuffers.Put(encoded)
 	*encoded = (*encoded)[:0]
 	for change := range changes {
-		*encoded = s.appendRow(*encoded, change)
+		*encoded = s.AppendRow(*encoded, change)
 	}
 	if len(*encoded) > 0 {
 		s.addBatch(descriptor, index, bytes.Clone(*encoded), s.config.Clock.Now().UnixMilli())

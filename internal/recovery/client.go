@@ -1,0 +1,224 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	surveyTimeout = 5 * time.Second
+	pollInterval  = time.Second
+	// storeOpenTimeout bounds the wait for the stores of running nodes.
+	storeOpenTimeout = time.Minute
+	progressInterval = 10 * time.Second
+)
+
+// Client recovers metadata, and copies deleted objects back.
+type Client struct {
+	transport *rpc.Transport
+	control   *control.Client
+	index     *index.Client
+	drives    *drive.Client
+	nodes     []*clusterpb.Node
+	progress  io.Writer
+}
+
+// NewClient returns a client of the cluster with the nodes of a cluster file. transportConfig has the
+// administrator's credentials, and lacks the node ID and Resolve. Each step writes a line to progress.
+func NewClient(nodes []*clusterpb.Node, transportConfig rpc.Config, progress io.Writer) (*Client, error) {
+	controlClient, transport, err := control.ConnectAsAdministrator(nodes, transportConfig)
+	if err != nil {
+		return nil, err
+	}
+	indexClient := index.NewClient(index.ClientConfig{Transport: transport, Source: controlClient})
+	return &Client{transport: transport, control: controlClient, index: indexClient, drives: drive.NewClient(transport), nodes: nodes, progress: progress}, nil
+}
+
+// Close ends all connections.
+func (c *Client) Close() {
+	c.index.Close()
+	c.control.Close()
+	c.transport.Close()
+}
+
+func (c *Client) reportProgress(format string, arguments ...any) {
+	fmt.Fprintf(c.progress, format+"\n", arguments...)
+}
+
+// runStep runs step, and reports the result of describe at every progressInterval until it returns.
+func (c *Client) runStep(describe func() string, step func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- step() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(progressInterval):
+			c.reportProgress("%s", describe())
+		}
+	}
+}
+
+func (c *Client) listNodeIDs(hasRole func(*clusterpb.Roles) bool) (nodeIDs []uint32) {
+	for _, member := range c.nodes {
+		if hasRole(member.Roles) {
+			nodeIDs = append(nodeIDs, member.Id)
+		}
+	}
+	return nodeIDs
+}
+
+func (c *Client) formatNodes(nodeIDs []uint32) string {
+	var names []string
+	for _, member := range c.nodes {
+		if slices.Contains(nodeIDs, member.Id) {
+			names = append(names, member.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (c *Client) surveyStores(ctx context.Context, store string) surveys {
+	hasRole := (*clusterpb.Roles).GetIndex
+	if store == backup.ControlStore {
+		hasRole = (*clusterpb.Roles).GetControl
+	}
+	return c.surveyNodes(ctx, store, c.listNodeIDs(hasRole))
+}
+
+func (c *Client) surveyNodes(ctx context.Context, store string, nodeIDs []uint32) surveys {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	responses := make([]*recoverypb.Survey, len(nodeIDs))
+	var calls sync.WaitGroup
+	for position, nodeID := range nodeIDs {
+		// The callers treat the store of a node that does not answer as unknown.
+		calls.Go(func() {
+			responses[position], _ = surveyMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, &recoverypb.SurveyRequest{Store: store})
+		})
+	}
+	calls.Wait()
+	result := surveys{}
+	for position, response := range responses {
+		if response != nil {
+			result[nodeIDs[position]] = response
+		}
+	}
+	return result
+}
+
+// waitForStores returns a survey in which each of nodeIDs is silent, or has a store that is open or has failed.
+func (c *Client) waitForStores(ctx context.Context, store string, nodeIDs []uint32) surveys {
+	deadline := time.Now().Add(storeOpenTimeout)
+	for {
+		result := c.surveyStores(ctx, store)
+		isOpening := func(nodeID uint32) bool {
+			return result[nodeID] != nil && !result.isOpen(nodeID) && result[nodeID].Failure == ""
+		}
+		if !slices.ContainsFunc(nodeIDs, isOpening) || time.Now().After(deadline) || !timing.Sleep(ctx, pollInterval) {
+			return result
+		}
+	}
+}
+
+// findLostSpans fails if stores that do not answer could still give a group its quorum.
+func (c *Client) findLostSpans(store string, surveyed surveys) ([]*backuppb.KeySpan, error) {
+	lost, undecidedNodeIDs := surveyed.findLostSpans()
+	if len(undecidedNodeIDs) > 0 {
+		return nil, fmt.Errorf("the %s stores of %s do not answer, and could still complete a quorum; start those nodes, with empty index directories if theirs are lost",
+			store, c.formatNodes(undecidedNodeIDs))
+	}
+	return lost, nil
+}
+
+// checkVoters fails unless enough of voterIDs run to elect a leader. The others then cannot form a quorum either.
+func (c *Client) checkVoters(store string, surveyed surveys, voterIDs []uint32) error {
+	closedIDs := slices.DeleteFunc(slices.Clone(voterIDs), surveyed.isOpen)
+	if openCount := len(voterIDs) - len(closedIDs); openCount < minRunningVoters {
+		return fmt.Errorf("%d voters have an open %s store, expected at least %d; start %s", openCount, store, minRunningVoters, c.formatNodes(closedIDs))
+	}
+	return nil
+}
+
+// catalog is what the data drives hold.
+type catalog struct {
+	inventory archive.Inventory
+	// manifests are those of one store, newest first.
+	manifests []*backuppb.Manifest
+}
+
+func (c *Client) readCatalog(ctx context.Context, clusterID uint64, store string) (catalog, error) {
+	inventory := archive.ListInventory(ctx, c.drives, c.listNodeIDs((*clusterpb.Roles).GetStorage), clusterID, 0,
+		cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
+	var all []*backuppb.Manifest
+	var mutex sync.Mutex
+	err := visitExtents(ctx, inventory, cluster.CatalogExtent, func(ctx context.Context, shards []drive.Shard) error {
+		manifests, err := backup.ReadManifests(ctx, c.drives, shards)
+		mutex.Lock()
+		defer mutex.Unlock()
+		all = append(all, manifests...)
+		return err
+	})
+	manifests := backup.SelectManifests(all, store, func(extentID uint64) bool { return inventory.Shards[extentID] != nil })
+	c.reportProgress("found %d %s checkpoints among %d recovery extents on %d drives", len(manifests), store, len(inventory.Shards), len(inventory.DriveIDs))
+	return catalog{inventory, manifests}, err
+}
+
+// readMap returns the committed map of a cluster whose control has a leader.
+func (c *Client) readMap(ctx context.Context) (*cluster.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeOpenTimeout)
+	defer cancel()
+	clusterMap, err := c.control.RefreshMap(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("control has no leader; if only five voters run, see 'tristore admin attest --help': %w", err)
+	}
+	return clusterMap, checkVersion(clusterMap)
+}
+
+func checkVersion(clusterMap *cluster.Map) error {
+	if !clusterMap.Supports(release.MetadataRecovery) {
+		return fmt.Errorf("the cluster is at version %d, expected at least %d", clusterMap.ClusterVersion(), release.MetadataRecovery)
+	}
+	return nil
+}
+
+// changeHeader commits the changes that modify makes to the header.
+func (c *Client) changeHeader(ctx context.Context, modify func(*clusterpb.Header)) error {
+	return c.control.ChangeMap(ctx, func(clusterMap *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := clusterMap.Header.CloneVT()
+		modify(header)
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}
+
+// ReleaseHold lets collection resume after a recovery, and reports whether it was held.
+func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
+	clusterMap, err := c.readMap(ctx)
+	if err != nil || clusterMap.Header.RecoveryHold == "" {
+		return false, err
+	}
+	return true, c.changeHeader(ctx, func(header *clusterpb.Header) {
+		if header.DeletionsSuspendedReason == header.RecoveryHold {
+			header.DeletionsSuspendedReason = ""
+		}
+		header.RecoveryHold = ""
+	})
+}

@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// minRunningVoters is the number of new stores that an election needs.
+const minRunningVoters = 6
+
+// surveys holds the responses of the nodes that have answered, by node ID.
+type surveys map[uint32]*recoverypb.Survey
+
+func (s surveys) isOpen(nodeID uint32) bool { return s[nodeID].GetStoreId() != 0 }
+
+// hasStore reports whether the store of member is running.
+func (s surveys) hasStore(member *replicationpb.Replica) bool {
+	return s[member.NodeId].GetStoreId() == member.StoreId
+}
+
+// mayHaveStore is false only if the node of member has shown that it has another store, or none.
+func (s surveys) mayHaveStore(member *replicationpb.Replica) bool {
+	return s.hasStore(member) || !s.isOpen(member.NodeId) && !s[member.NodeId].GetIsAbsent()
+}
+
+// findLostSpans returns the keys without a replica, and those whose newest group cannot have a quorum. If that
+// depends on stores that have not answered, it also returns their nodes.
+func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []uint32) {
+	var descriptors []*replication.Descriptor
+	for _, survey := range s {
+		for _, survivor := range survey.Replicas {
+			descriptors = append(descriptors, survivor.GroupDescriptor)
+		}
+	}
+	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
+	for _, segment := range backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan) {
+		switch descriptor := segment.Candidate; {
+		case descriptor == nil || !election.HasQuorum(descriptor, s.mayHaveStore):
+			lost = append(lost, segment.Span)
+		case !election.HasQuorum(descriptor, s.hasStore):
+			for _, member := range descriptor.Replicas {
+				if s.mayHaveStore(member) && !s.hasStore(member) {
+					undecidedNodeIDs = append(undecidedNodeIDs, member.NodeId)
+				}
+			}
+		}
+	}
+	return lost, undecidedNodeIDs
+}
+
+// listCheckpointBases converts manifests, and keeps their order.
+func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Base) {
+	for _, manifest := range manifests {
+		bases = append(bases, &recoverypb.Base{Span: manifest.Span, Position: manifest.Position, CellId: manifest.CellId, Checkpoint: manifest})
+	}
+	return bases
+}
+
+// listBases returns the checkpoints and the usable survivors, newest first. A checkpoint comes from a verified
+// replica, so it precedes a survivor at the same position.
+func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
+	bases := listCheckpointBases(manifests)
+	for nodeID, survey := range s {
+		for _, survivor := range survey.Replicas {
+			if descriptor := survivor.GroupDescriptor; survivor.Position.GetGeneration() == descriptor.Generation {
+				bases = append(bases, &recoverypb.Base{
+					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, CellId: descriptor.CellId,
+					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId,
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(bases, func(a, b *recoverypb.Base) int { return b.Position.Compare(a.Position) })
+	return bases
+}
+
+// assignBases gives each key of spans the first of candidates that contains it.
+func assignBases(spans []*backuppb.KeySpan, candidates []*recoverypb.Base) (bases []*recoverypb.Base, err error) {
+	for _, span := range spans {
+		for _, segment := range backup.AssignKeys(span, candidates, (*recoverypb.Base).GetSpan) {
+			if segment.Candidate == nil {
+				return nil, fmt.Errorf("no readable checkpoint has the keys %s; start the storage nodes of at least two sites", FormatSpan(segment.Span))
+			}
+			base := segment.Candidate.CloneVT()
+			base.Span = segment.Span
+			bases = append(bases, base)
+		}
+	}
+	return bases, nil
+}
+
+// FormatSpan describes a span of index keys.
+func FormatSpan(span *backuppb.KeySpan) string {
+	if len(span.GetEnd()) == 0 {
+		return fmt.Sprintf("from %s to the end", indexkey.Format(span.GetStart()))
+	}
+	return fmt.Sprintf("from %s to %s", indexkey.Format(span.GetStart()), indexkey.Format(span.GetEnd()))
+}
+
+// chooseIncarnation returns one above that of every base. A group that was recovered and lost again before its
+// first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
+func chooseIncarnation(candidates []*recoverypb.Base, lastIncarnation uint64) uint64 {
+	return max(replication.GetIncarnation(candidates[0].Position.GetGeneration()), lastIncarnation) + 1
+}
+
+// makeTemplate returns the descriptor of a group on voterIDs whose first replica is on builderID. A voter that
+// is not running gets a store ID that no store has, so it joins later as a replacement.
+func (s surveys) makeTemplate(clusterMap *cluster.Map, voterIDs []uint32, builderID uint32, incarnation uint64) *replication.Descriptor {
+	template := &replication.Descriptor{ClusterId: clusterMap.Header.ClusterId}
+	first := slices.Index(voterIDs, builderID)
+	for _, nodeID := range slices.Concat(voterIDs[first:], voterIDs[:first]) {
+		storeID := cmp.Or(s[nodeID].GetStoreId(), rand.Uint64())
+		template.Replicas = append(template.Replicas, &replicationpb.Replica{NodeId: nodeID, StoreId: storeID, Site: clusterMap.Nodes[nodeID].GetSite()})
+	}
+	replication.AssignIncarnation(template, incarnation)
+	return template
+}
+
+// listBuilders returns those of voterIDs whose stores are open, and have no replica of keys.
+func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan) []uint32 {
+	return slices.DeleteFunc(slices.Clone(voterIDs), func(nodeID uint32) bool {
+		return !s.isOpen(nodeID) || slices.ContainsFunc(s[nodeID].Replicas, func(survivor *recoverypb.Survivor) bool {
+			return backup.GetKeySpan(survivor.GroupDescriptor).Overlaps(keys)
+		})
+	})
+}
+
+// planRestorations spreads bases over the voters of their cells, and returns each node's request without the
+// fields that all have in common. votersByCell has control's voters as cell 0.
+func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
+	requests := map[uint32]*recoverypb.RestoreRequest{}
+	for index, base := range bases {
+		cellID := base.CellId
+		if votersByCell[cellID] == nil {
+			cellID = slices.Min(slices.Collect(maps.Keys(votersByCell)))
+		}
+		builderIDs := s.listBuilders(votersByCell[cellID], base.Span)
+		if len(builderIDs) == 0 {
+			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
+		}
+		builderID := builderIDs[index%len(builderIDs)]
+		if requests[builderID] == nil {
+			requests[builderID] = &recoverypb.RestoreRequest{Template: s.makeTemplate(clusterMap, votersByCell[cellID], builderID, incarnation)}
+			requests[builderID].Template.CellId = cellID
+		}
+		requests[builderID].Bases = append(requests[builderID].Bases, base)
+	}
+	return requests, nil
+}

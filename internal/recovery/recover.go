@@ -1,0 +1,284 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// holdReason is the Header.RecoveryHold of a recovered cluster.
+const holdReason = "metadata was recovered from the data drives; check the result, then run 'tristore admin recover --release'"
+
+// Result describes what was recovered of one kind of store.
+type Result struct {
+	GroupCount uint64 `json:"group_count"`
+	RowCount   uint64 `json:"row_count"`
+	// SurvivorCount counts the key spans that began from a surviving replica, which may be newer than Point.
+	SurvivorCount int `json:"survivor_count"`
+	// Point is the time of the newest change or checkpoint on the data drives that was used, or zero.
+	Point time.Time `json:"point,omitzero"`
+	// Gaps lists the keys that may also have lost earlier writes.
+	Gaps []string `json:"gaps,omitempty"`
+	// LostAccessKeyCount counts the access keys that the root key of the control node could not decrypt.
+	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
+}
+
+// Report is the outcome of Recover. A store that had its quorum has no result.
+type Report struct {
+	Control *Result `json:"control"`
+	Index   *Result `json:"index"`
+}
+
+// Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
+// cluster serves again. After an error it can be repeated, and continues with what is still lost.
+func (c *Client) Recover(ctx context.Context) (report Report, err error) {
+	report.Control, err = c.recoverControl(ctx)
+	if err != nil {
+		return report, fmt.Errorf("recover control: %w", err)
+	}
+	report.Index, err = c.recoverIndex(ctx)
+	if err != nil {
+		return report, fmt.Errorf("recover the index: %w", err)
+	}
+	if report.Control == nil && report.Index == nil {
+		return report, nil
+	}
+	return report, c.runStep(func() string { return "waiting until every range has a quorum and a placement group accepts writes" }, func() error { return c.waitUntilServing(ctx) })
+}
+
+func (c *Client) waitUntilServing(ctx context.Context) error {
+	// A floor of zero changes nothing, but needs a linearizable read of every range.
+	for c.index.RaiseEpochFloorEverywhere(ctx, 0) != nil {
+		if !timing.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	_, err := c.control.WaitForMap(ctx, func(clusterMap *cluster.Map) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(clusterMap.Groups)), cluster.AcceptsExtents)
+	})
+	return err
+}
+
+// findClusterID returns the cluster of more than half of the storage nodes.
+func (c *Client) findClusterID(ctx context.Context) (uint64, error) {
+	nodeIDs := c.listNodeIDs((*clusterpb.Roles).GetStorage)
+	surveyed := c.surveyNodes(ctx, "", nodeIDs)
+	voteCounts := map[uint64]int{}
+	for _, survey := range surveyed {
+		voteCounts[survey.ClusterId]++
+		if survey.ClusterId != 0 && 2*voteCounts[survey.ClusterId] > len(nodeIDs) {
+			return survey.ClusterId, nil
+		}
+	}
+	return 0, fmt.Errorf("%d of %d storage nodes answer, expected more than half with the drives of one cluster", len(surveyed), len(nodeIDs))
+}
+
+func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
+	const store = backup.ControlStore
+	surveyed := c.surveyStores(ctx, store)
+	lost, err := c.findLostSpans(store, surveyed)
+	if len(lost) == 0 {
+		return nil, err
+	}
+	clusterID, err := c.findClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.reportProgress("control has lost its quorum")
+	found, err := c.readCatalog(ctx, clusterID, store)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := c.readArchivedMap(ctx, found, surveyed)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(checkVersion(clusterMap), found.inventory.CheckCompleteness(clusterMap)); err != nil {
+		return nil, err
+	}
+	if err := c.admitVoters(ctx, clusterMap, surveyed); err != nil {
+		return nil, err
+	}
+	// The stores that had only lost their label are open now, and may have a quorum.
+	voterIDs := clusterMap.Header.ControlNodes
+	surveyed = c.waitForStores(ctx, store, voterIDs)
+	lost, err = c.findLostSpans(store, surveyed)
+	if len(lost) == 0 {
+		return nil, err
+	}
+	if err := c.checkVoters(store, surveyed, voterIDs); err != nil {
+		return nil, err
+	}
+	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, lost: lost, votersByCell: map[uint32][]uint32{0: voterIDs}}
+	job.candidates = surveyed.listBases(found.manifests)
+	job.incarnation = chooseIncarnation(job.candidates, clusterMap.Header.RecoveryIncarnation)
+	return c.restoreSpans(ctx, job)
+}
+
+// readArchivedMap returns the map that a recovery of control will restore.
+func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
+	bases, err := assignBases([]*backuppb.KeySpan{{}}, surveyed.listBases(found.manifests))
+	if err != nil {
+		return nil, err
+	}
+	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
+	var encoded []byte
+	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
+	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
+	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
+		return h.scanLatest(ctx, bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
+			if !state.IsAccessKeyRow(key) {
+				encoded = append(encoded, value...)
+			}
+		})
+	})
+	update := &clusterpb.MapUpdate{Version: 1}
+	if err := errors.Join(err, update.UnmarshalVT(encoded)); err != nil {
+		return nil, err
+	}
+	return cluster.NewEmptyMap().Apply(update)
+}
+
+// admitVoters lets the running control voters open their stores.
+func (c *Client) admitVoters(ctx context.Context, clusterMap *cluster.Map, surveyed surveys) error {
+	ctx, cancel := context.WithTimeout(ctx, storeOpenTimeout)
+	defer cancel()
+	for _, nodeID := range clusterMap.Header.ControlNodes {
+		if surveyed[nodeID] == nil || surveyed.isOpen(nodeID) || surveyed[nodeID].Failure != "" {
+			continue
+		}
+		request := &recoverypb.AdmitRequest{ClusterId: clusterMap.Header.ClusterId, IndexMountPoint: clusterMap.Nodes[nodeID].GetIndexMountPoint()}
+		if _, err := admitMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request); err != nil {
+			return fmt.Errorf("node %s: %w", clusterMap.Nodes[nodeID].GetName(), err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
+	clusterMap, err := c.readMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, votersByCell: map[uint32][]uint32{}}
+	// A survey is not atomic, so one could miss a range that moves between cells. Two in a row cannot.
+	for range 2 {
+		job.surveyed = c.waitForStores(ctx, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
+		job.lost, err = c.findLostSpans(job.store, job.surveyed)
+		if len(job.lost) == 0 {
+			return nil, err
+		}
+	}
+	for _, cell := range clusterMap.Cells {
+		job.votersByCell[cell.Id] = cell.NodeIds
+		if err := c.checkVoters(job.store, job.surveyed, cell.NodeIds); err != nil {
+			return nil, err
+		}
+	}
+	c.reportProgress("%d spans of index keys have lost their quorum", len(job.lost))
+	found, err := c.readCatalog(ctx, clusterMap.Header.ClusterId, job.store)
+	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
+		return nil, err
+	}
+	job.candidates = job.surveyed.listBases(found.manifests)
+	if _, err := assignBases(job.lost, job.candidates); err != nil {
+		return nil, err
+	}
+	err = c.changeHeader(ctx, func(header *clusterpb.Header) {
+		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
+		state.BeginIncarnation(header, job.incarnation, holdReason)
+		job.epochFloor = header.Epoch
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.restoreSpans(ctx, job)
+}
+
+// restoreJob is the recovery of the lost keys of one kind of store.
+type restoreJob struct {
+	store        string
+	clusterMap   *cluster.Map
+	surveyed     surveys
+	lost         []*backuppb.KeySpan
+	candidates   []*recoverypb.Base
+	votersByCell map[uint32][]uint32
+	incarnation  uint64
+	epochFloor   uint64
+}
+
+func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, error) {
+	bases, err := assignBases(job.lost, job.candidates)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := job.surveyed.planRestorations(job.clusterMap, job.votersByCell, bases, job.incarnation)
+	if err != nil {
+		return nil, err
+	}
+	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
+	result := newResult(bases)
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for nodeID, request := range requests {
+		request.Store = job.store
+		request.StorageNodeIds = c.listNodeIDs((*clusterpb.Roles).GetStorage)
+		request.EpochFloor = job.epochFloor
+		calls.Go(func() error {
+			response, err := restoreMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.addResponse(response)
+			return err
+		})
+	}
+	describe := func() string {
+		var rowCount uint64
+		for _, survey := range c.surveyNodes(ctx, "", slices.Collect(maps.Keys(requests))) {
+			rowCount += survey.RestoredRowCount
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		return fmt.Sprintf("%d %s rows are restored", result.RowCount+rowCount, job.store)
+	}
+	return result, c.runStep(describe, calls.Wait)
+}
+
+func newResult(bases []*recoverypb.Base) *Result {
+	result := &Result{}
+	for _, base := range bases {
+		if base.Checkpoint == nil {
+			result.SurvivorCount++
+		}
+	}
+	return result
+}
+
+func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
+	r.GroupCount += response.GetGroupCount()
+	r.RowCount += response.GetRowCount()
+	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
+	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && point.After(r.Point) {
+		r.Point = point
+	}
+	for _, gap := range response.GetGaps() {
+		r.Gaps = append(r.Gaps, FormatSpan(gap))
+	}
+}

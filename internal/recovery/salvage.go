@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// salvageMargin precedes the recovery point, because the logs of the stores end at different times.
+	salvageMargin = time.Minute
+	// sealTimeout bounds the wait for the seals of the extents that were open at the recovery.
+	sealTimeout = time.Minute
+)
+
+// UnindexedObject is the stored records of one upload to which no index row refers.
+type UnindexedObject struct {
+	// Bucket is a name, or the ID of a bucket whose creation was lost.
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	// Records are in the order of their extents, which need not be that of their bytes.
+	Records []*clusterpb.Locator `json:"records"`
+	Bytes   uint64               `json:"bytes"`
+}
+
+// ListUnindexed returns the unreferenced records of the extents that were written around or after point, by
+// bucket and key. Besides the uploads that a recovery has lost, they include those that failed, were overwritten or
+// were deleted. It also returns the number of extents that it could not scan.
+func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []*UnindexedObject, skippedExtentCount int, err error) {
+	rows, err := c.listRecentExtents(ctx, point.Add(-salvageMargin))
+	if err != nil {
+		return nil, 0, err
+	}
+	extentReader := reader.New(reader.Config{Dependencies: extent.Dependencies{Source: c.control, Table: c.control, Drives: c.drives}, Background: true})
+	defer extentReader.Close()
+	entriesByExtent := make([][]format.DirectoryEntry, len(rows))
+	var skippedCount atomic.Int64
+	var scans errgroup.Group
+	scans.SetLimit(maxConcurrentExtents)
+	for position, row := range rows {
+		scans.Go(func() (err error) {
+			entriesByExtent[position], err = c.selectUnindexed(ctx, extentReader, row)
+			if err != nil {
+				skippedCount.Add(1)
+			}
+			return ctx.Err()
+		})
+	}
+	err = scans.Wait()
+	return groupByOwner(c.control.Map(), slices.Concat(entriesByExtent...)), int(skippedCount.Load()), err
+}
+
+// listRecentExtents returns the object extents from before the recovery that were sealed after startTime, or are
+// still open after sealTimeout.
+func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (rows []*clusterpb.Extent, err error) {
+	clusterMap := c.control.Map()
+	var extentIDs []uint64
+	err = cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs()}, func(row *clusterpb.Extent) error {
+		isRecent := row.State == clusterpb.Extent_OPEN || row.SealedMs >= startTime.UnixMilli()
+		if isRecent && row.Epoch <= clusterMap.Header.CollectableEpoch && !cluster.IsRecoveryExtent(row.Id) {
+			extentIDs = append(extentIDs, row.Id)
+		}
+		return nil
+	})
+	deadline := time.Now().Add(sealTimeout)
+	for err == nil {
+		rows, err = c.control.GetExtents(ctx, extentIDs)
+		hasOpenExtent := slices.ContainsFunc(rows, func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_OPEN })
+		if !hasOpenExtent || time.Now().After(deadline) {
+			break
+		}
+		timing.Sleep(ctx, pollInterval)
+	}
+	return rows, err
+}
+
+func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.DirectoryEntry, err error) {
+	var entries []format.DirectoryEntry
+	var keys []index.Key
+	err = extentReader.ScanExtent(ctx, row, func(entry format.DirectoryEntry) error {
+		entries = append(entries, entry)
+		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	references, err := c.index.GetReferences(ctx, keys, row.Id)
+	for position, current := range references {
+		if !slices.ContainsFunc(current.Locators, entries[position].Locator.EqualVT) {
+			unindexed = append(unindexed, entries[position])
+		}
+	}
+	return unindexed, err
+}
+
+func groupByOwner(clusterMap *cluster.Map, entries []format.DirectoryEntry) []*UnindexedObject {
+	objects := map[format.Owner]*UnindexedObject{}
+	for _, entry := range entries {
+		if objects[entry.Owner] == nil {
+			objects[entry.Owner] = &UnindexedObject{Bucket: cmp.Or(clusterMap.Buckets[entry.BucketID].GetName(), fmt.Sprint(entry.BucketID)), Key: entry.Key}
+		}
+		objects[entry.Owner].Records = append(objects[entry.Owner].Records, entry.Locator)
+		objects[entry.Owner].Bytes += uint64(entry.Locator.Length)
+	}
+	return slices.SortedFunc(maps.Values(objects), func(a, b *UnindexedObject) int {
+		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
+	})
+}
