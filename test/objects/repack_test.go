@@ -146,8 +146,7 @@ func TestDamagedOutputIsNeverReferenced(t *testing.T) {
 					photos := f.putPhotos(10, 10_000)
 					inputID := f.getFirstLocator("photo0").ExtentId
 					<-reached
-					rows := f.listExtents()
-					output := rows[slices.IndexFunc(rows, func(row *clusterpb.Extent) bool { return row.BlockCount > 0 && row.JudgedMs == 0 })]
+					output := f.findNewOutput()
 					f.damageBlock(drive.LocateShard(f.Node(0).Control.Map(), output.Id, slot), 1, hasValidTrailer)
 					resume()
 					f.waitUntilDeleted(inputID)
@@ -233,4 +232,30 @@ func TestExtentMeasuredByEarlierReleaseIsRepacked(t *testing.T) {
 		f.waitUntilDeleted(row.Id)
 		f.requireContents(photos)
 	}, "audit_period=720h")
+}
+
+func TestOutputThatLacksSlotIsNeverReferenced(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		reached, resume := f.pauseAt(repack.PointAfterSeal)
+		photos := f.putPhotos(10, 10_000)
+		inputID := f.getFirstLocator("photo0").ExtentId
+		<-reached
+		output, err := cluster.ModifyExtent(t.Context(), f.Node(0).Control, f.findNewOutput(), func(row *clusterpb.Extent) bool {
+			row.SetMissingSlots(erasure.SlotSetOf(3))
+			return true
+		})
+		requireError(t, err, nil)
+		resume()
+		f.waitUntilDeleted(inputID)
+		if f.getFirstLocator("photo0").ExtentId == output.Id {
+			t.Fatal("the index refers to the incomplete output")
+		}
+		f.requireContents(photos)
+	}, "repack_age=1s")
+}
+
+// findNewOutput returns the only extent with data that the collector has not measured.
+func (f *fixture) findNewOutput() *clusterpb.Extent {
+	rows := f.listExtents()
+	return rows[slices.IndexFunc(rows, func(row *clusterpb.Extent) bool { return row.BlockCount > 0 && row.JudgedMs == 0 })]
 }
