@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/test/harness"
@@ -66,8 +66,8 @@ func (c *testCluster) listShardFiles() (paths []string) {
 // checkShardFiles reads the drives directly. Every object extent must have one file per slot, all of one size, with valid blocks only.
 func (c *testCluster) checkShardFiles() error {
 	type extentFiles struct {
-		slots uint64
-		size  int
+		slots       erasure.SlotSet
+		size, width int
 	}
 	extents := map[uint64]extentFiles{}
 	hasLocalParity := false
@@ -87,21 +87,24 @@ func (c *testCluster) checkShardFiles() error {
 		if len(content)%blockSize != 0 || !drive.VerifyBlocks(content, extentID, slot, 0).AllValid() {
 			return fmt.Errorf("%s has an invalid block among its %d bytes", path, len(content))
 		}
-		if header, err := format.ParseUnitHeader(content, extentID, 0); err == nil && header.Geometry.HasLocalParity() {
-			hasLocalParity = true
+		header, _ := format.ParseUnitHeader(content, extentID, 0)
+		hasLocalParity = hasLocalParity || header.Geometry.HasLocalParity()
+		width := *groupWidth
+		if *repackWidth > 0 && header.Geometry.Width() == *repackWidth {
+			width = *repackWidth
 		}
 		files := extents[extentID]
-		if files.slots&(1<<slot) != 0 || (files.slots != 0 && files.size != len(content)) {
-			return fmt.Errorf("%s of %d bytes duplicates a slot, or differs in size from slots %b of %d bytes", path, len(content), files.slots, files.size)
+		if files.slots.Contains(slot) || (!files.slots.IsEmpty() && files.size != len(content)) {
+			return fmt.Errorf("%s of %d bytes duplicates a slot, or differs in size from slots %v of %d bytes", path, len(content), files.slots, files.size)
 		}
-		extents[extentID] = extentFiles{files.slots | 1<<slot, len(content)}
+		extents[extentID] = extentFiles{files.slots.With(slot), len(content), width}
 	}
 	if len(extents) > 0 && !hasLocalParity {
 		return fmt.Errorf("none of %d extents has local parity", len(extents))
 	}
 	for extentID, files := range extents {
-		if bits.OnesCount64(files.slots) != *groupWidth {
-			return fmt.Errorf("extent %016x of %d bytes per slot has files for slots %012b only", extentID, files.size, files.slots)
+		if files.slots.Count() != files.width {
+			return fmt.Errorf("extent %016x of %d bytes per slot has files for slots %v only", extentID, files.size, files.slots)
 		}
 	}
 	return nil
