@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -26,6 +28,8 @@ const (
 type failStopFS struct {
 	vfs.FS
 	failure *failureLatch
+	// unrecyclableNames are the files whose contents must not survive in a new WAL.
+	unrecyclableNames atomic.Pointer[[]string]
 }
 
 // mutate runs operation unless the store has failed.
@@ -73,6 +77,10 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (fs *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if names := fs.unrecyclableNames.Load(); names != nil && slices.Contains(*names, fs.PathBase(oldName)) {
+		fs.mutate("remove", oldName, func() error { return fs.FS.Remove(oldName) })
+		return fs.Create(newName, category)
+	}
 	return fs.openForWrite(newName, func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
 }
 

@@ -1,8 +1,10 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -26,6 +28,31 @@ func quarantineDatabase(config *Config) error {
 	}
 	config.Logger.Warn("moved the store aside; keep it until the cluster is healthy", "directory", destination)
 	return syncDirectory(config.FS, config.Directory)
+}
+
+// ListSetAsideDatabases returns the directories of the databases that were moved aside.
+func (s *Store) ListSetAsideDatabases() (paths []string, err error) {
+	names, err := s.config.FS.List(s.config.Directory)
+	for _, name := range names {
+		number, hasNumber := strings.CutPrefix(name, quarantinePrefix+".")
+		if _, err := strconv.ParseUint(number, 10, 32); name == quarantinePrefix || hasNumber && err == nil {
+			paths = append(paths, s.joinPath(name))
+		}
+	}
+	slices.Sort(paths)
+	return paths, err
+}
+
+// DeleteSetAsideDatabases deletes them, unless another directory has been mounted over the store's.
+func (s *Store) DeleteSetAsideDatabases() error {
+	paths, err := s.ListSetAsideDatabases()
+	for _, path := range paths {
+		if err := errors.Join(s.pinned.checkDirectory(), s.Err()); err != nil {
+			return err
+		}
+		err = errors.Join(err, s.config.FS.RemoveAll(path))
+	}
+	return errors.Join(err, syncDirectory(s.config.FS, s.config.Directory))
 }
 
 // findQuarantine reports whether any database was moved aside.

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //  1. An I/O error fails the store and never the process. A failed store writes nothing more.
-//  2. A corrupt database is moved aside and never deleted, and the next Open starts an empty one.
+//  2. A corrupt database is moved aside, and the next Open starts an empty one. Only the caller has it deleted.
 //  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
 package pebblestore
 
@@ -52,7 +52,7 @@ type Config struct {
 // Store is a Pebble database with its health.
 type Store struct {
 	config        *Config
-	fs            vfs.FS
+	fs            *failStopFS
 	pinned        *pinnedFS
 	options       *pebble.Options
 	database      *pebble.DB
@@ -178,6 +178,8 @@ func (s *Store) makeOptions() *pebble.Options {
 	// a compaction, or the flush of a queued ingestion. See journal/store-recovery.md.
 	options.L0StopWritesThreshold = math.MaxInt32 // writeStall replaces it.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Pebble then starts a MANIFEST once its edits name as many tables as the database has. Purge needs that.
+	options.MaxManifestFileSize = 1
 	options.EventListener = &pebble.EventListener{
 		// Pebble repeats a failed flush or compaction at once, without a limit.
 		BackgroundError: func(err error) { s.failure.set(fmt.Errorf("background job of Pebble: %w", err)) },

@@ -22,9 +22,11 @@ const (
 
 // logWrite is one change to the durable Raft state of a replica, or to the store's evidence.
 type logWrite struct {
-	// If evidence is set, no other field is.
+	// If evidence or written is set, no other field is.
 	evidence *evidenceWrite
-	replica  *replica
+	// written is closed once the store has all earlier writes.
+	written chan<- struct{}
+	replica *replica
 	// hardState is written, and synced, unless its term is 0.
 	hardState hardState
 	entries   []*raftpb.Entry
@@ -65,6 +67,8 @@ func (h *Host) commitLogWrites(writes []logWrite) error {
 		if evidence := writes[i].evidence; evidence != nil {
 			evidence.addRows(batch)
 			needsEvidenceSync = needsEvidenceSync || evidence.state != nil
+		}
+		if writes[i].replica == nil {
 			continue
 		}
 		write, groupID := &writes[i], writes[i].replica.groupID
@@ -105,6 +109,9 @@ func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
 		h.lastSyncDuration, h.lastSyncTick = duration, h.tickCount
 	}
 	for i := range writes {
+		if written := writes[i].written; written != nil {
+			close(written)
+		}
 		r := writes[i].replica
 		if r == nil {
 			continue
@@ -133,9 +140,13 @@ func (r *replica) trimLog() {
 		index = max(index, r.replicatedIndex)
 	}
 	index = min(index, r.applied.index)
-	if r.log.getEndOffset(index)-r.log.truncatedOffset < min(truncationStepBytes, maxLogBytes) {
-		return
+	if r.log.getEndOffset(index)-r.log.truncatedOffset >= min(truncationStepBytes, maxLogBytes) {
+		r.truncateLog(index)
 	}
+}
+
+// truncateLog discards the entries up to index, which are applied.
+func (r *replica) truncateLog(index uint64) {
 	previousIndex := r.log.truncated.index
 	previousHistory := r.log.termHistory
 	r.log.truncate(index)

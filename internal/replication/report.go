@@ -15,6 +15,7 @@ type replicaEvidence struct {
 	descriptor    *Descriptor
 	unreadyReason pb.UnreadyReplicas_Reason
 	isServing     bool
+	commitIndex   uint64
 	// caughtUpMembers has bit i set if descriptor.Replicas[i] is caught up. It is zero unless isServing.
 	caughtUpMembers uint64
 }
@@ -42,6 +43,10 @@ func (r *replica) collectEvidence() replicaEvidence {
 	evidence.isServing = r.leader != nil && evidence.unreadyReason == pb.UnreadyReplicas_NONE
 	if !evidence.isServing {
 		return evidence
+	}
+	// Before its first commit, a new leader may not know of all commits of its predecessor.
+	if r.log.findTerm(r.hardState.commit) == r.hardState.term {
+		evidence.commitIndex = r.hardState.commit
 	}
 	for index, member := range r.descriptor.Replicas {
 		if member.ReplicaId == r.id || r.isFollowerCurrent(member) {
@@ -89,7 +94,7 @@ func aggregateReplicaSets(replicas []replicaEvidence, request *pb.ReportRequest)
 			continue
 		}
 		descriptor := evidence.descriptor
-		span := &pb.GroupSpan{GroupId: descriptor.GroupId, StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}
+		span := &pb.GroupSpan{GroupId: descriptor.GroupId, StartKey: descriptor.StartKey, EndKey: descriptor.EndKey, CommitIndex: evidence.commitIndex}
 		if len(request.Spans) > 0 && !span.OverlapsAny(request.Spans) {
 			continue
 		}

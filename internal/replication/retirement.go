@@ -132,7 +132,9 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	}
 	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }
 	isMember := descriptor.FindReplica(r.id) != nil || r.isSupersededBy(descriptor) &&
-		slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool { return member.StoreId == h.store.id && member.Role == pb.Role_ROLE_VOTER })
+		slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
+			return member.StoreId == h.store.id && member.Role == pb.Role_ROLE_VOTER
+		})
 	awaitsSnapshot := isMember && slices.ContainsFunc(descriptor.Replicas, isHolder)
 	if !awaitsSnapshot && !election.HasQuorum(descriptor, isHolder) {
 		return

@@ -144,7 +144,9 @@ type GroupSpan struct {
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Zero if the span is not that of one group.
-	GroupId       uint64 `protobuf:"fixed64,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId uint64 `protobuf:"fixed64,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Only in a report. It is zero unless the replica has committed an entry of its current term.
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *GroupSpan) GetEndKey() []byte {
 func (x *GroupSpan) GetGroupId() uint64 {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupSpan) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -479,6 +488,61 @@ func (x *UnreadyReplicas) GetGroupIds() []uint64 {
 	return nil
 }
 
+// ErasureTimes are cluster times that a store records about itself.
+type ErasureTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the store first ran with an erasure period. Every store that was set aside is older.
+	StartedMs int64 `protobuf:"varint,1,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	// The store's files hold nothing that was deleted before this time. Zero before the first purge.
+	ErasedBeforeMs int64 `protobuf:"varint,2,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ErasureTimes) Reset() {
+	*x = ErasureTimes{}
+	mi := &file_internal_replication_replicationpb_report_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureTimes) ProtoMessage() {}
+
+func (x *ErasureTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_report_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureTimes.ProtoReflect.Descriptor instead.
+func (*ErasureTimes) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_report_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ErasureTimes) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
+}
+
+func (x *ErasureTimes) GetErasedBeforeMs() int64 {
+	if x != nil {
+		return x.ErasedBeforeMs
+	}
+	return 0
+}
+
 var File_internal_replication_replicationpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
@@ -486,11 +550,12 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"/internal/replication/replicationpb/report.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\"s\n" +
 	"\rReportRequest\x125\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1f.tristore.replication.GroupSpanR\x05spans\x12+\n" +
-	"\x11include_followers\x18\x02 \x01(\bR\x10includeFollowers\"\\\n" +
+	"\x11include_followers\x18\x02 \x01(\bR\x10includeFollowers\"\x7f\n" +
 	"\tGroupSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xd6\x01\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xd6\x01\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12I\n" +
 	"\freplica_sets\x18\x02 \x03(\v2&.tristore.replication.ReplicaSetReportR\vreplicaSets\x12?\n" +
@@ -524,7 +589,11 @@ const file_internal_replication_replicationpb_report_proto_rawDesc = "" +
 	"\n" +
 	"UNVERIFIED\x10\x05\x12\x0e\n" +
 	"\n" +
-	"LEADERLESS\x10\x06BAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
+	"LEADERLESS\x10\x06\"W\n" +
+	"\fErasureTimes\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\x01 \x01(\x03R\tstartedMs\x12(\n" +
+	"\x10erased_before_ms\x18\x02 \x01(\x03R\x0eerasedBeforeMsBAZ?github.com/tristore/tristore/internal/replication/replicationpbb\x06proto3"
 
 var (
 	file_internal_replication_replicationpb_report_proto_rawDescOnce sync.Once
@@ -539,7 +608,7 @@ func file_internal_replication_replicationpb_report_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replication_replicationpb_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replication_replicationpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_replication_replicationpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_replication_replicationpb_report_proto_goTypes = []any{
 	(UnreadyReplicas_Reason)(0), // 0: tristore.replication.UnreadyReplicas.Reason
 	(*ReportRequest)(nil),       // 1: tristore.replication.ReportRequest
@@ -548,7 +617,8 @@ var file_internal_replication_replicationpb_report_proto_goTypes = []any{
 	(*ReplicaSetReport)(nil),    // 4: tristore.replication.ReplicaSetReport
 	(*MemberReport)(nil),        // 5: tristore.replication.MemberReport
 	(*UnreadyReplicas)(nil),     // 6: tristore.replication.UnreadyReplicas
-	(Role)(0),                   // 7: tristore.replication.Role
+	(*ErasureTimes)(nil),        // 7: tristore.replication.ErasureTimes
+	(Role)(0),                   // 8: tristore.replication.Role
 }
 var file_internal_replication_replicationpb_report_proto_depIdxs = []int32{
 	2, // 0: tristore.replication.ReportRequest.spans:type_name -> tristore.replication.GroupSpan
@@ -556,7 +626,7 @@ var file_internal_replication_replicationpb_report_proto_depIdxs = []int32{
 	6, // 2: tristore.replication.StoreReport.unready:type_name -> tristore.replication.UnreadyReplicas
 	5, // 3: tristore.replication.ReplicaSetReport.members:type_name -> tristore.replication.MemberReport
 	2, // 4: tristore.replication.ReplicaSetReport.groups:type_name -> tristore.replication.GroupSpan
-	7, // 5: tristore.replication.MemberReport.role:type_name -> tristore.replication.Role
+	8, // 5: tristore.replication.MemberReport.role:type_name -> tristore.replication.Role
 	0, // 6: tristore.replication.UnreadyReplicas.reason:type_name -> tristore.replication.UnreadyReplicas.Reason
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -577,7 +647,7 @@ func file_internal_replication_replicationpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_report_proto_rawDesc), len(file_internal_replication_replicationpb_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,7 @@ func (m *GroupSpan) CloneVT() *GroupSpan {
 	}
 	r := new(GroupSpan)
 	r.GroupId = m.GroupId
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -179,6 +180,24 @@ func (m *UnreadyReplicas) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ErasureTimes) CloneVT() *ErasureTimes {
+	if m == nil {
+		return (*ErasureTimes)(nil)
+	}
+	r := new(ErasureTimes)
+	r.StartedMs = m.StartedMs
+	r.ErasedBeforeMs = m.ErasedBeforeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ErasureTimes) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *ReportRequest) EqualVT(that *ReportRequest) bool {
 	if this == that {
 		return true
@@ -228,6 +247,9 @@ func (this *GroupSpan) EqualVT(that *GroupSpan) bool {
 		return false
 	}
 	if this.GroupId != that.GroupId {
+		return false
+	}
+	if this.CommitIndex != that.CommitIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -414,6 +436,28 @@ func (this *UnreadyReplicas) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ErasureTimes) EqualVT(that *ErasureTimes) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartedMs != that.StartedMs {
+		return false
+	}
+	if this.ErasedBeforeMs != that.ErasedBeforeMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ErasureTimes) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ErasureTimes)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (m *ReportRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -498,6 +542,11 @@ func (m *GroupSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.GroupId != 0 {
 		i -= 8
@@ -784,6 +833,49 @@ func (m *UnreadyReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ErasureTimes) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ErasureTimes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ErasureTimes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBeforeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ReportRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -819,6 +911,9 @@ func (m *GroupSpan) SizeVT() (n int) {
 	}
 	if m.GroupId != 0 {
 		n += 9
+	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -919,6 +1014,22 @@ func (m *UnreadyReplicas) SizeVT() (n int) {
 	}
 	if len(m.GroupIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.GroupIds)*8)) + len(m.GroupIds)*8
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ErasureTimes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedMs))
+	}
+	if m.ErasedBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1136,6 +1247,25 @@ func (m *GroupSpan) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GroupId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1712,6 +1842,95 @@ func (m *UnreadyReplicas) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GroupIds", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ErasureTimes) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ErasureTimes: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ErasureTimes: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedMs", wireType)
+			}
+			m.StartedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
+			}
+			m.ErasedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

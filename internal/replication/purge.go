@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// kindErasureTimes is the second byte of the key under prefixStore that holds the ErasureTimes.
+	kindErasureTimes = 'x'
+	// truncationDelay lets the live followers receive the entries that a purge truncates, so that they need no snapshot.
+	truncationDelay = time.Second
+)
+
+// Purge removes from the store's logs and files whatever was deleted or overwritten up to commitIndexes, which
+// the leaders have reported, by group ID. It fails before it changes anything if a local replica has not
+// applied those entries. That includes a removed or contradicted replica, which must keep its rows (I13).
+// A follower that is down and lacks the truncated entries needs a snapshot when it returns.
+func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+	if !timing.Sleep(ctx, truncationDelay) {
+		return ctx.Err()
+	}
+	written, err := callOnLoop(h, func() (<-chan struct{}, error) { return h.truncateLogs(commitIndexes) })
+	if err != nil {
+		return err
+	}
+	select {
+	case <-written:
+		return h.useDatabase(func() error { return h.store.Purge(ctx) })
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// truncateLogs returns a channel that is closed once the store has the truncations.
+func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
+	for _, r := range h.directory.ordered {
+		commitIndex, hasLeader := commitIndexes[r.groupID]
+		switch reason := r.findUnreadyReason(); {
+		case r.retirement != nil:
+			return nil, fmt.Errorf("the removed replica of group %016x keeps its rows until a quorum of its successors holds them", r.groupID)
+		case reason != pb.UnreadyReplicas_NONE:
+			return nil, fmt.Errorf("the replica of group %016x is %s", r.groupID, reason)
+		case !hasLeader:
+			return nil, fmt.Errorf("no leader reported the commit index of group %016x", r.groupID)
+		case r.applied.index < commitIndex:
+			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.index, commitIndex)
+		case r.runningSnapshotCount > 0:
+			return nil, fmt.Errorf("the recipient of a snapshot of group %016x needs its log", r.groupID)
+		}
+	}
+	for _, r := range h.directory.ordered {
+		if index := commitIndexes[r.groupID]; index > r.log.truncated.index {
+			r.truncateLog(index)
+		}
+	}
+	written := make(chan struct{})
+	h.logWrites = append(h.logWrites, logWrite{written: written})
+	return written, nil
+}
+
+func (h *Host) useDatabase(use func() error) error {
+	if !h.databaseUsers.acquire() {
+		return ErrClosed
+	}
+	defer h.databaseUsers.release()
+	return use()
+}
+
+// ReadErasureTimes returns what WriteErasureTimes has stored, or an empty message.
+func (h *Host) ReadErasureTimes() (*pb.ErasureTimes, error) {
+	times := &pb.ErasureTimes{}
+	err := h.useDatabase(func() error { return h.store.readMessage([]byte{prefixStore, kindErasureTimes}, times) })
+	if errors.Is(err, pebble.ErrNotFound) {
+		return times, nil
+	}
+	return times, err
+}
+
+// WriteErasureTimes stores times durably.
+func (h *Host) WriteErasureTimes(times *pb.ErasureTimes) error {
+	return h.useDatabase(func() error {
+		batch := newBatch(h.store.database, nil)
+		batch.setMessage([]byte{prefixStore, kindErasureTimes}, times)
+		return h.store.commit(batch, pebble.Sync)
+	})
+}
+
+// ListSetAsideStores returns the directories of the earlier stores that were moved aside.
+func (h *Host) ListSetAsideStores() ([]string, error) { return h.store.ListSetAsideDatabases() }
+
+// DeleteSetAsideStores deletes them. The caller has proved that none holds the only copy of a row (I13).
+func (h *Host) DeleteSetAsideStores() error { return h.useDatabase(h.store.DeleteSetAsideDatabases) }
