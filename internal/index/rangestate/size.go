@@ -11,7 +11,10 @@ import (
 // maxBisectionSteps is ample: every step moves a bound to an existing key.
 const maxBisectionSteps = 64
 
-// FindKeyAtSize returns the key of an object or of a history, other than the first of its kind, below which
+// A shorter split key may miss the target by one part in sizeToleranceDivisor.
+const sizeToleranceDivisor = 256
+
+// FindKeyAtSize returns a prefix of the key of an object or of a history, above the first of its kind, below which
 // the range has about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
 func FindKeyAtSize(view *replication.View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	keys := GetSpan(view.Descriptor())
@@ -53,7 +56,11 @@ func (r keyedRows) bisectBySize(view *replication.View, targetBytes uint64, esti
 	}
 	defer iterator.Close()
 	copyKey := func() []byte { return r.parseKey(iterator.Key()) }
-	if !iterator.First() || !iterator.SeekGE(r.makeRowKey(indexkey.Successor(copyKey()))) {
+	if !iterator.First() {
+		return nil, iterator.Error()
+	}
+	firstKey := copyKey()
+	if !iterator.SeekGE(r.makeRowKey(indexkey.Successor(firstKey))) {
 		return nil, iterator.Error()
 	}
 	low := copyKey()
@@ -77,7 +84,10 @@ func (r keyedRows) bisectBySize(view *replication.View, targetBytes uint64, esti
 			high = copyKey()
 		}
 	}
-	return low, iterator.Error()
+	if err := iterator.Error(); err != nil {
+		return nil, err
+	}
+	return shortenSplitKey(low, firstKey, targetBytes/sizeToleranceDivisor, estimateBytesBelow)
 }
 
 // findMidpoint returns a key above low and at most high, treating both as binary fractions.
@@ -91,4 +101,23 @@ func findMidpoint(low, high []byte) []byte {
 		return middle
 	}
 	return indexkey.Successor(low) // high is low followed by zeros.
+}
+
+// shortenSplitKey returns the shortest prefix of key that is above firstKey, and below which the range has at
+// most toleranceBytes less than below key. A boundary outlives the erasure of the object from which it was taken.
+func shortenSplitKey(key, firstKey []byte, toleranceBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+	targetBytes, err := estimateBytesBelow(key)
+	if err != nil {
+		return nil, err
+	}
+	for length := indexkey.BucketIDSize; length < len(key); length++ {
+		if bytes.Compare(key[:length], firstKey) <= 0 {
+			continue
+		}
+		byteCount, err := estimateBytesBelow(key[:length])
+		if err != nil || byteCount+toleranceBytes >= targetBytes {
+			return key[:length], err
+		}
+	}
+	return key, nil
 }

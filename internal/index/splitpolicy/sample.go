@@ -17,13 +17,32 @@ func (s sample) chooseQuantiles(rangeCount int) [][]byte {
 	var boundaries [][]byte
 	for i := 1; i < rangeCount; i++ {
 		key := s[i*len(s)/rangeCount]
-		boundary := key
 		if i > 1 && bytes.Equal(key, s[(i-1)*len(s)/rangeCount]) {
-			boundary = indexkey.Successor(key)
+			key = indexkey.Successor(key)
 		}
-		boundaries = append(boundaries, bytes.Clone(boundary))
+		boundaries = append(boundaries, bytes.Clone(s.shortenBoundary(key)))
 	}
 	return slices.CompactFunc(boundaries, bytes.Equal)
+}
+
+// shortenBoundary returns the shortest prefix of a key that divides s as boundary does. A boundary outlives the
+// erasure of the object from which it was taken, so it should reveal little of its key.
+func (s sample) shortenBoundary(boundary []byte) []byte {
+	index, _ := slices.BinarySearchFunc(s, boundary, bytes.Compare)
+	switch index {
+	case 0: // It divides nothing, so it moves behind the first key.
+		index, _ = slices.BinarySearchFunc(s, indexkey.Successor(s[0]), bytes.Compare)
+	case len(s):
+		index, _ = slices.BinarySearchFunc(s, s[len(s)-1], bytes.Compare)
+	}
+	if index == 0 || index == len(s) {
+		return boundary // All keys are equal.
+	}
+	length := min(indexkey.BucketIDSize, len(s[index]))
+	for bytes.Compare(s[index][:length], s[index-1]) <= 0 {
+		length++
+	}
+	return s[index][:length]
 }
 
 // estimateMaxShare returns the share of future keys that one of rangeCount quantile intervals exceeds

@@ -145,7 +145,7 @@ func TestOnlySustainedLoadSplits(t *testing.T) {
 
 func TestHotKeyGetsItsOwnRange(t *testing.T) {
 	keys := sample(bytes.Fields([]byte("a b k k k k k k y z")))
-	if actual := fmt.Sprintf("%q", keys.chooseQuantiles(5)); actual != `["k" "k\x00" "y"]` {
+	if actual := fmt.Sprintf("%q", keys.chooseQuantiles(5)); actual != `["k" "y"]` {
 		t.Fatalf("boundaries are %s", actual)
 	}
 }
@@ -179,6 +179,22 @@ func TestPresplitKeys(t *testing.T) {
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("range at %q with key %q gives %q, expected %q", test.start, test.written, actual, test.expected)
+		}
+	}
+}
+
+func TestBoundariesAreShortestPrefixesOfSampledKeys(t *testing.T) {
+	for names, expected := range map[string]string{
+		"anna.jpg bert.jpg berta.jpg carl.jpg dora.jpg emil.jpg": `["bucket-1berta" "bucket-1d"]`,
+		"anna.jpg anna.jpg anna.jpg anna.jpg anna.jpg emil.jpg":  `["bucket-1e"]`,
+		"anna.jpg emil.jpg emil.jpg emil.jpg emil.jpg emil.jpg":  `["bucket-1e"]`,
+	} {
+		var keys sample
+		for name := range bytes.FieldsSeq([]byte(names)) {
+			keys = append(keys, append([]byte("bucket-1"), name...))
+		}
+		if actual := fmt.Sprintf("%q", keys.chooseQuantiles(3)); actual != expected {
+			t.Errorf("the boundaries of %s are %s, expected %s", names, actual, expected)
 		}
 	}
 }
