@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -50,5 +49,9 @@ func DiscardFutureTime(storedMs, nowMs int64) int64 {
 
 // IsErasureDue reports whether the extent of row may hold a record whose deletion is due for erasure at nowMs.
 func (m *Map) IsErasureDue(row *clusterpb.Extent, nowMs int64) bool {
-	return DiscardFutureTime(cmp.Or(row.ErasedBeforeMs, row.SealedMs), nowMs) < m.ComputeErasureCutoff(nowMs)
+	erasedBeforeMs := row.ErasedBeforeMs
+	if erasedBeforeMs == 0 && m.Header.ErasureRequestedMs == 0 {
+		erasedBeforeMs = row.SealedMs // It is close enough to the allocation for the period, but not for a request.
+	}
+	return DiscardFutureTime(erasedBeforeMs, nowMs) < m.ComputeErasureCutoff(nowMs)
 }

@@ -3,7 +3,6 @@ package drive
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -92,15 +91,5 @@ func writeWitnessRecord(filesystem drivefs.FS, storeID uint64, record []byte) er
 	block.Bytes[witnessLengthOffset] = byte(len(record))
 	copy(block.Bytes[witnessRecordOffset:], record)
 	binary.LittleEndian.PutUint32(block.Bytes[witnessChecksumOffset:], crc32.Checksum(block.Bytes[witnessLengthOffset:], castagnoliTable))
-
-	file, err := filesystem.Open(formatWitnessFileName(storeID), drivefs.ModeCreate)
-	if err != nil {
-		return err
-	}
-	previousSize, err := file.Size()
-	err = errors.Join(err, file.WriteAt([][]byte{block.Bytes}, 0), file.Sync(), file.Close())
-	if err != nil || previousSize > 0 {
-		return err
-	}
-	return filesystem.SyncDirectory(".")
+	return overwriteFile(filesystem, formatWitnessFileName(storeID), block.Bytes)
 }

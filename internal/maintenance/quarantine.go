@@ -11,7 +11,7 @@ import (
 
 // FileQuarantine holds, for shard files that no quarantined extent covers, the cluster time since
 // which every sweep has found them unneeded. The files stay where they are, so removing an entry
-// undoes its quarantine. It is kept in memory: a restart begins each quarantine again.
+// undoes its quarantine. A drive.QuarantineFile keeps it across restarts.
 type FileQuarantine map[drive.Shard]time.Time
 
 // Add begins the quarantine of shard, unless it has begun.

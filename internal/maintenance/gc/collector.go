@@ -15,6 +15,7 @@
 //  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never
 //     reused. A file that is found without a row passes through a quarantine of its own.
 //  6. Every step is idempotent, so any number of nodes may collect the same extent.
+//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every record referenced.
 package gc
 
 import (
@@ -68,6 +69,9 @@ type Config struct {
 	Reader   *reader.Reader
 	Rewriter *repack.Rewriter
 	Hook     fault.Hook
+	// QuarantineFile keeps the quarantines of stray files.
+	QuarantineFile *drive.QuarantineFile
+	ErasureReports *maintenance.ErasureReports
 }
 
 // collector collects the extents of the groups that its node maintains.
@@ -80,7 +84,7 @@ type collector struct {
 // Start adds the jobs of garbage collection to runner.
 func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
-	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}}
+	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
 	runner.Schedule("collect extents", c.collectGroups)
 	runner.Schedule("repack extents", (&repacker{collector: c, outputLimit: math.MaxUint64}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
@@ -90,10 +94,17 @@ func Start(runner *maintenance.Runner, config Config) {
 // collectGroups handles every collectable extent. One that fails is tried again in the next round.
 func (c *collector) collectGroups(ctx context.Context) error {
 	groupIDs := c.Source.Map().ListMaintainedGroups(c.NodeID)
+	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
+	return c.collectRows(ctx, func(collect func(*clusterpb.Extent) error) error {
+		return cluster.VisitExtents(ctx, c.Table, query, collect)
+	})
+}
+
+// collectRows concurrently handles the extents that visitRows passes to its argument.
+func (c *collector) collectRows(ctx context.Context, visitRows func(collect func(*clusterpb.Extent) error) error) error {
 	var workers errgroup.Group
 	limit := semaphore.NewWeighted(maxConcurrentWeight)
-	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
-	err := cluster.VisitExtents(ctx, c.Table, query, func(row *clusterpb.Extent) error {
+	err := visitRows(func(row *clusterpb.Extent) error {
 		if c.isWaitingForRewrite(row) {
 			return nil
 		}

@@ -21,6 +21,8 @@ const lookupBatchSize = 1000
 type usage struct {
 	repack.Contents
 	referencedBytes uint64
+	// startedMs is the cluster time before the scan. It is zero for a search of the index, which sees no garbage.
+	startedMs int64
 }
 
 // reclaimRecords measures a sealed extent, and quarantines it if nothing refers to it.
@@ -46,11 +48,14 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
 		current.RecordBytes = measured.RecordBytes
 		current.GarbageBytes = measured.RecordBytes - measured.referencedBytes
+		current.JudgedMs = c.Clock.Now().UnixMilli()
+		if current.GarbageBytes == 0 && measured.referencedBytes > 0 && measured.startedMs != 0 && c.Source.Map().HasErasurePeriod() {
+			current.ErasedBeforeMs = measured.startedMs
+		}
 		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable && clusterMap.Supports(release.Repacking) {
 			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents)
 		}
 		current.GarbageBytes = min(current.GarbageBytes+newHintBytes, measured.RecordBytes)
-		current.JudgedMs = c.Clock.Now().UnixMilli()
 		if measured.referencedBytes == 0 {
 			current.State = clusterpb.Extent_QUARANTINED
 			current.QuarantinedMs = 0 // Control sets it to the cluster time.
@@ -63,7 +68,7 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 // measureLiveBytes scans a sealed extent completely, or fails. If visitReferenced is not nil, it
 // receives the referenced records in batches.
 func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.DirectoryEntry) error) (usage, error) {
-	var measured usage
+	measured := usage{startedMs: c.Clock.Now().UnixMilli()}
 	var batch []format.DirectoryEntry
 	measureBatch := func() error {
 		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)

@@ -58,7 +58,8 @@ func (r *repacker) repackDueExtents(ctx context.Context) error {
 		r.outputLimit *= outputLimitFactor
 		inputErr = cmp.Or(inputErr, readErr, r.collectInputs(ctx, batch))
 	}
-	if errors.Is(err, cluster.ErrNoWritableGroup) { // The drives lack headroom until a quarantine ends.
+	// The drives lack headroom until a quarantine ends, and the next round makes a new plan.
+	if errors.Is(err, cluster.ErrNoWritableGroup) || errors.Is(err, repack.ErrOutdatedPlan) {
 		return inputErr
 	}
 	return errors.Join(inputErr, err)
@@ -85,7 +86,7 @@ func (r *repacker) selectBatch(rows []*clusterpb.Extent) repack.Batch {
 
 // rewriteBatch moves the referenced records of the inputs. An input that cannot be read causes readErr, and does not stop the others.
 func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readErr, err error) {
-	var plan repack.Plan
+	plan := repack.Plan{StartedMs: r.Clock.Now().UnixMilli()}
 	executePlan := func() {
 		var recordErr error
 		recordErr, err = r.config.Rewriter.Execute(ctx, &plan, batch.Reason)

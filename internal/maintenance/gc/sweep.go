@@ -18,22 +18,38 @@ import (
 const intervalsPerSweep = 30
 
 // sweeper deletes the shard files whose extent no longer exists. They remain on a drive that
-// was offline at the deletion, or are created by a write that arrives after it.
+// was offline at the deletion, or are created by a write that arrives after it. A sweep reads all
+// rows of its group, so it also measures the extents whose erasure is due.
 type sweeper struct {
 	*collector
 	previousRound time.Time
 	quarantines   map[uint32]maintenance.FileQuarantine // By group.
+	erasures      map[uint32]*groupErasure
+	// firstSweepMs is the cluster time of the first round with an erasure period.
+	firstSweepMs int64
 }
 
 func (s *sweeper) sweepDueGroups(ctx context.Context) error {
 	clusterMap := s.Source.Map()
 	groupIDs := clusterMap.ListMaintainedGroups(s.NodeID)
+	s.loadQuarantines(ctx)
+	defer s.saveQuarantines(ctx)
 	maps.DeleteFunc(s.quarantines, func(groupID uint32, _ maintenance.FileQuarantine) bool { return !slices.Contains(groupIDs, groupID) })
+	for groupID := range s.erasures {
+		if !slices.Contains(groupIDs, groupID) {
+			delete(s.erasures, groupID)
+			s.config.ErasureReports.RemoveGroup(groupID)
+		}
+	}
+	if s.firstSweepMs == 0 && clusterMap.HasErasurePeriod() {
+		s.firstSweepMs = s.Clock.Now().UnixMilli()
+	}
 	now := time.Now()
 	periodMs := intervalsPerSweep * clusterMap.Settings().CollectionIntervalMs
 	var failures []error
 	for _, groupID := range groupIDs {
-		if maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli()) || s.hasEndedQuarantine(groupID) {
+		isErasureDue := s.advanceErasureSchedule(clusterMap, groupID)
+		if isErasureDue || maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli()) || s.hasEndedQuarantine(groupID) {
 			failures = append(failures, s.sweepGroup(ctx, groupID))
 		}
 	}
@@ -41,12 +57,33 @@ func (s *sweeper) sweepDueGroups(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+func (s *sweeper) getQuarantine(groupID uint32) maintenance.FileQuarantine {
+	if s.quarantines[groupID] == nil {
+		s.quarantines[groupID] = maintenance.FileQuarantine{}
+	}
+	return s.quarantines[groupID]
+}
+
+func (s *sweeper) loadQuarantines(ctx context.Context) {
+	for shard, start := range s.config.QuarantineFile.LoadOnce(ctx) {
+		s.getQuarantine(cluster.ExtentGroupID(shard.ExtentID)).Add(shard, start)
+	}
+}
+
+func (s *sweeper) saveQuarantines(ctx context.Context) {
+	startTimes := maintenance.FileQuarantine{}
+	for _, quarantine := range s.quarantines {
+		maps.Copy(startTimes, quarantine)
+	}
+	s.config.QuarantineFile.Save(ctx, startTimes)
+}
+
 // hasEndedQuarantine reports whether a file of the group can be deleted without waiting for the next periodic sweep.
 func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 	clusterMap := s.Source.Map()
 	period := cluster.Duration(clusterMap.Settings().QuarantinePeriodMs)
 	for shard := range s.quarantines[groupID] {
-		if s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period) {
+		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period) {
 			return clusterMap.Header.DeletionsSuspendedReason == ""
 		}
 	}
@@ -56,20 +93,34 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	strays, listErr := s.listShardFiles(ctx, groupID)
+	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Quarantine: s.getQuarantine(groupID)}
+	strays, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
+	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
 		delete(strays, row.Id)
+		rows = append(rows, row)
 		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("list extents of group %d: %w", groupID, err)
 	}
-	if s.quarantines[groupID] == nil {
-		s.quarantines[groupID] = maintenance.FileQuarantine{}
+	// A drive that did not answer keeps its quarantines, so that its node's restarts do not prolong them.
+	maps.DeleteFunc(files.Quarantine, func(shard drive.Shard, _ time.Time) bool {
+		return !slices.Contains(unlistedDriveIDs, shard.DriveID) && !slices.Contains(strays[shard.ExtentID], shard)
+	})
+	err = errors.Join(listErr, s.sweepStrayFiles(ctx, strays, files.Quarantine))
+	files.FileCount = len(files.Quarantine)
+	files.Err = err
+	if len(unlistedDriveIDs) > 0 {
+		files.Err = drive.ErrUnavailable
 	}
-	quarantine := s.quarantines[groupID]
-	maps.DeleteFunc(quarantine, func(shard drive.Shard, _ time.Time) bool { return !slices.Contains(strays[shard.ExtentID], shard) })
-	failures := []error{listErr}
+	s.reportErasure(groupID, rows, files)
+	return errors.Join(err, s.measureDueExtents(ctx, rows))
+}
+
+// sweepStrayFiles quarantines the files that control in two sites shows to have no row, and deletes them afterwards.
+func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive.Shard, quarantine maintenance.FileQuarantine) error {
+	var failures []error
 	for extentIDs := range slices.Chunk(slices.Sorted(maps.Keys(strays)), cluster.MaxDeletionStateExtents) {
 		now := s.Clock.Now()
 		state, err := s.readDeletionState(ctx, extentIDs...)
@@ -94,24 +145,28 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 }
 
 // listShardFiles returns, by extent, the files of a group on those of its drives that answer.
-func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (map[uint64][]drive.Shard, error) {
+func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards map[uint64][]drive.Shard, unlistedDriveIDs []uint64, _ error) {
 	clusterMap := s.Source.Map()
-	shards := map[uint64][]drive.Shard{}
+	shards = map[uint64][]drive.Shard{}
 	var failures []error
 	for _, driveID := range clusterMap.Groups[groupID].GetDriveIds() {
 		if !clusterMap.IsDriveOnline(driveID) {
+			unlistedDriveIDs = append(unlistedDriveIDs, driveID)
 			continue
 		}
 		address := drive.LocateDrive(clusterMap, driveID)
 		files, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) ([]drive.ShardFile, error) {
 			return s.config.Drives.ListShardFiles(ctx, address, groupID)
 		})
-		failures = append(failures, err)
+		if err != nil {
+			failures = append(failures, err)
+			unlistedDriveIDs = append(unlistedDriveIDs, driveID)
+		}
 		for _, file := range files {
 			shards[file.ExtentID] = append(shards[file.ExtentID], drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot})
 		}
 	}
-	return shards, errors.Join(failures...)
+	return shards, unlistedDriveIDs, errors.Join(failures...)
 }
 
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {

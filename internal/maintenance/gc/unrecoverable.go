@@ -47,7 +47,7 @@ func (c *collector) collectUnrecoverable(ctx context.Context) error {
 }
 
 // listDueUnrecoverable returns, by ID, the unrecoverable extents that have new garbage, were not
-// measured within the audit period, or have reached the end of their quarantine.
+// measured within the audit period or since the erasure cutoff, or have reached the end of their quarantine.
 func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
@@ -55,7 +55,7 @@ func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clust
 	rows := map[uint64]*clusterpb.Extent{}
 	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
 	return rows, cluster.VisitExtents(ctx, c.Table, query, func(listed *clusterpb.Extent) error {
-		if len(rows) == maxSearchedExtents || !isSearchDue(listed, c.Clock.Now(), clusterMap.Settings()) {
+		if len(rows) == maxSearchedExtents || !isSearchDue(listed, c.Clock.Now(), clusterMap) {
 			return nil
 		}
 		row, next, err := c.readPlan(ctx, listed.Id)
@@ -66,12 +66,13 @@ func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clust
 	})
 }
 
-func isSearchDue(row *clusterpb.Extent, now time.Time, settings *clusterpb.Settings) bool {
+func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) bool {
+	settings := clusterMap.Settings()
 	if row.State == clusterpb.Extent_QUARANTINED {
 		return planAction(row, now, cluster.Duration(settings.QuarantinePeriodMs)) == actionEndQuarantine
 	}
 	ageMs := now.UnixMilli() - row.JudgedMs
-	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs
+	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs || row.JudgedMs < clusterMap.ComputeErasureCutoff(now.UnixMilli())
 }
 
 // reclaimUnrecoverable moves the readable records out of the extents, and quarantines or deletes those that no
@@ -89,11 +90,12 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 	}
 	c.config.Hook.Reach(PointAfterFloor)
 	c.config.Hook.Reach(PointBeforeSearch)
+	startedMs := c.Clock.Now().UnixMilli()
 	remainingBytes, failures := map[uint64]uint64{}, map[uint64]error{}
 	found, foundCount := map[uint64][]format.DirectoryEntry{}, 0
 	evacuateFound := func() {
 		for extentID, entries := range found {
-			byteCount, err := c.evacuateRecords(ctx, entries, rows[extentID])
+			byteCount, err := c.evacuateRecords(ctx, entries, rows[extentID], startedMs)
 			remainingBytes[extentID] += byteCount
 			failures[extentID] = cmp.Or(failures[extentID], err)
 		}
@@ -130,9 +132,9 @@ func (c *collector) applySearchResult(ctx context.Context, row *clusterpb.Extent
 
 // evacuateRecords rewrites those records of row that are readable, and returns the bytes that are still
 // referenced. The records of a quarantined extent stay, so that it is restored.
-func (c *collector) evacuateRecords(ctx context.Context, entries []format.DirectoryEntry, row *clusterpb.Extent) (byteCount uint64, err error) {
+func (c *collector) evacuateRecords(ctx context.Context, entries []format.DirectoryEntry, row *clusterpb.Extent, startedMs int64) (byteCount uint64, err error) {
 	if row.State != clusterpb.Extent_QUARANTINED {
-		var plan repack.Plan
+		plan := repack.Plan{StartedMs: startedMs}
 		for _, entry := range entries {
 			plan.AddRecord(entry)
 		}

@@ -9,7 +9,7 @@ import (
 
 // Batch is the inputs whose records share an output.
 type Batch struct {
-	// Reason is COMPACT, REENCODE or PACK. A batch of the last kind also takes inputs with the reason MERGE.
+	// Reason is COMPACT, REENCODE, ERASE or PACK. A batch of the last kind also takes inputs with the reason MERGE.
 	Reason    clusterpb.RepackReason
 	Inputs    []*clusterpb.Extent
 	liveBytes uint64
@@ -40,7 +40,7 @@ func SelectBatch(rows []*clusterpb.Extent, outputBytes uint64, isOverdue func(*c
 		byReason[row.RepackReason] = append(byReason[row.RepackReason], row)
 	}
 	// Compaction is first, because it frees the space that the others may lack.
-	for _, reason := range []clusterpb.RepackReason{clusterpb.RepackReason_COMPACT, clusterpb.RepackReason_REENCODE} {
+	for _, reason := range []clusterpb.RepackReason{clusterpb.RepackReason_COMPACT, clusterpb.RepackReason_REENCODE, clusterpb.RepackReason_ERASE} {
 		if len(byReason[reason]) > 0 {
 			batch := Batch{Reason: reason}
 			batch.addUntilFull(byReason[reason], outputBytes)

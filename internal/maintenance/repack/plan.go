@@ -28,6 +28,8 @@ func estimatePlanBytes(entry format.DirectoryEntry) int { return planBytesPerRec
 
 // Plan is the records of one output. The zero value is empty.
 type Plan struct {
+	// StartedMs is a cluster time before the reads of the index that found the records referenced.
+	StartedMs   int64
 	records     []*outputRecord
 	recordBytes uint64
 	planBytes   int

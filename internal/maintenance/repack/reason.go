@@ -8,7 +8,7 @@
 //  2. A row changes only by a compare-and-swap of its locators, under the output's epoch (I4).
 //  3. Nothing here deletes or quarantines. After any failure, each record is referenced in its input or
 //     in its output, and the other copy is ordinary garbage (I5).
-//  4. ChooseReason gives an output no reason but MERGE or NONE, and a merge grows each of its
+//  4. ChooseReason gives an output without garbage no reason but MERGE or NONE, and a merge grows each of its
 //     inputs by half or more. Repacking therefore ends.
 package repack
 
@@ -63,6 +63,8 @@ func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Conte
 		return clusterpb.RepackReason_COMPACT
 	case cluster.NeedsReencoding(row):
 		return clusterpb.RepackReason_REENCODE
+	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.JudgedMs):
+		return clusterpb.RepackReason_ERASE
 	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth())):
 		return clusterpb.RepackReason_PACK
 	case row.RecordBytes < settings.ExtentMaxBytes/2 && contents.planBytes < maxPlanBytes/2:

@@ -25,12 +25,16 @@ const (
 
 // relocateRecords makes the index refer to verified records. It proceeds in key order, so the mutations of
 // one batch go to few ranges, where they share log entries.
-func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, records []*outputRecord) error {
+func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, records []*outputRecord, plan *Plan) error {
 	slices.SortStableFunc(records, compareKeys)
 	for batch := range slices.Chunk(records, relocationBatchSize) {
 		r.hook.Reach(PointBeforeRelocate)
 		if r.Source.Map().Header.DeletionsSuspendedReason != "" {
 			return cluster.ErrDeletionsSuspended
+		}
+		// A relocation writes its key to the log, also that of an object that was deleted meanwhile.
+		if r.isOutdated(plan, r.Source.Map()) {
+			return ErrOutdatedPlan
 		}
 		epoch, err := output.PrepareCommit()
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 
 // Crash and pause points, one after each step of a rewrite.
 const (
+	PointBeforeAllocate fault.Point = "repack.before_allocate"
 	PointAfterAllocate  fault.Point = "repack.after_allocate"
 	PointAfterStripe    fault.Point = "repack.after_stripe"
 	PointAfterSeal      fault.Point = "repack.after_seal"
@@ -29,7 +30,10 @@ const (
 )
 
 // FaultPoints lists the package's fault points.
-var FaultPoints = []fault.Point{PointAfterAllocate, PointAfterStripe, PointAfterSeal, PointBeforeRelocate, PointAfterRelocate}
+var FaultPoints = []fault.Point{PointBeforeAllocate, PointAfterAllocate, PointAfterStripe, PointAfterSeal, PointBeforeRelocate, PointAfterRelocate}
+
+// ErrOutdatedPlan reports that the records must be measured again.
+var ErrOutdatedPlan = errors.New("the plan predates an erasure request")
 
 // Rewriter executes plans. It holds one stripe in memory at a time.
 type Rewriter struct {
@@ -54,7 +58,8 @@ func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *pac
 // Packing waits for the widest code and for spare capacity. The other reasons take the widest code that is
 // available, and compaction, which frees space, may use the reserve. No group is available without a site.
 func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (cluster.AllocationRequest, bool) {
-	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: !cluster.IsUrgent(reason)}
+	needsHeadroom := !cluster.IsUrgent(reason) || reason == clusterpb.RepackReason_ERASE // An erasure may free almost nothing.
+	request := cluster.AllocationRequest{UseReserve: reason == clusterpb.RepackReason_COMPACT, NeedsHeadroom: needsHeadroom}
 	targetWidth := clusterMap.FindRepackWidth()
 	for _, group := range clusterMap.Groups {
 		width := len(group.DriveIds)
@@ -69,7 +74,7 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (clu
 // Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
 // where it is and does not stop the others; readErr is one such failure, and matches format.ErrCorrupt only if all do.
 func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.RepackReason) (readErr, err error) {
-	defer func() { *plan = Plan{} }()
+	defer func() { *plan = Plan{StartedMs: plan.StartedMs} }()
 	if len(plan.records) == 0 {
 		return nil, nil
 	}
@@ -83,12 +88,16 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 		return nil, err
 	}
 	request.OutputBytes = plan.recordBytes
+	r.hook.Reach(PointBeforeAllocate)
 	output, err := r.packer.Open(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer output.Close(ctx)
 	r.hook.Reach(PointAfterAllocate)
+	if err := r.checkErasureRequest(ctx, plan); err != nil {
+		return nil, err
+	}
 
 	var written []*outputRecord
 	for _, stripe := range plan.divideIntoStripes(format.ComputePackedPayloadLimit(output.Geometry())) {
@@ -114,7 +123,21 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 		r.rejectedOutputs.Inc()
 		return readErr, err
 	}
-	return readErr, r.relocateRecords(ctx, output, written)
+	return readErr, r.relocateRecords(ctx, output, written, plan)
+}
+
+// checkErasureRequest follows the allocation of an output. An erasure ignores the extents that are allocated
+// after its request, so a plan from before the request must not copy a deleted record into one.
+func (r *Rewriter) checkErasureRequest(ctx context.Context, plan *Plan) error {
+	clusterMap, err := maintenance.CallWithTimeout(ctx, r.Source.RefreshMap)
+	if err == nil && r.isOutdated(plan, clusterMap) {
+		return ErrOutdatedPlan
+	}
+	return err
+}
+
+func (r *Rewriter) isOutdated(plan *Plan, clusterMap *cluster.Map) bool {
+	return plan.StartedMs < cluster.DiscardFutureTime(clusterMap.Header.ErasureRequestedMs, r.Clock.Now().UnixMilli())
 }
 
 // readStripe returns those of planned whose sources are all readable, their contents, and one failure.

@@ -76,6 +76,9 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
+	// QuarantineFile keeps the quarantines of the files whose slots have moved.
+	QuarantineFile *drive.QuarantineFile
+	ErasureReports *maintenance.ErasureReports
 }
 
 // Service performs the repair work of one storage node.

@@ -51,16 +51,29 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	s.cleanMemberships = map[membership]bool{}
 	s.staleFiles = map[drive.Shard]bool{}
 	s.sweepCount++
+	maps.Copy(s.quarantine, s.config.QuarantineFile.LoadOnce(ctx))
+	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Quarantine: s.quarantine}
+	// A drive that did not answer keeps its quarantines. It may not have been opened yet.
+	isUnlisted := map[uint64]bool{}
 	for _, local := range clusterMap.Drives {
 		if local.NodeId != s.config.Transport.NodeID() {
 			continue
 		}
 		err := s.sweepDrive(ctx, drive.LocateDrive(clusterMap, local.Id), wasClean)
+		if err != nil && local.State != clusterpb.Drive_REMOVED {
+			result.Err = err
+			isUnlisted[local.Id] = clusterMap.IsDriveUsable(local.Id)
+		}
 		if !errors.Is(err, drive.ErrUnavailable) && !errors.Is(err, cluster.ErrDeletionsSuspended) {
 			s.logFailure(ctx, "stale shard files could not be deleted", err, "path", local.Path)
 		}
 	}
-	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return !s.staleFiles[shard] })
+	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return !s.staleFiles[shard] && !isUnlisted[shard.DriveID] })
+	s.config.QuarantineFile.Save(ctx, s.quarantine)
+	if clusterMap.HasErasurePeriod() {
+		result.FileCount = len(s.staleFiles)
+		s.config.ErasureReports.Publish(result.BuildReport(clusterpb.ErasureReport_MOVED_FILES, 0, clusterMap.Settings()))
+	}
 }
 
 func (s *sweeper) sweepDrive(ctx context.Context, address drive.Address, wasClean map[membership]bool) error {

@@ -1,0 +1,115 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/maintenance"
+)
+
+// rowsPerInterval paces the sweeps of a group whose erasure is due: each reads all its rows from control.
+const rowsPerInterval = 100
+
+// groupErasure is what the last sweep of a group has found.
+type groupErasure struct {
+	erasedBeforeMs int64
+	// remainingIntervals precede the next sweep on behalf of an erasure.
+	remainingIntervals int
+}
+
+// advanceErasureSchedule counts one collection interval, and reports whether erasure needs a sweep of the group.
+func (s *sweeper) advanceErasureSchedule(clusterMap *cluster.Map, groupID uint32) bool {
+	erasure := s.erasures[groupID]
+	if erasure == nil {
+		return clusterMap.HasErasurePeriod()
+	}
+	erasure.remainingIntervals--
+	nowMs := s.Clock.Now().UnixMilli()
+	return erasure.remainingIntervals < 0 && cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+}
+
+// measureDueExtents measures those of rows whose erasure is due. That proves an extent free of garbage, or
+// has the repacker rewrite it. Garbage hints play no part, because they can be lost.
+func (s *sweeper) measureDueExtents(ctx context.Context, rows []*clusterpb.Extent) error {
+	clusterMap := s.Source.Map()
+	return s.collectRows(ctx, func(collect func(*clusterpb.Extent) error) error {
+		for _, row := range rows {
+			isMeasurable := row.State == clusterpb.Extent_SEALED && row.Epoch <= clusterMap.Header.CollectableEpoch && !cluster.IsRecoveryExtent(row.Id)
+			if !isMeasurable || !clusterMap.IsErasureDue(row, s.Clock.Now().UnixMilli()) {
+				continue
+			}
+			if err := collect(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// reportErasure publishes the result of a sweep that has read all rows of a group.
+func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files maintenance.FileSweep) {
+	clusterMap := s.Source.Map()
+	if !clusterMap.HasErasurePeriod() {
+		return
+	}
+	erasure := &groupErasure{erasedBeforeMs: files.StartMs, remainingIntervals: len(rows) / rowsPerInterval}
+	s.erasures[groupID] = erasure
+	for _, report := range []*clusterpb.ErasureReport{
+		files.BuildReport(clusterpb.ErasureReport_STRAY_FILES, groupID, clusterMap.Settings()),
+		s.buildExtentReport(clusterpb.ErasureReport_EXTENTS, groupID, rows, files.StartMs),
+		s.buildExtentReport(clusterpb.ErasureReport_RECOVERY_EXTENTS, groupID, rows, files.StartMs),
+	} {
+		erasure.erasedBeforeMs = min(erasure.erasedBeforeMs, report.ErasedBeforeMs)
+		s.config.ErasureReports.Publish(report)
+	}
+}
+
+func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID uint32, rows []*clusterpb.Extent, startMs int64) *clusterpb.ErasureReport {
+	clusterMap := s.Source.Map()
+	periodMs := clusterMap.Settings().ErasurePeriodMs
+	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, ErasedBeforeMs: startMs, DeadlineMs: startMs + periodMs}
+	dueCounts := map[string]int{}
+	for _, row := range rows {
+		if cluster.IsRecoveryExtent(row.Id) != (kind == clusterpb.ErasureReport_RECOVERY_EXTENTS) {
+			continue
+		}
+		erasedBeforeMs := cluster.DiscardFutureTime(row.ErasedBeforeMs, s.Clock.Now().UnixMilli())
+		report.ErasedBeforeMs = min(report.ErasedBeforeMs, erasedBeforeMs)
+		if erasedBeforeMs == 0 { // The period of an extent from before the upgrade begins with this process.
+			report.DeadlineMs = min(report.DeadlineMs, s.firstSweepMs+periodMs)
+		} else {
+			report.DeadlineMs = min(report.DeadlineMs, erasedBeforeMs+periodMs)
+		}
+		if clusterMap.IsErasureDue(row, startMs) {
+			dueCounts[describeErasureStep(row)]++
+		}
+	}
+	var details []string
+	for _, step := range slices.Sorted(maps.Keys(dueCounts)) {
+		details = append(details, fmt.Sprintf("%d %s", dueCounts[step], step))
+	}
+	report.Detail = strings.Join(details, ", ")
+	return report
+}
+
+func describeErasureStep(row *clusterpb.Extent) string {
+	switch {
+	case row.State == clusterpb.Extent_OPEN:
+		return "open"
+	case row.State == clusterpb.Extent_QUARANTINED:
+		return "in quarantine"
+	case cluster.IsRecoveryExtent(row.Id):
+		return "retained"
+	case row.Unrecoverable:
+		return "undecodable"
+	case cluster.IsUrgent(row.RepackReason):
+		return "to rewrite"
+	default:
+		return "to measure"
+	}
+}
