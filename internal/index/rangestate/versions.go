@@ -107,6 +107,9 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 	status := indexpb.Status_CREATED_VERSION
 	if previous != nil {
 		c.setHistoryRow(previous)
+	}
+	// An overwrite does not delete the object row first, because undelete would take that for a deletion.
+	if previous != nil && isDeleteMarker {
 		c.batch.Delete(c.makeObjectKey())
 	}
 	if c.getConfiguration().Versioning == clusterpb.Versioning_VERSIONING_SUSPENDED {

@@ -1,0 +1,67 @@
+# Versioning and lifecycle rules
+
+## Problem
+
+A DELETE was final. Versions had to be added without slowing unversioned buckets, without a request whose cost grows
+with a key's history, and without trusting a gateway's cached map. In each table below only the last option was built.
+The others were rejected by argument, so they have no numbers.
+
+## Rows
+
+| Option | Outcome |
+| --- | --- |
+| All versions in the object row | Unbounded rows. |
+| One row per version, sorted under the key | GET becomes a seek without a bloom filter, a listing walks over every delete marker, and existing rows must move. |
+| The object row stays the current object; the history is in a span of its own | GET and LIST are unchanged, and the first PUT of a key still writes one row. An overwrite copies the previous row. |
+
+The collector asks which rows of a key refer to one extent. With a million versions that would scan all of them, for each
+of their extents. A history row therefore has a lookup row per extent, and one for its version ID.
+
+A copy onto itself in a versioned bucket writes the bytes again. Shared locators would be within I5, but the garbage
+hints, the audit's sums and the merging of records assume one row per record.
+
+## Version IDs
+
+A range stores one status byte per mutation. An ID that the range assigned would be lost with the first response. So the
+gateway's random ID is the version ID, and the status tells whether the range used it. Order comes from a counter of
+the range. `NextVersionIdMarker` carries that number, because clients delete a page before they ask for the next.
+
+## Who knows that a bucket is versioned
+
+| Option | Outcome |
+| --- | --- |
+| The gateway's map | A stale gateway destroys versions. |
+| A lease on the map | Writes would depend on control, and a delayed commit outlives any lease. |
+| Each range, as for bucket deletion | PutBucketVersioning commits in control, then in every range, then records that it is complete. |
+
+A reader that finds an incomplete change completes it first, so GetBucketVersioning never reports a protection that is
+not in effect. An expiry carries the same configuration version, which stops a removed rule at its acknowledgment.
+
+## Expiry
+
+Everything expires at midnight, so one scan a day suffices. A queue ordered by expiry time would cost a write for every PUT,
+and a rebuild for every change of the rules. The scan stores no progress: a restart repeats the day's ranges in random order.
+Its limit of 50,000 versions per second on each of nine nodes would cover 25 billion in 15.4 hours. That rate was not measured.
+
+The first scanner remembered each version's time as the start of the next one's noncurrent period. Between two pages, a client
+can restore that next version and delete it again, and the scanner would have used the old marker's time. The range now reports the
+time from the page's snapshot. The count for `NewerNoncurrentVersions` is still the scanner's: if a client deletes newer
+versions during the scan, one that was already due still expires.
+
+## Cost
+
+In a versioned bucket, all nine replicas read the previous row, where otherwise only the proposer does. For a new key they use the
+committed store's bloom filters and a set of the keys that the batch has written, which avoids indexing the batch.
+
+Three interleaved rounds on a 32-core machine with a load average of about 50 to 110. Medians, with ranges:
+
+| | Before | Unversioned | Versioned |
+| --- | --- | --- | --- |
+| Main job, all roles: µs of CPU per PUT | 8,141 (7,734–8,729) | 7,929 (7,701–8,943) | 8,205 (7,989–9,532) |
+| Index alone, nine replicas: µs of CPU per PUT | 121 (121–126) | 122 (118–125) | 200 (196–216) |
+| Index alone: allocations per PUT | 115 | 115 | 124 |
+| Index alone: PUT/s | 18,280 | 18,262 | 14,733 |
+
+The first row is `test/cost -nodes-per-site 4 -drives-per-node 3 -rate 100`, with and without `-versioning`. Within its rounds,
+versioning added 3.5%, 3.7% and 6.6%, which is less than the spread between rounds. At 300 PUT/s, fixed costs dominate that row.
+The others are 60,000 new keys from 1,024 writers into one range, with `GOMAXPROCS=4`. A store that exceeds its cache was not measured.
