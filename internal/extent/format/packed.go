@@ -28,6 +28,12 @@ func EstimatePackedSize(geometry erasure.Geometry, payloadBytes uint64) (stripeC
 	return stripeCount, stripeCount * uint64(layout.Blocks.Count())
 }
 
+// ComputePadding returns the unused payload bytes of a stripe whose records have shareBytes of payload shares.
+func ComputePadding(geometry erasure.Geometry, shareBytes int) int {
+	payloadBytes := directoryPrefixSize + shareBytes
+	return newStripeLayout(geometry, 0, payloadBytes).capacity() - payloadBytes
+}
+
 // PayloadShare is ComputePayloadShare of the entry's record.
 func (e DirectoryEntry) PayloadShare() int {
 	return computeEntrySize(e.Owner) + computeStoredSize(int(e.Locator.Length))

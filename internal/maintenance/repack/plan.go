@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
@@ -121,23 +123,34 @@ func mergeConsecutive(records []*outputRecord, locators []*clusterpb.Locator) {
 
 // divideIntoStripes keeps the order of the inputs between stripes, so that each input is read once and
 // sequentially. Within a stripe, it orders the records by key.
-func (p *Plan) divideIntoStripes(payloadLimit int) [][]*outputRecord {
-	var stripes [][]*outputRecord
-	start, payloadBytes := 0, 0
-	for end, record := range p.records {
-		share := format.DirectoryEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
-		if payloadBytes+share > payloadLimit {
-			stripes = append(stripes, p.records[start:end])
-			start = end
-			payloadBytes = 0
-		}
-		payloadBytes += share
-	}
-	stripes = append(stripes, p.records[start:])
-	for _, stripe := range stripes {
-		slices.SortStableFunc(stripe, compareKeys)
+func (p *Plan) divideIntoStripes(geometry erasure.Geometry) (stripes [][]*outputRecord) {
+	for records := p.records; len(records) > 0; {
+		count := chooseStripeLength(records, geometry)
+		slices.SortStableFunc(records[:count], compareKeys)
+		stripes = append(stripes, records[:count])
+		records = records[count:]
 	}
 	return stripes
+}
+
+// chooseStripeLength returns how many of records form the next stripe. Every unit is padded to a whole
+// block, so among the nearly full stripes it takes the one with the least padding.
+func chooseStripeLength(records []*outputRecord, geometry erasure.Geometry) (bestCount int) {
+	limit := format.ComputePackedPayloadLimit(geometry)
+	shareBytes, leastPadding := 0, math.MaxInt
+	for index, record := range records {
+		shareBytes += format.DirectoryEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
+		switch padding := format.ComputePadding(geometry, shareBytes); {
+		case shareBytes > limit:
+			return bestCount
+		case shareBytes < limit-limit/16:
+			bestCount = index + 1
+		case padding <= leastPadding:
+			bestCount = index + 1
+			leastPadding = padding
+		}
+	}
+	return len(records)
 }
 
 func compareKeys(a, b *outputRecord) int {

@@ -3,11 +3,14 @@ package repack
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"github.com/tristore/tristore/internal/bench/workload"
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/release"
@@ -32,7 +35,7 @@ func buildMap(t *testing.T, widths ...int) *cluster.Map {
 }
 
 func TestOutputIsNeverPackedAgain(t *testing.T) {
-	random, data := rand.New(rand.NewPCG(1, 2)), make([]byte, format.MaxRecordSize)
+	random := rand.New(rand.NewPCG(1, 2))
 	for _, width := range []int{12, 24, 36, 63, 96, 144} {
 		clusterMap, geometry := buildMap(t, width), erasure.DefaultGeometry(width)
 		for range 300 {
@@ -42,19 +45,7 @@ func TestOutputIsNeverPackedAgain(t *testing.T) {
 			for index := range 1 + random.IntN(1<<random.IntN(11)) {
 				plan.AddRecord(format.DirectoryEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}})
 			}
-			row := &clusterpb.Extent{Geometry: uint32(geometry), RecordBytes: plan.recordBytes}
-			var contents Contents
-			for _, stripe := range plan.divideIntoStripes(format.ComputePackedPayloadLimit(geometry)) {
-				var records []format.Record
-				for _, record := range stripe {
-					records = append(records, format.Record{Owner: record.Owner, Data: &buffer.Buffer{Bytes: data[:record.countBytes()]}})
-				}
-				header, entries := format.PlanStripe(1, geometry, row.BlockCount, records)
-				row.BlockCount += header.BlockCount
-				for _, entry := range entries {
-					contents.AddRecord(entry)
-				}
-			}
+			row, contents := describeOutput(&plan, geometry)
 			if reason := ChooseReason(clusterMap, row, contents); reason > merge {
 				t.Fatalf("the output {%v} with geometry %v has the reason %v", row, geometry, reason)
 			}
@@ -91,4 +82,44 @@ func TestPlanAllocation(t *testing.T) {
 			t.Errorf("%s: the widths are %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+func TestFullOutputOfPhotosHasLittlePadding(t *testing.T) {
+	random, geometry := rand.New(rand.NewPCG(1, 2)), erasure.DefaultGeometry(96)
+	var plan Plan
+	for plan.recordBytes < 8<<30 {
+		for _, sizes := range workload.PhotoSizes() {
+			if random.Float64() < sizes.Share {
+				for size := sizes.Minimum + random.Int64N(sizes.Maximum-sizes.Minimum); size > 0; size -= format.MaxRecordSize {
+					plan.AddRecord(format.DirectoryEntry{Owner: format.Owner{Key: strings.Repeat("k", 64)}, Locator: &clusterpb.Locator{Length: uint32(min(size, format.MaxRecordSize))}})
+				}
+			}
+		}
+	}
+	row, _ := describeOutput(&plan, geometry)
+	ratio := float64(row.BlockCount) * drive.BlockSize * float64(geometry.Width()) / float64(plan.recordBytes)
+	t.Logf("%.4f bytes per byte", ratio)
+	if ratio > 1.787 {
+		t.Errorf("the output has %.4f bytes per byte, expected at most 1.787", ratio)
+	}
+}
+
+var recordData [format.MaxRecordSize]byte
+
+// describeOutput lays out the stripes of plan, without encoding them.
+func describeOutput(plan *Plan, geometry erasure.Geometry) (*clusterpb.Extent, Contents) {
+	row := &clusterpb.Extent{Geometry: uint32(geometry), RecordBytes: plan.recordBytes}
+	var contents Contents
+	for _, stripe := range plan.divideIntoStripes(geometry) {
+		var records []format.Record
+		for _, record := range stripe {
+			records = append(records, format.Record{Owner: record.Owner, Data: &buffer.Buffer{Bytes: recordData[:record.countBytes()]}})
+		}
+		header, entries := format.PlanStripe(1, geometry, row.BlockCount, records)
+		row.BlockCount += header.BlockCount
+		for _, entry := range entries {
+			contents.AddRecord(entry)
+		}
+	}
+	return row, contents
 }

@@ -100,7 +100,7 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 	}
 
 	var written []*outputRecord
-	for _, stripe := range plan.divideIntoStripes(format.ComputePackedPayloadLimit(output.Geometry())) {
+	for _, stripe := range plan.divideIntoStripes(output.Geometry()) {
 		readable, records, err := r.readStripe(ctx, stripe)
 		readErr = selectReadError(readErr, err)
 		if len(records) == 0 {
