@@ -60,10 +60,15 @@ func describeRange(m *cluster.Map, status *indexpb.RangeStatus) adminapi.Range {
 		Cell: status.CellId, Leader: m.Nodes[route.GetLeaderNodeId()].GetName(), Replicas: health.ListNodeNames(m, route.GetNodeIds()),
 		SizeBytes: status.SizeBytes, OfferedWritesPerSecond: status.OfferedWritesPerSecond,
 		AdmittedWritesPerSecond: status.AdmittedWritesPerSecond, ReadsPerSecond: status.ReadsPerSecond,
-		SplitBlockedReason: status.SplitObstacle, Splits: []adminapi.Split{}, State: adminapi.RangeServing,
+		SplitBlockedReason: status.SplitBlockedReason, Splits: []adminapi.Split{}, State: adminapi.RangeServing,
 	}
 	if len(route.GetEndKey()) > 0 {
 		described.End = new(health.DescribeBoundary(m, route.EndKey))
+	}
+	for _, hot := range status.HotPrefixes {
+		prefix := health.DescribeBoundary(m, hot.Prefix)
+		prefix.Key = strings.ToValidUTF8(prefix.Key, "") // the prefix can end inside a character
+		described.HotPrefixes = append(described.HotPrefixes, adminapi.HotPrefix{Prefix: prefix, WritesPerSecond: hot.WritesPerSecond, ReadsPerSecond: hot.ReadsPerSecond})
 	}
 	for _, split := range status.Splits {
 		described.Splits = append(described.Splits, adminapi.Split{

@@ -32,6 +32,7 @@ var (
 var (
 	ErrDrivesUnavailable  = defineRefusal("drives_unavailable", "too few drives are reachable")
 	ErrDrivesFull         = defineRefusal("drives_full", "the drives are full")
+	ErrIndexFull          = defineRefusal("index_full", "the index drives of the key's range are full")
 	ErrRangeUnavailable   = defineRefusal("range_unavailable", "the index range of the key has no reachable leader")
 	ErrControlUnavailable = defineRefusal("control_unavailable", "the control group has no reachable leader")
 	ErrConcurrentChange   = defineRefusal("concurrent_change", "the object or its bucket was replaced during the request")

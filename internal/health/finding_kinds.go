@@ -35,7 +35,7 @@ var (
 		"Erase and remove no index drive, and follow the runbook for restored stores.")
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
-	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and the ranges that they lead refuse PUTs",
+	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and a range refuses PUTs unless five of its live voters have space",
 		"Enlarge the index drives, add index nodes, or delete objects. If bytes are free, check the inodes with df -i.")
 	noGateway    = defineKind("NO_GATEWAY", critical, "no gateway runs", "Start a node with the gateway role.")
 	quorumAtRisk = defineKind("QUORUM_AT_RISK", critical, "voter sets lose their quorum with one more failure",

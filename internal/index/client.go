@@ -158,7 +158,7 @@ func (c *Client) commitMutation(ctx context.Context, key Key, epoch uint64, muta
 	if err == nil {
 		err = convertStatus(op.result.Status)
 		switch op.result.Status {
-		case indexpb.Status_BELOW_EPOCH_FLOOR, indexpb.Status_BELOW_WATERMARK, indexpb.Status_OVERLOADED:
+		case indexpb.Status_BELOW_EPOCH_FLOOR, indexpb.Status_BELOW_WATERMARK, indexpb.Status_OVERLOADED, indexpb.Status_STORE_FULL:
 			// These say nothing about earlier attempts.
 		default:
 			return op.result, err

@@ -17,6 +17,8 @@ var (
 	ErrUnavailable = errors.New("index range is unavailable")
 	// ErrOverloaded means that the range refused load until the context ended, or for longer than flow control allows.
 	ErrOverloaded = errors.New("index range is overloaded")
+	// ErrFull means that too few voters of the range have space for new data.
+	ErrFull = errors.New("index range is full")
 	// ErrBelowEpochFloor means that the mutation's epoch is below the range's epoch floor.
 	ErrBelowEpochFloor = errors.New("epoch is below the range's epoch floor")
 	// ErrConditionFailed means that the current row does not meet the mutation's condition.
@@ -66,6 +68,8 @@ func convertStatus(status indexpb.Status) error {
 		return ErrBelowEpochFloor
 	case indexpb.Status_OVERLOADED:
 		return ErrOverloaded
+	case indexpb.Status_STORE_FULL:
+		return ErrFull
 	default:
 		return fmt.Errorf("%w: status %v", ErrInvalidRequest, status)
 	}

@@ -145,7 +145,7 @@ func TestReadOnlyLoadSplitsAndSpreads(t *testing.T) {
 func TestReadsOfOneKeyDoNotSplit(t *testing.T) {
 	runFixture(t, limitRequests, func(f *fixture) {
 		f.runReads(func() string { return "popular" }, 400, 4*time.Second)
-		if ranges := f.listRanges(); len(ranges) != 1 || ranges[0].SplitObstacle != splitpolicy.BlockedBySingleKey {
+		if ranges := f.listRanges(); len(ranges) != 1 || ranges[0].SplitBlockedReason != splitpolicy.BlockedBySingleKey {
 			t.Errorf("ranges are %v, expected one that reports a single key", ranges)
 		}
 	})
@@ -154,7 +154,7 @@ func TestReadsOfOneKeyDoNotSplit(t *testing.T) {
 func TestIncreasingKeysDoNotSplit(t *testing.T) {
 	runFixture(t, limitWrites(500, false), func(f *fixture) {
 		report := f.runLoad(makeIncreasingNames(), 600, 4*time.Second)
-		if ranges := f.listRanges(); len(ranges) != 1 || ranges[0].SplitObstacle != splitpolicy.BlockedByMonotonicKeys {
+		if ranges := f.listRanges(); len(ranges) != 1 || ranges[0].SplitBlockedReason != splitpolicy.BlockedByMonotonicKeys {
 			t.Errorf("ranges are %v, expected one that reports monotonic keys", ranges)
 		}
 		// The limit admits 500 of the 600 writes of each second.

@@ -150,6 +150,7 @@ var errorTranslations = []struct{ cause, result error }{
 	{index.ErrBucketDeleted, ErrNoSuchBucket},
 	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
 	{index.ErrUnavailable, flow.ErrRangeUnavailable},
+	{index.ErrFull, flow.ErrIndexFull},
 	{index.ErrOverloaded, flow.ErrRangeOverloaded},
 	{index.ErrBelowEpochFloor, flow.ErrLeaseExpired},
 	{extent.ErrUnavailable, flow.ErrDrivesUnavailable},

@@ -34,6 +34,15 @@ type Range struct {
 	// SplitBlockedReason is why a range that needs a split has not split.
 	SplitBlockedReason string  `json:"split_obstacle,omitempty"`
 	Splits             []Split `json:"splits"`
+	// HotPrefixes divide the range's load between them.
+	HotPrefixes []HotPrefix `json:"hot_prefixes,omitempty"`
+}
+
+// HotPrefix is a part of a range's load whose keys share a prefix. It is estimated from a sample of keys.
+type HotPrefix struct {
+	Prefix          Boundary `json:"prefix"`
+	WritesPerSecond float64  `json:"writes_per_second"`
+	ReadsPerSecond  float64  `json:"reads_per_second"`
 }
 
 // Boundary is a position in the index, which is ordered by bucket ID and then by key.

@@ -47,6 +47,7 @@ const (
 	Status_DELETED_MARKER       Status = 22
 	Status_BUCKET_VERSIONED     Status = 23 // The mutation had no effect, because it lacks the new version that the bucket requires.
 	Status_STALE_CONFIGURATION  Status = 24
+	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space. Needs release.UsageReports.
 )
 
 // Enum value maps for Status.
@@ -71,6 +72,7 @@ var (
 		22: "DELETED_MARKER",
 		23: "BUCKET_VERSIONED",
 		24: "STALE_CONFIGURATION",
+		30: "STORE_FULL",
 	}
 	Status_value = map[string]int32{
 		"OK":                   0,
@@ -92,6 +94,7 @@ var (
 		"DELETED_MARKER":       22,
 		"BUCKET_VERSIONED":     23,
 		"STALE_CONFIGURATION":  24,
+		"STORE_FULL":           30,
 	}
 )
 
@@ -446,7 +449,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -2071,10 +2074,11 @@ type RangeStatus struct {
 	OfferedWritesPerSecond  float64                `protobuf:"fixed64,4,opt,name=offered_writes_per_second,json=offeredWritesPerSecond,proto3" json:"offered_writes_per_second,omitempty"`
 	AdmittedWritesPerSecond float64                `protobuf:"fixed64,5,opt,name=admitted_writes_per_second,json=admittedWritesPerSecond,proto3" json:"admitted_writes_per_second,omitempty"`
 	ReadsPerSecond          float64                `protobuf:"fixed64,6,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
-	SplitObstacle           string                 `protobuf:"bytes,7,opt,name=split_obstacle,json=splitObstacle,proto3" json:"split_obstacle,omitempty"` // Why a range that needs a split has not split.
-	Splits                  []*SplitRecord         `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                    // The latest splits of this range and its ancestors, oldest first.
+	SplitBlockedReason      string                 `protobuf:"bytes,7,opt,name=split_blocked_reason,json=splitBlockedReason,proto3" json:"split_blocked_reason,omitempty"` // Why a range that needs a split has not split.
+	Splits                  []*SplitRecord         `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                                     // The latest splits of this range and its ancestors, oldest first.
 	ReporterNodeId          uint32                 `protobuf:"varint,9,opt,name=reporter_node_id,json=reporterNodeId,proto3" json:"reporter_node_id,omitempty"`
 	VoterNodeIds            []uint32               `protobuf:"varint,20,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"` // The replicas of the route that vote.
+	HotPrefixes             []*HotPrefix           `protobuf:"bytes,30,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`              // Needs release.UsageReports.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2151,9 +2155,9 @@ func (x *RangeStatus) GetReadsPerSecond() float64 {
 	return 0
 }
 
-func (x *RangeStatus) GetSplitObstacle() string {
+func (x *RangeStatus) GetSplitBlockedReason() string {
 	if x != nil {
-		return x.SplitObstacle
+		return x.SplitBlockedReason
 	}
 	return ""
 }
@@ -2179,6 +2183,74 @@ func (x *RangeStatus) GetVoterNodeIds() []uint32 {
 	return nil
 }
 
+func (x *RangeStatus) GetHotPrefixes() []*HotPrefix {
+	if x != nil {
+		return x.HotPrefixes
+	}
+	return nil
+}
+
+// HotPrefix is a part of a range's load whose keys share a prefix.
+type HotPrefix struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Prefix          []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // An index key prefix with a whole bucket ID.
+	WritesPerSecond float64                `protobuf:"fixed64,2,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	ReadsPerSecond  float64                `protobuf:"fixed64,3,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HotPrefix) Reset() {
+	*x = HotPrefix{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotPrefix) ProtoMessage() {}
+
+func (x *HotPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotPrefix.ProtoReflect.Descriptor instead.
+func (*HotPrefix) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HotPrefix) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *HotPrefix) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *HotPrefix) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
 type SplitRecord struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs                 int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2193,7 +2265,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2277,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2290,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -2273,7 +2345,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2357,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2370,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -2324,7 +2396,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2408,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2421,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -2589,7 +2661,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
 	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\xc0\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x89\x04\n" +
 	"\vRangeStatus\x12+\n" +
 	"\x05route\x18\x01 \x01(\v2\x15.tristore.index.RouteR\x05route\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1d\n" +
@@ -2597,11 +2669,16 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x129\n" +
 	"\x19offered_writes_per_second\x18\x04 \x01(\x01R\x16offeredWritesPerSecond\x12;\n" +
 	"\x1aadmitted_writes_per_second\x18\x05 \x01(\x01R\x17admittedWritesPerSecond\x12(\n" +
-	"\x10reads_per_second\x18\x06 \x01(\x01R\x0ereadsPerSecond\x12%\n" +
-	"\x0esplit_obstacle\x18\a \x01(\tR\rsplitObstacle\x123\n" +
+	"\x10reads_per_second\x18\x06 \x01(\x01R\x0ereadsPerSecond\x120\n" +
+	"\x14split_blocked_reason\x18\a \x01(\tR\x12splitBlockedReason\x123\n" +
 	"\x06splits\x18\b \x03(\v2\x1b.tristore.index.SplitRecordR\x06splits\x12(\n" +
 	"\x10reporter_node_id\x18\t \x01(\rR\x0ereporterNodeId\x12$\n" +
-	"\x0evoter_node_ids\x18\x14 \x03(\rR\fvoterNodeIds\"\xcb\x02\n" +
+	"\x0evoter_node_ids\x18\x14 \x03(\rR\fvoterNodeIds\x12<\n" +
+	"\fhot_prefixes\x18\x1e \x03(\v2\x19.tristore.index.HotPrefixR\vhotPrefixes\"y\n" +
+	"\tHotPrefix\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12*\n" +
+	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
+	"\x10reads_per_second\x18\x03 \x01(\x01R\x0ereadsPerSecond\"\xcb\x02\n" +
 	"\vSplitRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12:\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\x06reason\x12\x1f\n" +
@@ -2627,7 +2704,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x83\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -2649,7 +2726,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x14CREATED_NULL_VERSION\x10\x15\x12\x12\n" +
 	"\x0eDELETED_MARKER\x10\x16\x12\x14\n" +
 	"\x10BUCKET_VERSIONED\x10\x17\x12\x17\n" +
-	"\x13STALE_CONFIGURATION\x10\x18B5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
+	"\x13STALE_CONFIGURATION\x10\x18\x12\x0e\n" +
+	"\n" +
+	"STORE_FULL\x10\x1eB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
 var (
 	file_internal_index_indexpb_service_proto_rawDescOnce sync.Once
@@ -2664,7 +2743,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -2694,71 +2773,73 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*LookupRequest)(nil),         // 25: tristore.index.LookupRequest
 	(*RangeStatusList)(nil),       // 26: tristore.index.RangeStatusList
 	(*RangeStatus)(nil),           // 27: tristore.index.RangeStatus
-	(*SplitRecord)(nil),           // 28: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 29: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 30: tristore.index.StoreLoad
-	nil,                           // 31: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 32: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 33: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 34: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 35: tristore.index.BucketConfiguration
-	(*clusterpb.ExtentBytes)(nil), // 36: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 37: tristore.index.Upload
-	(*Part)(nil),                  // 38: tristore.index.Part
-	(*Object)(nil),                // 39: tristore.index.Object
+	(*HotPrefix)(nil),             // 28: tristore.index.HotPrefix
+	(*SplitRecord)(nil),           // 29: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 30: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 31: tristore.index.StoreLoad
+	nil,                           // 32: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 33: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 34: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),         // 35: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),   // 36: tristore.index.BucketConfiguration
+	(*clusterpb.ExtentBytes)(nil), // 37: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 38: tristore.index.Upload
+	(*Part)(nil),                  // 39: tristore.index.Part
+	(*Object)(nil),                // 40: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	7,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	11, // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	13, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	32, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	32, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	33, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	33, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	33, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	34, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	5,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	12, // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
 	10, // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
 	8,  // 10: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
-	34, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
-	35, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
+	35, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
+	36, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
 	2,  // 14: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	32, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	32, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	33, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	33, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
 	6,  // 17: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	3,  // 18: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
 	8,  // 19: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
 	15, // 20: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 21: tristore.index.Result.status:type_name -> tristore.index.Status
-	36, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	37, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
 	18, // 23: tristore.index.Result.details:type_name -> tristore.index.Details
-	33, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	32, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	37, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	38, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
+	34, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	33, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	38, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	39, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
 	20, // 28: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
 	21, // 29: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
 	24, // 30: tristore.index.Details.route:type_name -> tristore.index.Route
 	19, // 31: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	39, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	37, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	32, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	37, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	40, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	38, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	33, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	38, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
 	17, // 36: tristore.index.Response.results:type_name -> tristore.index.Result
 	24, // 37: tristore.index.Response.routes:type_name -> tristore.index.Route
 	23, // 38: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
 	4,  // 39: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
 	27, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
 	24, // 41: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	28, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	5,  // 43: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	28, // 44: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	31, // 45: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	28, // 43: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 44: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	29, // 45: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	32, // 46: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2775,7 +2856,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

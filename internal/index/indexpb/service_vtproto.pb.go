@@ -697,7 +697,7 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 	r.OfferedWritesPerSecond = m.OfferedWritesPerSecond
 	r.AdmittedWritesPerSecond = m.AdmittedWritesPerSecond
 	r.ReadsPerSecond = m.ReadsPerSecond
-	r.SplitObstacle = m.SplitObstacle
+	r.SplitBlockedReason = m.SplitBlockedReason
 	r.ReporterNodeId = m.ReporterNodeId
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*SplitRecord, len(rhs))
@@ -711,6 +711,13 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 		copy(tmpContainer, rhs)
 		r.VoterNodeIds = tmpContainer
 	}
+	if rhs := m.HotPrefixes; rhs != nil {
+		tmpContainer := make([]*HotPrefix, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HotPrefixes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -719,6 +726,29 @@ func (m *RangeStatus) CloneVT() *RangeStatus {
 }
 
 func (m *RangeStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HotPrefix) CloneVT() *HotPrefix {
+	if m == nil {
+		return (*HotPrefix)(nil)
+	}
+	r := new(HotPrefix)
+	r.WritesPerSecond = m.WritesPerSecond
+	r.ReadsPerSecond = m.ReadsPerSecond
+	if rhs := m.Prefix; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Prefix = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HotPrefix) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1776,7 +1806,7 @@ func (this *RangeStatus) EqualVT(that *RangeStatus) bool {
 	if this.ReadsPerSecond != that.ReadsPerSecond {
 		return false
 	}
-	if this.SplitObstacle != that.SplitObstacle {
+	if this.SplitBlockedReason != that.SplitBlockedReason {
 		return false
 	}
 	if len(this.Splits) != len(that.Splits) {
@@ -1808,11 +1838,53 @@ func (this *RangeStatus) EqualVT(that *RangeStatus) bool {
 			return false
 		}
 	}
+	if len(this.HotPrefixes) != len(that.HotPrefixes) {
+		return false
+	}
+	for i, vx := range this.HotPrefixes {
+		vy := that.HotPrefixes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HotPrefix{}
+			}
+			if q == nil {
+				q = &HotPrefix{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RangeStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RangeStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HotPrefix) EqualVT(that *HotPrefix) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.Prefix) != string(that.Prefix) {
+		return false
+	}
+	if this.WritesPerSecond != that.WritesPerSecond {
+		return false
+	}
+	if this.ReadsPerSecond != that.ReadsPerSecond {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HotPrefix) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HotPrefix)
 	if !ok {
 		return false
 	}
@@ -3630,6 +3702,20 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HotPrefixes) > 0 {
+		for iNdEx := len(m.HotPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HotPrefixes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.VoterNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.VoterNodeIds {
@@ -3669,10 +3755,10 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if len(m.SplitObstacle) > 0 {
-		i -= len(m.SplitObstacle)
-		copy(dAtA[i:], m.SplitObstacle)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SplitObstacle)))
+	if len(m.SplitBlockedReason) > 0 {
+		i -= len(m.SplitBlockedReason)
+		copy(dAtA[i:], m.SplitBlockedReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SplitBlockedReason)))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -3711,6 +3797,58 @@ func (m *RangeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HotPrefix) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HotPrefix) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HotPrefix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReadsPerSecond))))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.WritesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.WritesPerSecond))))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Prefix) > 0 {
+		i -= len(m.Prefix)
+		copy(dAtA[i:], m.Prefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prefix)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4598,7 +4736,7 @@ func (m *RangeStatus) SizeVT() (n int) {
 	if m.ReadsPerSecond != 0 {
 		n += 9
 	}
-	l = len(m.SplitObstacle)
+	l = len(m.SplitBlockedReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4617,6 +4755,32 @@ func (m *RangeStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.HotPrefixes) > 0 {
+		for _, e := range m.HotPrefixes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HotPrefix) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Prefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WritesPerSecond != 0 {
+		n += 9
+	}
+	if m.ReadsPerSecond != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8781,7 +8945,7 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 			m.ReadsPerSecond = float64(math.Float64frombits(v))
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SplitObstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitBlockedReason", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8809,7 +8973,7 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SplitObstacle = string(dAtA[iNdEx:postIndex])
+			m.SplitBlockedReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
@@ -8940,6 +9104,147 @@ func (m *RangeStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterNodeIds", wireType)
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotPrefixes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HotPrefixes = append(m.HotPrefixes, &HotPrefix{})
+			if err := m.HotPrefixes[len(m.HotPrefixes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HotPrefix) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HotPrefix: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HotPrefix: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prefix", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Prefix = append(m.Prefix[:0], dAtA[iNdEx:postIndex]...)
+			if m.Prefix == nil {
+				m.Prefix = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.WritesPerSecond = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadsPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,7 @@ type activeRange struct {
 	writtenBytes   atomic.Uint64 // Since the last size check.
 	isSplitting    atomic.Bool
 	isPresplitting atomic.Bool
+	isFull         atomic.Bool // The last result of isRangeFull.
 
 	mutex               sync.Mutex
 	tokens              float64
@@ -39,6 +40,8 @@ type activeRange struct {
 	offeredCount        int // Since the last measurement.
 	admittedCount       int
 	readCount           int
+	writtenKeys         recentKeys
+	readKeys            recentKeys
 	lastKey             []byte
 	rates               rangeRates
 	splitBlockedReason  string    // Of the last split by size, or the error of the last split.
@@ -119,6 +122,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 		if mutation.Kind.HasIdentity() {
 			if !mutation.Retry {
 				r.writeDetector.RecordKey(mutation.Key)
+				r.writtenKeys.sampleKey(mutation.Key, r.rates.offered)
 				r.offeredCount++
 				r.lastKey = mutation.Key
 			}
@@ -138,7 +142,7 @@ func (r *activeRange) admit(mutations []*indexpb.Mutation, indexes []int, writeL
 }
 
 // recordReads counts the reads at indexes, and returns a plan if the clients' reads call for a split.
-// Maintenance reads are not sampled: they pass through a range once.
+// The detector gets no maintenance reads: they pass through a range once.
 func (r *activeRange) recordReads(reads []*indexpb.Read, indexes []int) *splitpolicy.Plan {
 	now := time.Now()
 	r.mutex.Lock()
@@ -146,6 +150,7 @@ func (r *activeRange) recordReads(reads []*indexpb.Read, indexes []int) *splitpo
 	plan := r.readDetector.Evaluate(now, r.estimateRatesLocked().computeReadCapacity(r.targetRequestRate))
 	r.readCount += len(indexes)
 	for _, i := range indexes {
+		r.readKeys.sampleKey(reads[i].Key, r.rates.reads)
 		if kind := reads[i].Kind; kind == indexpb.Read_GET || kind == indexpb.Read_LIST_OBJECTS {
 			r.readDetector.RecordKey(reads[i].Key)
 		}

@@ -26,7 +26,7 @@ type voterLoad struct {
 func listVoters(descriptor *replication.Descriptor, loads map[uint32]*indexpb.StoreLoad) []voterLoad {
 	var voters []voterLoad
 	for _, replica := range descriptor.Replicas {
-		if load := loads[replica.NodeId]; load != nil && !load.DeclinesLeadership && replica.Role == replicationpb.Role_ROLE_VOTER {
+		if load := loads[replica.NodeId]; load != nil && !load.DeclinesLeadership && !load.SpaceLow && replica.Role == replicationpb.Role_ROLE_VOTER {
 			voters = append(voters, voterLoad{replica.NodeId, replica.Site, sumLedLoad(load)})
 		}
 	}
@@ -121,6 +121,9 @@ func (s *Server) planTransfers(ranges []measuredRange) (transfers []leaderTransf
 			continue
 		}
 		voters := listVoters(candidate.descriptor, loads)
+		if len(voters) == 0 {
+			continue
+		}
 		totalLoad := sumVoterLoad(voters)
 		targets := selectLeaders(voters, 0)
 		meanLoad := totalLoad / float64(len(targets))

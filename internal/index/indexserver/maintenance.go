@@ -44,6 +44,7 @@ func (s *Server) runMaintenance() {
 		lastTime = now
 		ranges, loadByCell := s.maintainRanges(tick, elapsed)
 		s.publishLoad(loadByCell)
+		s.checkSpace()
 		s.balanceLeaders(ranges)
 		if tick%balanceTicks != 0 {
 			continue

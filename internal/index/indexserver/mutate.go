@@ -76,7 +76,13 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 	offeredCount, active := len(share.indexes), s.findActiveRange(share.descriptor)
 	writeLimit := s.config.Source.Map().Settings().RangeWriteLimit
 	active.reportLoad(writeLimit, response)
-	admitted, plan := active.admit(request.Mutations, share.indexes, writeLimit, s.host.IsSpaceLow())
+	// Unless the range is full, a store that is low on space answers OVERLOADED. The gateway then retries
+	// until checkSpace has transferred the leadership.
+	isFull := active.isFull.Load()
+	if isFull {
+		s.markStoreFull(request.Mutations, share.indexes, response)
+	}
+	admitted, plan := active.admit(request.Mutations, share.indexes, writeLimit, isFull || s.host.IsSpaceLow())
 	if plan != nil {
 		s.startSplitByLoad(active, plan, rangeRates{offered: plan.OfferedRate})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -31,8 +32,11 @@ func (s *Server) addLeaderStatus(descriptor *replication.Descriptor, status *ind
 	s.mutex.RUnlock()
 	if active != nil {
 		var rates rangeRates
-		rates, status.SplitObstacle = active.describe()
+		rates, status.SplitBlockedReason = active.describe()
 		status.OfferedWritesPerSecond, status.AdmittedWritesPerSecond, status.ReadsPerSecond = rates.offered, rates.admitted, rates.reads
+		if s.config.Source.Map().Supports(release.UsageReports) {
+			status.HotPrefixes = findHotPrefixes(active.listSampledKeys())
+		}
 	}
 	if status.SizeBytes, err = s.host.EstimateDiskUsage(descriptor); err != nil {
 		return err
