@@ -100,7 +100,9 @@ groups:
           summary: "{{ $value }} voter sets have fewer than nine live voters."
           remedy: Run "tristore admin health".
       - alert: TristoreNodeDisconnected
-        expr: tristore_control_connected == 0 or up{job="tristore"} == 0
+        expr: |
+          (tristore_control_connected == 0 or up{job="tristore"} == 0)
+            unless on (instance) label_replace(tristore_cluster_node_maintenance == 1, "instance", "$1", "admin_address", "(.*)")
         for: 5m
         labels: { severity: warning }
         annotations:

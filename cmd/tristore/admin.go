@@ -48,7 +48,7 @@ func newAdminCommand() *cobra.Command {
 	flags := &adminFlags{}
 	command := newCommandGroup("admin", "Inspect and operate a cluster",
 		newStatusCommand(flags), newHealthCommand(flags), newNodesCommand(flags), newDrivesCommand(flags),
-		newCapacityCommand(flags), newProgressCommand(flags), newScrubCommand(flags), newDiagnosticsCommand(flags), newTraceCommand(flags),
+		newCapacityCommand(flags), newBucketsCommand(flags), newProgressCommand(flags), newScrubCommand(flags), newDiagnosticsCommand(flags), newTraceCommand(flags),
 		newRangesCommand(flags), newSplitCommand(flags), newSettingsCommand(flags), newKeysCommand(flags),
 		newSafeToStopCommand(flags), newSafeToRemoveCommand(flags), newMaintenanceCommand(flags), newDrainCommand(flags),
 		newActivateCommand(flags), newRemoveCommand(flags), newSiteLostCommand(flags), newGrowthCommand(flags), newAttestCommand(flags),

@@ -21,18 +21,27 @@ var (
 		"The fewest confirmed, verified and caught-up voters of any group; 0 if a group has no leader.", []string{"store"}, nil)
 	minimumMarginMetric = prometheus.NewDesc("tristore_cluster_minimum_margin",
 		"Further drive losses that the least redundant extent survives.", nil, nil)
+	maintenanceMetric = prometheus.NewDesc("tristore_cluster_node_maintenance",
+		"1 during the node's maintenance period.", []string{"node", "admin_address"}, nil)
 )
+
+// monitoredStatus is derived from one snapshot.
+type monitoredStatus struct {
+	adminapi.Status
+	nodes []adminapi.Node
+}
 
 // statusCollector exports the latest status, if there is one. A scrape needs no credentials, so it
 // never starts a survey itself.
 type statusCollector struct {
-	latest atomic.Pointer[adminapi.Status]
+	latest atomic.Pointer[monitoredStatus]
 }
 
 func (c *statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- findingsMetric
 	descriptions <- liveVotersMetric
 	descriptions <- minimumMarginMetric
+	descriptions <- maintenanceMetric
 }
 
 func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -50,6 +59,13 @@ func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, kind := range health.ListFindingKinds() {
 		exportGauge(findingsMetric, affectedCounts[kind.ID], kind.ID, string(kind.Severity))
 	}
+	for _, node := range status.nodes {
+		value := 0
+		if !node.MaintenanceUntil.IsZero() {
+			value = 1
+		}
+		exportGauge(maintenanceMetric, value, node.Name, node.AdminAddress)
+	}
 	exportGauge(liveVotersMetric, status.Control.VotersUp, "control")
 	exportGauge(liveVotersMetric, status.Index.VotersUp, "index")
 	if status.Control.Reachable && status.Redundancy.GroupCount > 0 {
@@ -64,7 +80,8 @@ func (s *Service) RunMonitor(ctx context.Context, registerer prometheus.Register
 	for timing.Sleep(ctx, monitorInterval) {
 		// A node can win an election before it has received its first map.
 		if s.isControlLeader() && s.Control.Map().Version != 0 {
-			collector.latest.Store(new(s.takeSnapshot(ctx).DescribeStatus()))
+			snapshot := s.takeSnapshot(ctx)
+			collector.latest.Store(&monitoredStatus{snapshot.DescribeStatus(), snapshot.DescribeNodes()})
 		} else {
 			collector.latest.Store(nil)
 		}

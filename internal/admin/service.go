@@ -1,4 +1,4 @@
-// Package admin serves the operator API that package adminapi defines. It keeps no state: every
+// Package admin serves the operator API that package adminapi defines. It stores nothing: every
 // answer comes from control, the index, the drives and the gateways, so any control node can give it.
 // The other nodes answer as far as the rights of their roles reach.
 //
@@ -27,6 +27,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/index/usagemeter"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/trace"
 )
@@ -69,16 +70,21 @@ type Config struct {
 }
 
 // Service implements the admin API on one node.
-type Service struct{ Config }
+type Service struct {
+	Config
+	usageMeter     *usagemeter.Meter
+	trafficHistory trafficHistory
+}
 
 // NewService registers the node-to-node handlers. The service has no goroutine of its own.
 func NewService(config Config) *Service {
-	service := &Service{config}
+	service := &Service{Config: config, usageMeter: usagemeter.New(config.Logger)}
 	getTrafficMethod.Handle(config.Transport, service.measureLocalTraffic)
 	readTraceMethod.Handle(config.Transport, service.readLocalTrace)
 	attestMethod.Handle(config.Transport, service.attestStores)
 	reportIndexStoreMethod.Handle(config.Transport, service.reportIndexStore)
 	reportControlStoreMethod.Handle(config.Transport, service.reportControlStore)
+	reportUsageMethod.Handle(config.Transport, service.reportUsage)
 	pingMethod.Handle(config.Transport, service.handlePing)
 	return service
 }
@@ -90,6 +96,7 @@ func (s *Service) Handler() http.Handler {
 	addRoute(routes, adminapi.GetTraffic, requestTimeout, s.getTraffic)
 	addRoute(routes, adminapi.ReadTrace, requestTimeout, s.readTrace)
 	addRoute(routes, adminapi.ListNodes, requestTimeout, s.listNodes)
+	addRoute(routes, adminapi.ListBuckets, requestTimeout, s.listBuckets)
 	addRoute(routes, adminapi.ListRanges, requestTimeout, s.listRanges)
 	addRoute(routes, adminapi.SplitRanges, time.Minute, s.splitRanges)
 	addRoute(routes, adminapi.GetSettings, requestTimeout, s.getSettings)

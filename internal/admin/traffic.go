@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -13,24 +15,39 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/admin/adminpb"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
-const trafficInterval = 500 * time.Millisecond
+// A rate is the difference of two readings of the counters. The earlier one comes from an earlier request, so
+// a client that polls more often than maxTrafficWindow misses no S3 request.
+const (
+	minTrafficWindow    = 500 * time.Millisecond
+	targetTrafficWindow = 5 * time.Second
+	maxTrafficWindow    = 30 * time.Second
+	// latencyBucketRatio is the ratio of the bounds of a bucket of the S3 API's native histogram.
+	latencyBucketRatio = 1.0905
+)
 
 var getTrafficMethod = rpc.NewMethod[rpc.Empty, adminpb.Traffic](800, "admin.GetTraffic", rpc.AnyNode)
 
 // trafficSum is a weighted sum of Traffic messages.
 type trafficSum struct {
-	operations               map[string]*adminpb.OperationTraffic
+	operations               map[string]*operationSum
 	receivedBytes, sentBytes float64
 }
 
-func (t *trafficSum) getOperation(name string) *adminpb.OperationTraffic {
+type operationSum struct {
+	requests, errors float64
+	// requestsByLatency holds the requests of each bucket by its upper bound in seconds. It is not cumulative.
+	requestsByLatency map[float64]float64
+}
+
+func (t *trafficSum) getOperation(name string) *operationSum {
 	if t.operations == nil {
-		t.operations = map[string]*adminpb.OperationTraffic{}
+		t.operations = map[string]*operationSum{}
 	}
 	if t.operations[name] == nil {
-		t.operations[name] = &adminpb.OperationTraffic{Name: name}
+		t.operations[name] = &operationSum{requestsByLatency: map[float64]float64{}}
 	}
 	return t.operations[name]
 }
@@ -40,22 +57,35 @@ func (t *trafficSum) add(traffic *adminpb.Traffic, weight float64) {
 	t.sentBytes += weight * traffic.SentBytes
 	for _, added := range traffic.Operations {
 		operation := t.getOperation(added.Name)
-		operation.Requests += weight * added.Requests
-		operation.Errors += weight * added.Errors
-		for index, bucket := range added.Latency {
-			if index == len(operation.Latency) {
-				operation.Latency = append(operation.Latency, &adminpb.LatencyBucket{UpperBoundSeconds: bucket.UpperBoundSeconds})
-			}
-			operation.Latency[index].Requests += weight * bucket.Requests
+		operation.requests += weight * added.Requests
+		operation.errors += weight * added.Errors
+		fasterRequests := 0.0
+		for _, bucket := range added.Latency {
+			operation.requestsByLatency[bucket.UpperBoundSeconds] += weight * (bucket.Requests - fasterRequests)
+			fasterRequests = bucket.Requests
 		}
 	}
 }
 
+// export omits the operations and the buckets that have no requests.
 func (t *trafficSum) export() *adminpb.Traffic {
-	return &adminpb.Traffic{
-		ReceivedBytes: t.receivedBytes, SentBytes: t.sentBytes,
-		Operations: slices.SortedFunc(maps.Values(t.operations), func(a, b *adminpb.OperationTraffic) int { return strings.Compare(a.Name, b.Name) }),
+	traffic := &adminpb.Traffic{ReceivedBytes: t.receivedBytes, SentBytes: t.sentBytes}
+	for _, name := range slices.Sorted(maps.Keys(t.operations)) {
+		sum := t.operations[name]
+		if sum.requests <= 0 {
+			continue
+		}
+		operation := &adminpb.OperationTraffic{Name: name, Requests: sum.requests, Errors: sum.errors}
+		cumulativeRequests := 0.0
+		for _, bound := range slices.Sorted(maps.Keys(sum.requestsByLatency)) {
+			if requests := sum.requestsByLatency[bound]; requests > 0 {
+				cumulativeRequests += requests
+				operation.Latency = append(operation.Latency, &adminpb.LatencyBucket{UpperBoundSeconds: bound, Requests: cumulativeRequests})
+			}
+		}
+		traffic.Operations = append(traffic.Operations, operation)
 	}
+	return traffic
 }
 
 func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Traffic, error) {
@@ -69,51 +99,72 @@ func (s *Service) getTraffic(ctx context.Context, _ adminapi.Empty) (adminapi.Tr
 			sum.add(result.response, 1)
 		}
 	}
-	traffic.ReceivedBytesPerSecond, traffic.SentBytesPerSecond = sum.receivedBytes, sum.sentBytes
+	traffic.ReceivedBytesPerSecond = sum.receivedBytes
+	traffic.SentBytesPerSecond = sum.sentBytes
 	for _, operation := range sum.export().Operations {
-		if operation.Requests > 0 {
-			traffic.Operations = append(traffic.Operations, adminapi.OperationTraffic{
-				Name: operation.Name, RequestsPerSecond: operation.Requests, ErrorsPerSecond: operation.Errors,
-				P50Seconds: interpolateQuantile(operation, 0.5), P99Seconds: interpolateQuantile(operation, 0.99),
-			})
-		}
+		traffic.Operations = append(traffic.Operations, adminapi.OperationTraffic{
+			Name: operation.Name, RequestsPerSecond: operation.Requests, ErrorsPerSecond: operation.Errors,
+			P50Seconds: estimateQuantile(operation.Latency, 0.5), P99Seconds: estimateQuantile(operation.Latency, 0.99),
+		})
 	}
 	return traffic, nil
 }
 
-// interpolateQuantile returns at most the highest bucket's bound.
-func interpolateQuantile(operation *adminpb.OperationTraffic, quantile float64) float64 {
-	rank, lower := quantile*operation.Requests, &adminpb.LatencyBucket{}
-	for _, upper := range operation.Latency {
-		if upper.Requests >= rank {
-			return lower.UpperBoundSeconds + (upper.UpperBoundSeconds-lower.UpperBoundSeconds)*(rank-lower.Requests)/(upper.Requests-lower.Requests)
+// estimateQuantile returns the geometric mean of the bounds of the quantile's bucket, which is within 5% of it.
+func estimateQuantile(buckets []*adminpb.LatencyBucket, quantile float64) float64 {
+	for _, bucket := range buckets {
+		if bucket.Requests >= quantile*buckets[len(buckets)-1].Requests {
+			return bucket.UpperBoundSeconds / math.Sqrt(latencyBucketRatio)
 		}
-		lower = upper
 	}
-	return lower.UpperBoundSeconds
+	return 0
 }
 
-// measureLocalTraffic returns the difference of two readings of the node's counters, per second.
+type trafficReading struct {
+	time     time.Time
+	counters *adminpb.Traffic
+}
+
+// trafficHistory holds recent readings, oldest first and at least minTrafficWindow apart.
+type trafficHistory struct {
+	mutex    sync.Mutex
+	readings []trafficReading
+}
+
+// addReading returns the reading at which the window of current starts, which may be current itself.
+func (h *trafficHistory) addReading(current trafficReading) trafficReading {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.readings = slices.DeleteFunc(h.readings, func(reading trafficReading) bool { return current.time.Sub(reading.time) > maxTrafficWindow })
+	for len(h.readings) > 1 && current.time.Sub(h.readings[1].time) >= targetTrafficWindow {
+		h.readings = h.readings[1:]
+	}
+	if len(h.readings) == 0 || current.time.Sub(h.readings[len(h.readings)-1].time) >= minTrafficWindow {
+		h.readings = append(h.readings, current)
+	}
+	return h.readings[0]
+}
+
 func (s *Service) measureLocalTraffic(ctx context.Context, _ *rpc.Empty) (*adminpb.Traffic, error) {
-	first, err := s.readTrafficCounters()
-	if err != nil {
-		return nil, err
+	for {
+		counters, err := s.readTrafficCounters()
+		if err != nil {
+			return nil, err
+		}
+		now := time.Now()
+		start := s.trafficHistory.addReading(trafficReading{now, counters})
+		window := now.Sub(start.time)
+		if window >= minTrafficWindow {
+			var difference, rates trafficSum
+			difference.add(counters, 1)
+			difference.add(start.counters, -1)
+			rates.add(difference.export(), 1/window.Seconds())
+			return rates.export(), nil
+		}
+		if !timing.Sleep(ctx, minTrafficWindow-window) {
+			return nil, ctx.Err()
+		}
 	}
-	start := time.Now()
-	select {
-	case <-time.After(trafficInterval):
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	second, err := s.readTrafficCounters()
-	if err != nil {
-		return nil, err
-	}
-	var difference, rates trafficSum
-	difference.add(second, 1)
-	difference.add(first, -1)
-	rates.add(difference.export(), 1/time.Since(start).Seconds())
-	return rates.export(), nil
 }
 
 func (s *Service) readTrafficCounters() (*adminpb.Traffic, error) {
@@ -131,18 +182,34 @@ func (s *Service) readTrafficCounters() (*adminpb.Traffic, error) {
 				counters.sentBytes = metric.Counter.GetValue()
 			case "tristore_s3_requests_total":
 				if status := getLabel(metric, "status"); status == "aborted" || strings.HasPrefix(status, "5") {
-					counters.getOperation(getLabel(metric, "operation")).Errors += metric.Counter.GetValue()
+					counters.getOperation(getLabel(metric, "operation")).errors += metric.Counter.GetValue()
 				}
 			case "tristore_s3_request_duration_seconds":
-				operation := counters.getOperation(getLabel(metric, "operation"))
-				operation.Requests = float64(metric.Histogram.GetSampleCount())
-				for _, bucket := range metric.Histogram.GetBucket() {
-					operation.Latency = append(operation.Latency, &adminpb.LatencyBucket{UpperBoundSeconds: bucket.GetUpperBound(), Requests: float64(bucket.GetCumulativeCount())})
-				}
+				counters.getOperation(getLabel(metric, "operation")).addHistogram(metric.Histogram)
 			}
 		}
 	}
 	return counters.export(), nil
+}
+
+// addHistogram adds the native buckets of histogram. The offset of a span is relative to the end of the
+// previous span, and the count of a bucket is relative to that of the previous bucket.
+func (o *operationSum) addHistogram(histogram *dto.Histogram) {
+	o.requests += float64(histogram.GetSampleCount())
+	o.requestsByLatency[0] += float64(histogram.GetZeroCount())
+	deltas := histogram.PositiveDelta
+	bucketsPerDoubling := math.Exp2(float64(histogram.GetSchema()))
+	var bucketIndex int32
+	var count int64
+	for _, span := range histogram.PositiveSpan {
+		bucketIndex += span.GetOffset()
+		for _, delta := range deltas[:span.GetLength()] {
+			count += delta
+			o.requestsByLatency[math.Exp2(float64(bucketIndex)/bucketsPerDoubling)] += float64(count)
+			bucketIndex++
+		}
+		deltas = deltas[span.GetLength():]
+	}
 }
 
 func getLabel(metric *dto.Metric, name string) string {

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,11 @@ import (
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
-const markup = `<img id=injected src=x><b>&amp;`
+const (
+	markup = `<img id=injected src=x><b>&amp;`
+	// hotPrefix has two right-to-left segments.
+	hotPrefix = "صور/عطلة/" + markup + "/"
+)
 
 // TestLiveCluster runs the cluster in real time, behind a loopback proxy to its simulated network.
 func TestLiveCluster(t *testing.T) {
@@ -40,19 +45,31 @@ func TestLiveCluster(t *testing.T) {
 	t.Cleanup(load.Wait)
 	load.Go(func() {
 		for index := uint64(0); t.Context().Err() == nil; index++ {
-			writer.Put(fmt.Sprint("key-", index), index, 1000)
+			writer.Put(fmt.Sprint(hotPrefix, index), index, 1000)
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
 
 	b := startBrowser(t)
-	b.navigate((&url.URL{Scheme: "http", User: url.UserPassword(client.AccessKey, client.SecretKey), Host: server.Listener.Addr().String()}).String())
+	b.navigate(server.URL)
+	b.submitSignIn(client.AccessKey, "wrong \u20ac")
+	b.waitForText("#sign-in-message", "the secret key is wrong")
+	b.submitSignIn(client.AccessKey, client.SecretKey+" ")
 	b.waitUntil(`$$(".drive.ok").length`, 36)
-	b.waitForText("#summary", "6 drive losses")
+	b.waitForText("#summary", "4 drive losses")
 	b.waitForText("#operations", "PutObject")
 	b.waitUntil(`$("#rate-chart .blue").getBBox().y < 100 && $$("#histogram .ok").length`, 1)
-	b.waitForText("#busiest-ranges", testcluster.Bucket+"/"+markup)
-	b.waitForText("#heat-labels", markup)
+	b.waitForText("#hot-prefixes", testcluster.Bucket+"/"+hotPrefix)
+	b.waitUntil(`$$("#hot-prefixes td span")[0].querySelectorAll("bdi").values().take(3).map((segment) => segment.offsetLeft).toArray()
+		.every((left, index, all) => index === 0 || left > all[index - 1])`, true)
+	b.waitForText("#heat-labels", markup[:10])
+	b.waitForText("#splits", "manual")
+	b.waitUntil(`/photos\s+[1-9]\d*\s+[\d.]+ [kM]B/.test($("#buckets").innerText)`, true)
+	b.waitUntil(`$("#capacity td + td").textContent === $("#buckets td:nth-child(3)").textContent && $("#capacity .bar .blue").offsetWidth`, 0)
+	b.submitForm("#object-form", testcluster.Bucket, markup)
+	b.waitForText("#object-result", markup+`" in bucket "photos": not found`)
+	b.submitForm("#object-form", testcluster.Bucket, hotPrefix+"0")
+	b.waitUntil(`$$("#object-result .badge").length`, 12)
 
 	failedNode, failedDrive := c.Config.Nodes[4].Name, c.Disks(4).Drives[1]
 	failedDrive.Fail()
@@ -65,14 +82,42 @@ func TestLiveCluster(t *testing.T) {
 	b.waitUntil(`$$("#injected").length + $("#errors").textContent`, "0")
 
 	c.Kill(0)
-	b.waitForText("#errors", "Cannot update status")
+	b.waitForText("#errors", "Node "+c.Config.Nodes[0].Name+" does not respond")
+	b.waitUntil(`$("#errors a").host`, c.Config.Nodes[c.ListSite(0)[1]].AdminAddress)
 	b.waitUntil(`$("#health").textContent`, "unknown")
 	c.Start(0)
+	b.waitForText("#sign-in-message", "The session has ended")
+	b.submitSignIn(client.AccessKey, client.SecretKey)
+	b.waitForText("#findings", "DRIVE_FAILED")
 	b.waitUntil(`$("#errors").textContent + document.body.className`, "")
+
+	token := b.evaluate(`sessionStorage.token`)
+	b.clickElement("#sign-out", 0.5, 0.5)
+	b.waitUntil(`[$("#sign-in").hidden, $$(".drive").length, sessionStorage.length].join()`, "false,0,0")
+	b.evaluate(fmt.Sprintf(`sessionStorage.token = %q, location.reload()`, token))
+	b.waitForText("#sign-in-message", "The session has ended")
 }
 
-// serveResponses serves the dashboard on top of an API whose response to each path comes from a function.
-func serveResponses(t *testing.T, responses map[string]func() any) string {
+// submitForm enters values into the inputs of a form, in order, and submits it.
+func (b *browser) submitForm(selector string, values ...string) {
+	b.t.Helper()
+	b.waitUntil(fmt.Sprintf(`$(%q).checkVisibility()`, selector+" button:enabled"), true)
+	for index, value := range values {
+		b.evaluate(fmt.Sprintf(`$$(%q)[%d].value = %q`, selector+" input", index, value))
+	}
+	b.evaluate(fmt.Sprintf(`$(%q).click()`, selector+" button"))
+}
+
+func (b *browser) submitSignIn(accessKey, secretKey string) {
+	b.t.Helper()
+	b.submitForm("#sign-in", accessKey, secretKey)
+}
+
+// openWithResponses signs in to a dashboard on top of an API whose response to each path comes from a function.
+func openWithResponses(t *testing.T, responses map[string]func() any) *browser {
+	if responses["session"] == nil {
+		responses["session"] = getSession
+	}
 	mux := http.NewServeMux()
 	dashboard.Register(mux)
 	for path, getResponse := range responses {
@@ -82,8 +127,44 @@ func serveResponses(t *testing.T, responses map[string]func() any) string {
 	}
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return server.URL
+	b := startBrowser(t)
+	b.navigate(server.URL)
+	b.submitSignIn("access", "secret")
+	return b
 }
+
+func getSession() any { return map[string]string{"token": "token", "node": "node0"} }
+
+func TestPausedNodeMakesThePageStale(t *testing.T) {
+	var isPaused atomic.Bool
+	b := openWithResponses(t, map[string]func() any{"session": func() any {
+		if isPaused.Load() {
+			<-t.Context().Done()
+		}
+		return getSession()
+	}})
+	b.waitForText("#serving-node", "node0")
+	isPaused.Store(true)
+	b.waitForText("#errors", "Node node0 does not respond")
+	isPaused.Store(false)
+	b.waitUntil(`$("#errors").textContent.includes("does not respond")`, false)
+}
+
+// lowContrastBadges lists the colors whose badge has a WCAG contrast below 4.5 on a card.
+const lowContrastBadges = `["plain", "ok", "warning", "critical", "blue", "gray"].filter((color) => {
+	const badge = $("section:not([hidden])").appendChild(Object.assign(document.createElement("span"), {className: "badge " + color}));
+	const context = new OffscreenCanvas(1, 1).getContext("2d");
+	const paintAndMeasure = (style) => {
+		context.fillStyle = style;
+		context.fillRect(0, 0, 1, 1);
+		const [red, green, blue] = Array.from(context.getImageData(0, 0, 1, 1).data, (value) => (value <= 10 ? value / 3294.6 : ((value / 255 + 0.055) / 1.055) ** 2.4));
+		return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+	};
+	paintAndMeasure(getComputedStyle(badge.parentNode).backgroundColor);
+	const ratio = paintAndMeasure(getComputedStyle(badge).backgroundColor) / paintAndMeasure(getComputedStyle(badge).color);
+	badge.remove();
+	return Math.max(ratio, 1 / ratio) < 4.5;
+}).join()`
 
 func TestNineThousandDrives(t *testing.T) {
 	var list adminapi.NodeList
@@ -98,11 +179,10 @@ func TestNineThousandDrives(t *testing.T) {
 	}
 	list.Nodes[777].Drives[3] = adminapi.Drive{Path: markup, State: "failed", Failure: markup}
 
-	b := startBrowser(t)
-	b.navigate(serveResponses(t, map[string]func() any{"nodes": func() any { return list }}))
+	b := openWithResponses(t, map[string]func() any{"nodes": func() any { return list }})
 	b.waitUntil(`$$(".dense .drive").length`, 9000)
 	b.waitUntil(`$("#sites").offsetHeight < 500`, true)
-	b.waitUntil(`$("#errors").children.length`, 3) // the layout is final
+	b.waitUntil(`$("#errors").children.length`, 4) // the layout is final
 	b.clickElement("#problems-only", 0.5, 0.5)
 	b.waitUntil(`$("#sites").innerText.match(/node\d+/g).join()`, "node777")
 	b.clickElement(".node", 0.5, 0.5)
@@ -116,27 +196,29 @@ func TestNineThousandDrives(t *testing.T) {
 	for _, scheme := range []string{"light", "dark"} {
 		b.call("Emulation.setEmulatedMedia", map[string]any{"features": []any{map[string]string{"name": "prefers-color-scheme", "value": scheme}}}, new(any))
 		backgrounds[b.evaluate(`getComputedStyle(document.body).backgroundColor`)] = true
+		b.waitUntil(lowContrastBadges, "")
 	}
 	if len(backgrounds) != 2 {
 		t.Errorf("the light and dark backgrounds are %v", backgrounds)
 	}
 }
 
-func TestHeatMapKeepsHistoryAcrossASplit(t *testing.T) {
+func TestHeatMapKeepsHistoryAcrossASplitAndAReload(t *testing.T) {
 	var hasSplit atomic.Bool
 	newRange := func(key string, writeRate float64) adminapi.Range {
 		return adminapi.Range{Start: adminapi.Boundary{BucketID: 1, Bucket: "b", Key: key}, OfferedWritesPerSecond: writeRate}
 	}
-	b := startBrowser(t)
-	b.navigate(serveResponses(t, map[string]func() any{"ranges": func() any {
+	b := openWithResponses(t, map[string]func() any{"ranges": func() any {
 		if hasSplit.Load() {
 			return adminapi.RangeList{Ranges: []adminapi.Range{newRange("a", 0), newRange("m", 0), newRange("t\u202e", 500)}}
 		}
 		return adminapi.RangeList{Ranges: []adminapi.Range{newRange("a", 0), newRange("m", 1000)}}
-	}}))
+	}})
 	b.waitForText("#heat-maximum", "1,000/s")
 	hasSplit.Store(true)
 	b.waitForText("#heat-labels", `b/t\u{202e}`)
+	b.evaluate(`window.isOldPage = true, location.reload()`)
+	b.waitUntil(`"isOldPage" in window`, false)
 	// For each of the three rows, whether its oldest and its newest pixel are opaque.
 	b.waitUntil(`[25, 100, 175].map((y) => {
 		const alphas = $("canvas").getContext("2d").getImageData(0, y, 900, 1).data.filter((alpha, index) => index % 4 === 3 && alpha > 0);
@@ -144,4 +226,18 @@ func TestHeatMapKeepsHistoryAcrossASplit(t *testing.T) {
 	}).join()`, "00,10,11")
 	b.clickElement("canvas", 0.995, 0.9)
 	b.waitForText("#heat-details", `500 writes/s · 0 reads/s · b/t\u{202e} to (end)`)
+	b.call("Input.dispatchKeyEvent", map[string]any{"type": "keyDown", "key": "ArrowUp"}, new(any))
+	b.waitForText("#heat-details", `0 writes/s · 0 reads/s · b/m to b/t`)
+}
+
+func TestLabelsOfALongPrefixDifferAtPhoneWidth(t *testing.T) {
+	var list adminapi.RangeList
+	for index := range 8 {
+		start := adminapi.Boundary{BucketID: 1, Bucket: "photos", Key: fmt.Sprint(strings.Repeat("long-prefix/", 20), index, "/image.jpg")}
+		list.Ranges = append(list.Ranges, adminapi.Range{Start: start, HotPrefixes: []adminapi.HotPrefix{{Prefix: start, WritesPerSecond: 1}}})
+	}
+	b := openWithResponses(t, map[string]func() any{"ranges": func() any { return list }})
+	b.waitUntil(`new Set($$("#heat-labels > *").map((label) => label.textContent)).size`, 8)
+	b.call("Emulation.setDeviceMetricsOverride", map[string]any{"width": 375, "height": 800, "deviceScaleFactor": 1, "mobile": false}, new(any))
+	b.waitUntil(`document.documentElement.scrollWidth <= 375 && $("#hot-prefixes").scrollWidth <= $("#hot-prefixes").clientWidth`, true)
 }

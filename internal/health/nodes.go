@@ -38,7 +38,7 @@ func (s *Snapshot) DescribeNodes() []adminapi.Node {
 		described := adminapi.Node{
 			Name: node.Name, Site: GetSiteName(s.Map, node.Site), Rack: node.Rack, Address: node.Address, Roles: listRoles(node.Roles),
 			State: strings.ToLower(node.State.String()), Up: !node.Down && !isUnknown, Unknown: isUnknown, DownSince: adminapi.ConvertTime(node.DownSinceMs),
-			Release: node.Binary.GetRelease(), NewestVersion: node.Binary.GetNewestVersion(),
+			AdminAddress: node.AdminAddress, Release: node.Binary.GetRelease(), NewestVersion: node.Binary.GetNewestVersion(),
 			ControlVoter: slices.Contains(s.listControlVoters(), node.Id), Cell: cellsByNode[node.Id],
 			StoreFailure: cmp.Or(heartbeat.GetIndexFailure(), heartbeat.GetControlFailure()),
 			Drives:       s.describeDrives(drivesByNode[node.Id], heartbeat.GetDrives(), slotCounts),

@@ -28,8 +28,9 @@ func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 	})
 }
 
-// requireAdministrator admits requests whose basic authentication is an administrator's access key.
-func (n *Node) requireAdministrator(next http.Handler) http.Handler {
+// requireAdministrator admits requests whose basic authentication is an administrator's access key, or
+// whose bearer token is a session of one. A session has the rights of a read-only administrator.
+func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := n.Control.Refusal(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -37,6 +38,16 @@ func (n *Node) requireAdministrator(next http.Handler) http.Handler {
 		}
 		if n.Control.Map().Version == 0 {
 			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
+			return
+		}
+		if token, hasToken := parseBearerToken(r); hasToken {
+			key := n.Control.Map().AccessKeys[sessions.findAccessKeyID(token)]
+			if key == nil || findKeyRefusalReason(key) != "" {
+				w.Header().Set("WWW-Authenticate", `Bearer realm="tristore", error="invalid_token"`)
+				http.Error(w, "the session has ended", http.StatusUnauthorized)
+				return
+			}
+			next.ServeHTTP(w, admin.AttachKey(r, &clusterpb.AccessKey{Id: key.Id, ReadOnlyAdmin: true}))
 			return
 		}
 		accessKeyID, secret, hasCredentials := r.BasicAuth()
@@ -61,6 +72,14 @@ func findRefusalReason(key *clusterpb.AccessKey, secret string) string {
 		return "unknown access key"
 	case !cluster.MatchesSecret(key, secret):
 		return "wrong secret key"
+	default:
+		return findKeyRefusalReason(key)
+	}
+}
+
+// findKeyRefusalReason returns "" if key is a valid key of an administrator.
+func findKeyRefusalReason(key *clusterpb.AccessKey) string {
+	switch {
 	case key.Revoked:
 		return "revoked access key"
 	case !key.Admin && !key.ReadOnlyAdmin:

@@ -26,6 +26,8 @@ const (
 	ScrapeTargetsPath = "/metrics/targets"
 	LivenessPath      = "/healthz"
 	ReadinessPath     = "/readyz"
+	// SessionPath signs in with POST, signs out with DELETE, and names the node with GET.
+	SessionPath = adminapi.PathPrefix + "session"
 	// FaultsPath accepts a PUT of Faults as JSON. It exists only in a development cluster.
 	FaultsPath = "/faults"
 )
@@ -42,6 +44,7 @@ func (n *Node) startAdmin() {
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.adminService.RunMonitor(ctx, n.registry) })
+	n.goroutines.Go(func() { n.adminService.RunUsageMeter(ctx) })
 	n.addCloser(cancel)
 }
 
@@ -72,7 +75,8 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 func (n *Node) newAdminHandler() http.Handler {
 	private := http.NewServeMux()
 	private.Handle(adminapi.PathPrefix, n.adminService.Handler())
-	dashboard.Register(private)
+	sessions := new(sessionTable)
+	sessions.registerRoutes(private, n.self.Name)
 	private.HandleFunc("/debug/pprof/", admin.RequireFullRights(pprof.Index))
 	private.HandleFunc("/debug/pprof/profile", admin.RequireFullRights(pprof.Profile))
 	private.HandleFunc("/debug/pprof/symbol", admin.RequireFullRights(pprof.Symbol))
@@ -92,7 +96,11 @@ func (n *Node) newAdminHandler() http.Handler {
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	guarded := n.requireAdministrator(private)
+	// The sign-in page needs no credentials, but it asks for them, so it needs encryption.
+	pages := http.NewServeMux()
+	dashboard.Register(pages)
+	pages.Handle("/", n.requireAdministrator(sessions, private))
+	var guarded http.Handler = pages
 	if n.environment.Credentials != nil {
 		guarded = requireEncryption(n.logger, guarded)
 	}

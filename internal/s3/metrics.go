@@ -32,7 +32,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Help: "S3 requests answered with SlowDown, by reason."}, []string{"reason"}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{Name: "tristore_s3_request_duration_seconds",
 			Help:    "Time from the end of the request headers to the end of the response.",
-			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 10, 60}}, []string{"operation"}),
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 10, 60},
+			// The admin API computes quantiles from the native buckets, which the text format omits.
+			NativeHistogramBucketFactor: 1.1}, []string{"operation"}),
 		activeRequests: factory.NewGauge(prometheus.GaugeOpts{Name: "tristore_s3_active_requests", Help: "S3 requests in progress."}),
 		receivedBytes:  factory.NewCounter(prometheus.CounterOpts{Name: "tristore_s3_received_bytes_total", Help: "Decoded request body bytes."}),
 		sentBytes:      factory.NewCounter(prometheus.CounterOpts{Name: "tristore_s3_sent_bytes_total", Help: "Response body bytes."}),

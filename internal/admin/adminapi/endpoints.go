@@ -40,6 +40,7 @@ var (
 	GetTraffic  = Endpoint[Empty, Traffic]{http.MethodGet, "traffic", notAudited}
 	ReadTrace   = Endpoint[TraceRequest, TraceBatch]{http.MethodPost, "trace", notAudited}
 	ListNodes   = Endpoint[Empty, NodeList]{http.MethodGet, "nodes", notAudited}
+	ListBuckets = Endpoint[Empty, BucketList]{http.MethodGet, "buckets", notAudited}
 	ListRanges  = Endpoint[Empty, RangeList]{http.MethodGet, "ranges", notAudited}
 	SplitRanges = Endpoint[SplitRequest, Empty]{http.MethodPost, "ranges/split", audited}
 

@@ -183,7 +183,8 @@ type ScrubStatus struct {
 	RequestPending bool `json:"request_pending"`
 }
 
-// Traffic is the S3 traffic of the gateways that answered, measured for half a second.
+// Traffic is the S3 traffic of the gateways that answered. It covers at least the time since the
+// previous request, or half a second if there was none for 30 s.
 type Traffic struct {
 	GatewayCount           int                `json:"gateway_count"`
 	Operations             []OperationTraffic `json:"operations"`
@@ -191,7 +192,7 @@ type Traffic struct {
 	SentBytesPerSecond     float64            `json:"sent_bytes_per_second"`
 }
 
-// OperationTraffic is the traffic of one S3 operation. Latencies are interpolated from histograms.
+// OperationTraffic is the traffic of one S3 operation. Latencies are within 5%.
 type OperationTraffic struct {
 	Name              string  `json:"name"`
 	RequestsPerSecond float64 `json:"requests_per_second"`

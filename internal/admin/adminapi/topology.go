@@ -16,6 +16,8 @@ type Node struct {
 	Rack    string   `json:"rack"`
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
+	// AdminAddress is empty on a node without an admin listener.
+	AdminAddress string `json:"admin_address,omitempty"`
 	// Release and NewestVersion describe the binary that the node last reported, if any.
 	Release       string `json:"release,omitempty"`
 	NewestVersion uint32 `json:"newest_version,omitempty"`

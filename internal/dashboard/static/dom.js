@@ -14,13 +14,15 @@ export function setStyle(element, property, value) {
   return element;
 }
 
-/** Creates a table whose first column is truncated, with the whole text as its tooltip. */
+/** Isolates the text direction of each segment of a key or path, so that the segments keep their order. */
+export function createPathText(text) {
+  const segments = text.split(/(\/)/).map((segment) => (segment === "/" ? segment : createElement("bdi", "", segment)));
+  return Object.assign(createElement("span", "", ...segments), { dir: "ltr" });
+}
+
+/** Creates a table whose first column wraps. */
 export function createTable(header, rows) {
-  const createRow = (tag, cells) => {
-    const row = createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-    row.firstChild.title = row.firstChild.textContent;
-    return row;
-  };
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   return createElement("table", "", ...(header ? [createRow("th", header)] : []), ...rows.map((row) => createRow("td", row)));
 }
 

@@ -1,6 +1,6 @@
 // The sites, nodes and drives. Node elements persist between updates, and only changed ones are rebuilt.
 
-import { createBar, createElement, createLegendEntry, createTable, findElement, renderIfChanged, setStyle } from "./dom.js";
+import { createBar, createElement, createLegendEntry, createPathText, createTable, findElement, renderIfChanged, setStyle } from "./dom.js";
 import { formatBytes, formatInteger } from "./format.js";
 
 /** With more matching nodes than this, names are hidden and drives are small. */
@@ -69,7 +69,7 @@ function createNodeDetails(node) {
   const createBadge = ([state, color]) => createElement("span", `badge ${color}`, state);
   const facts = [node.site, node.rack, node.address, node.roles.join(", "), node.control_voter && "control voter", node.cell && `index cell ${node.cell}`, node.store_failure];
   const rows = node.drives.map((drive) => [
-    drive.failure ? `${drive.path}: ${drive.failure}` : drive.path,
+    createPathText(drive.failure ? `${drive.path}: ${drive.failure}` : drive.path),
     createElement("code", "", drive.id),
     createBadge(classifyDrive(drive, node)),
     formatInteger(drive.slot_count),

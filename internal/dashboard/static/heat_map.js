@@ -1,27 +1,37 @@
 // The load of the index ranges over time. The rows are the current ranges in key order. An older
 // sample paints all the rows that its range covered, so a split shows as one band that divides.
 
-import { createElement, createTable, findElement, renderIfChanged, setStyle } from "./dom.js";
-import { formatBoundary, formatBytes, formatInteger, formatTime } from "./format.js";
+import { createElement, createPathText, findElement, renderIfChanged, setStyle } from "./dom.js";
+import { formatBoundary, formatInteger, formatTime } from "./format.js";
 import { MAX_GAP_MS, SampleHistory } from "./history.js";
 
 const MAX_LABELS = 12;
-const BUSIEST_RANGE_COUNT = 8;
+const LABEL_HEAD_LENGTH = 7;
+const LABEL_TAIL_LENGTH = 15;
 const CANVAS_WIDTH = 900;
 /** The displayed height: scaling down would drop pixel rows, and with them a single hot range. */
 const CANVAS_HEIGHT = 200;
 const FIRST_SAMPLE_MS = 2000;
 const COLORS = ["#4c7df0", "#9a5cf0", "#e8488a", "#ff8a3d", "#ffd84d"];
 
-const history = new SampleHistory();
 const canvas = findElement("heat-canvas");
 const metricSelect = findElement("heat-metric");
 /** The first keys of the current ranges, as interned boundaries. */
 let rows = [];
-/** Boundaries by bucket ID and key, so that the samples share them. */
+/** Boundaries by label, so that the samples share them. */
 const boundaries = new Map();
 
-const identifyBoundary = (boundary) => `${boundary.bucket_id}/${boundary.key}`;
+let selectedRow = -1;
+
+function internBoundary(label) {
+  if (!boundaries.has(label)) boundaries.set(label, { label });
+  return boundaries.get(label);
+}
+
+const history = new SampleHistory("ranges", {
+  encode: ({ starts, writes, reads }) => [starts.map(({ label }) => label), Array.from(writes, Math.round), Array.from(reads, Math.round)],
+  decode: ([labels, writes, reads]) => ({ starts: labels.map(internBoundary), writes, reads }),
+});
 
 /** Returns the CSS color of a share of the maximum. Low loads fade into the background. */
 function chooseColor(share) {
@@ -72,42 +82,63 @@ function drawHeatMap() {
   findElement("heat-maximum").textContent = `${formatInteger(maximum)}/s`;
 }
 
+function describeRow(sample, row) {
+  const index = sample?.value.starts.findLastIndex((start) => start.row <= row) ?? -1;
+  if (index < 0) return;
+  selectedRow = row;
+  const { starts, writes, reads } = sample.value;
+  findElement("heat-details").replaceChildren(
+    `${formatTime(sample.time)} · ${formatInteger(writes[index])} writes/s · ${formatInteger(reads[index])} reads/s · `,
+    createPathText(starts[index].label),
+    " to ",
+    createPathText(starts[index + 1]?.label ?? "(end)"),
+  );
+}
+
 function describePoint({ offsetX, offsetY }) {
   const time = history.start + ((history.end - history.start) * offsetX) / canvas.clientWidth;
   const sample = history.samples.find((candidate, index) => findSampleStart(index) <= time && time <= candidate.time);
-  const row = Math.floor((offsetY / canvas.clientHeight) * rows.length);
-  const index = sample?.value.starts.findLastIndex((start) => start.row <= row) ?? -1;
-  if (index < 0) return;
-  const { starts, writes, reads } = sample.value;
-  findElement("heat-details").textContent =
-    `${formatTime(sample.time)} · ${formatInteger(writes[index])} writes/s · ${formatInteger(reads[index])} reads/s · ` +
-    `${starts[index].label} to ${starts[index + 1]?.label ?? "(end)"}`;
+  describeRow(sample ?? history.samples.at(-1), Math.floor((offsetY / canvas.clientHeight) * rows.length));
+}
+
+function moveSelection(event) {
+  const step = { ArrowUp: -1, ArrowDown: 1 }[event.key];
+  if (!step) return;
+  event.preventDefault();
+  describeRow(history.samples.at(-1), Math.max(0, Math.min(rows.length - 1, selectedRow + step)));
+}
+
+function measureSharedLength(characters, otherLabel = "") {
+  const others = [...otherLabel];
+  const index = characters.findIndex((character, position) => character !== others[position]);
+  return index < 0 ? characters.length : index;
+}
+
+/** Keeps the start of label, and the part at which it differs from its neighbors. */
+function abbreviateLabel(label, neighbors) {
+  const characters = [...label];
+  const sharedLength = Math.max(...neighbors.map((neighbor) => measureSharedLength(characters, neighbor?.label)));
+  const end = Math.min(characters.length, Math.max(LABEL_HEAD_LENGTH + LABEL_TAIL_LENGTH, sharedLength + 4));
+  const kept = characters.slice(0, end);
+  const omittedCount = end - LABEL_HEAD_LENGTH - LABEL_TAIL_LENGTH;
+  if (omittedCount > 0) kept.splice(LABEL_HEAD_LENGTH, omittedCount, "…");
+  return kept.join("") + (end < characters.length ? "…" : "");
 }
 
 function createLabels() {
   const step = Math.ceil(rows.length / MAX_LABELS);
   return rows
     .filter(({ row }) => row % step === 0 && (row === 0 || rows.length - row >= rows.length / MAX_LABELS / 1.5))
-    .map(({ row, label }) => setStyle(Object.assign(createElement("span", "", label), { title: label }), "top", `${(100 * row) / rows.length}%`));
+    .map(({ row, label }, index, labeled) => {
+      const text = createPathText(abbreviateLabel(label, [labeled[index - 1], labeled[index + 1]]));
+      return setStyle(text, "top", `${(100 * row) / rows.length}%`);
+    });
 }
 
-function renderBusiestRanges(ranges) {
-  const computeLoad = (range) => range.offered_writes_per_second + range.reads_per_second;
-  const tableRows = ranges
-    .toSorted((a, b) => computeLoad(b) - computeLoad(a))
-    .slice(0, BUSIEST_RANGE_COUNT)
-    .map((range) => [formatBoundary(range.start), formatInteger(range.offered_writes_per_second), formatInteger(range.reads_per_second), formatBytes(range.size_bytes)]);
-  renderIfChanged(findElement("busiest-ranges"), tableRows, () => [createTable(["First key", "Writes/s", "Reads/s", "On disk"], tableRows)]);
-}
-
-export function renderRanges({ ranges }) {
+export function renderHeatMap(ranges) {
   // A range is absent from an answer while none of its replicas is reachable.
   for (const boundary of rows) boundary.row = undefined;
-  rows = ranges.map(({ start }, row) => {
-    const id = identifyBoundary(start);
-    if (!boundaries.has(id)) boundaries.set(id, {});
-    return Object.assign(boundaries.get(id), { row, label: formatBoundary(start) });
-  });
+  rows = ranges.map(({ start }, row) => Object.assign(internBoundary(formatBoundary(start)), { row }));
   history.add({
     starts: rows,
     writes: Float32Array.from(ranges, (range) => range.offered_writes_per_second),
@@ -116,10 +147,11 @@ export function renderRanges({ ranges }) {
   drawHeatMap();
   renderIfChanged(findElement("heat-labels"), rows, createLabels);
   findElement("heat-axis").replaceChildren(...history.createAxisLabels());
-  renderBusiestRanges(ranges);
 }
 
 Object.assign(canvas, { width: CANVAS_WIDTH, height: CANVAS_HEIGHT });
 canvas.addEventListener("pointermove", describePoint);
+canvas.addEventListener("pointerdown", describePoint);
+canvas.addEventListener("keydown", moveSelection);
 metricSelect.addEventListener("change", drawHeatMap);
 setStyle(findElement("heat-scale"), "background", `linear-gradient(to right, ${PALETTE.join(",")})`);

@@ -1,14 +1,35 @@
 import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
+import { isSignedIn } from "./session.js";
 
 const MIN_WINDOW_MS = 60_000;
 const MAX_WINDOW_MS = 15 * 60_000;
+/** Two histories stay within the 5 MiB of session storage. */
+const MAX_SAVED_LENGTH = 1_200_000;
 /** Samples that are further apart than this are not joined. */
 export const MAX_GAP_MS = 30_000;
 
-/** The samples of the last MAX_WINDOW_MS. The cluster stores none, so they begin when the page opens. */
+/** The samples of the last MAX_WINDOW_MS. The cluster stores none, so the tab saves them across a reload. */
 export class SampleHistory {
-  samples = [];
+  /** encode and decode convert between the value of a sample and its saved form. */
+  constructor(storageKey, { encode = (value) => value, decode = (value) => value } = {}) {
+    this.samples = JSON.parse(sessionStorage[storageKey] ?? "[]").map(([time, value]) => ({ time, value: decode(value) }));
+    addEventListener("pagehide", () => {
+      if (isSignedIn()) sessionStorage[storageKey] = this.#encodeNewestSamples(encode);
+    });
+  }
+
+  #encodeNewestSamples(encode) {
+    const texts = [];
+    let length = 0;
+    for (const { time, value } of this.samples.toReversed()) {
+      const text = JSON.stringify([time, encode(value)]);
+      length += text.length;
+      if (length > MAX_SAVED_LENGTH) break;
+      texts.push(text);
+    }
+    return `[${texts.reverse()}]`;
+  }
 
   add(value) {
     const time = Date.now();

@@ -1,47 +1,61 @@
 // Polls the admin API and passes each response to its view.
 
-import { createElement, findElement } from "./dom.js";
+import { renderBuckets } from "./buckets.js";
+import { renderCapacity } from "./capacity.js";
+import { createElement, findElement, renderIfChanged } from "./dom.js";
 import { renderNodes, renderSites } from "./drives.js";
-import { renderRanges } from "./heat_map.js";
+import { renderHeatMap } from "./heat_map.js";
+import { initializeObjectForm } from "./object.js";
+import { renderRangeLists } from "./ranges.js";
+import { fetchText, initializeSession, isSignedIn } from "./session.js";
 import { renderHealth, renderStatus, renderSummary } from "./status.js";
 import { renderTraffic } from "./traffic.js";
 
-const MIN_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 20_000;
 /** Large responses are polled less often: the nodes of 9,000 drives about every ten seconds. */
 const MAX_BYTES_PER_MS = 200;
+const LINKS_PER_SITE = 2;
 
 const responses = {};
 const errors = new Map();
 
-async function fetchText(path) {
-  // fetch refuses a relative URL if the page's own URL contains credentials.
-  const response = await fetch(`${location.origin}/api/v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const text = await response.text();
-  if (!response.ok) throw new Error(`status ${response.status}: ${text}`);
-  return text;
+function listOtherNodes() {
+  const candidates = (responses.nodes?.nodes ?? []).filter(
+    (node) => node.admin_address && node.name !== responses.session?.node && node.state !== "removed" && (node.up || node.unknown),
+  );
+  return [...Map.groupBy(candidates, (node) => node.site).values()].flatMap((nodes) => nodes.slice(0, LINKS_PER_SITE));
+}
+
+function createStaleNotice() {
+  const createLink = (node) => Object.assign(createElement("a", "", node.name), { href: `${location.protocol}//${node.admin_address}/` });
+  const links = listOtherNodes().map(createLink);
+  return [
+    createElement("p", "", `Node ${responses.session?.node ?? location.host} does not respond, so this page is stale (${errors.get("session")}). Retrying.`),
+    links.length ? createElement("p", "links", "Other nodes:", ...links) : "",
+  ];
 }
 
 function renderConnection() {
-  findElement("errors").replaceChildren(...[...errors].map(([path, message]) => createElement("p", "", `Cannot update ${path}, retrying: ${message}`)));
-  document.body.classList.toggle("stale", errors.has("status"));
-  renderHealth(errors.has("status") ? "unknown" : (responses.status?.health ?? "loading"));
+  const createErrorLine = ([path, message]) => createElement("p", "", `Cannot update ${path}, retrying: ${message}`);
+  const state = errors.get("session") ?? [...errors];
+  renderIfChanged(findElement("errors"), state, () => (errors.has("session") ? createStaleNotice() : state.map(createErrorLine)));
+  const isStale = errors.has("session") || errors.has("status");
+  document.body.classList.toggle("stale", isStale);
+  renderHealth(isStale ? "unknown" : (responses.status?.health ?? "loading"));
 }
 
-async function pollEndpoint(path, render) {
-  let interval = MIN_INTERVAL_MS;
+async function pollEndpoint(path, render, { intervalMs = 2000, timeoutMs } = {}) {
+  let delayMs = intervalMs;
   try {
-    const text = await fetchText(path);
-    interval = Math.max(interval, text.length / MAX_BYTES_PER_MS);
+    const text = await fetchText(path, { timeoutMs });
+    delayMs = Math.max(delayMs, text.length / MAX_BYTES_PER_MS);
     responses[path] = JSON.parse(text);
     render(responses[path]);
-    renderSummary(responses.status, responses.traffic);
     errors.delete(path);
   } catch (error) {
     errors.set(path, error.message);
   }
   renderConnection();
-  setTimeout(pollEndpoint, interval, path, render);
+  setTimeout(pollEndpoint, delayMs, path, render, { intervalMs, timeoutMs });
 }
 
 function initializeTheme() {
@@ -54,11 +68,32 @@ function initializeTheme() {
   applyTheme();
 }
 
+function startPolling() {
+  // The node answers this path from memory, so a short timeout detects a paused node and no slow peer.
+  pollEndpoint("session", ({ node }) => findElement("serving-node").replaceChildren(`via ${node}`), { intervalMs: 1000, timeoutMs: 2500 });
+  pollEndpoint("status", (status) => {
+    renderStatus(status);
+    renderSites(status);
+    renderCapacity(status, responses.buckets);
+    renderSummary(status, responses.traffic);
+  });
+  pollEndpoint("nodes", renderNodes);
+  pollEndpoint("ranges", ({ ranges }) => {
+    renderHeatMap(ranges);
+    renderRangeLists(ranges);
+  });
+  pollEndpoint("traffic", (traffic) => {
+    renderTraffic(traffic);
+    renderSummary(responses.status, traffic);
+  });
+  const renderUsage = (bucketList) => {
+    renderBuckets(bucketList);
+    renderCapacity(responses.status, bucketList);
+  };
+  pollEndpoint("buckets", renderUsage, { intervalMs: 10_000 });
+}
+
 initializeTheme();
-pollEndpoint("status", (status) => {
-  renderStatus(status);
-  renderSites(status);
-});
-pollEndpoint("nodes", renderNodes);
-pollEndpoint("ranges", renderRanges);
-pollEndpoint("traffic", renderTraffic);
+initializeSession();
+initializeObjectForm();
+if (isSignedIn()) startPolling();

@@ -1,13 +1,13 @@
 // The header, the summary tiles, and the cards that describe stored data.
 
-import { createBar, createElement, createLegendEntry, createTable, findElement, renderIfChanged, setStyle } from "./dom.js";
+import { createBar, createElement, createPathText, findElement, renderIfChanged, setStyle } from "./dom.js";
 import { formatBytes, formatCount, formatInteger, formatSeconds, formatShort, formatTime } from "./format.js";
 import { findOperation, sumOperations } from "./traffic.js";
 
 const VOTER_COUNT = 9;
 const QUORUM_SIZE = 5;
 const HISTOGRAM_HEIGHT_PERCENT = 68;
-const UNKNOWN_TEXT = "Unknown while control is unreachable.";
+export const UNKNOWN_TEXT = "Unknown while control is unreachable.";
 
 const createMuted = (text) => createElement("span", "muted", text);
 const createTile = (label, value, detail, color = "") => createElement("div", `tile ${color}`, createMuted(label), createElement("strong", "", value), createMuted(detail));
@@ -63,7 +63,7 @@ function createFinding(finding) {
   const summary = finding.summary[0].toUpperCase() + finding.summary.slice(1);
   return [
     createElement("span", `badge ${finding.severity}`, finding.id),
-    createElement("div", "", createElement("p", "", `${summary}: ${affected}`), createMuted(`Remedy: ${finding.remedy}`)),
+    createElement("div", "", createElement("p", "", `${summary}: `, createPathText(affected)), createMuted(`Remedy: ${finding.remedy}`)),
   ];
 }
 
@@ -102,18 +102,6 @@ function createProgress({ repair, moves, scrub }) {
   return [createBacklogRow("Repair", repair), createBacklogRow("Moves", moves), createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail)];
 }
 
-function createCapacity({ capacity }) {
-  const parts = [
-    ["blue", capacity.live_bytes, "Live data"],
-    ["purple", capacity.parity_bytes + capacity.padding_bytes + capacity.recovery_bytes, "Parity and overhead"],
-    ["teal", capacity.open_bytes, "Open extents"],
-    ["orange", capacity.garbage_bytes, "Garbage"],
-    ["gray", capacity.quarantined_bytes, "Quarantined"],
-  ];
-  const rows = parts.map(([color, byteCount, label]) => [createLegendEntry(color, label), formatBytes(byteCount)]);
-  return [createBar(parts, capacity.shard_bytes), createTable(null, [...rows, ["To repack", formatBytes(capacity.repack_backlog_bytes)], ["Available", `${formatBytes(capacity.available_bytes)} of ${formatBytes(capacity.total_bytes)}`]])];
-}
-
 export function renderHealth(health) {
   Object.assign(findElement("health"), { className: `badge ${health}`, textContent: health });
   document.title = `tristore: ${health}`;
@@ -125,7 +113,7 @@ export function renderStatus(status) {
   findElement("updated").textContent = `Updated ${formatTime(Date.now())}`;
   findElement("findings-card").hidden = status.findings.length === 0;
   renderIfChanged(findElement("findings"), status.findings, () => status.findings.flatMap(createFinding));
-  for (const [id, createChildren] of Object.entries({ histogram: createHistogram, progress: createProgress, capacity: createCapacity })) {
+  for (const [id, createChildren] of Object.entries({ histogram: createHistogram, progress: createProgress })) {
     findElement(id).replaceChildren(...(status.control.reachable ? createChildren(status) : [createMuted(UNKNOWN_TEXT)]));
   }
 }

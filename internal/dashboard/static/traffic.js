@@ -4,7 +4,7 @@ import { createElement, createLegendEntry, createTable, findElement } from "./do
 import { formatInteger, formatSeconds, formatShort } from "./format.js";
 import { MAX_GAP_MS, SampleHistory } from "./history.js";
 
-const history = new SampleHistory();
+const history = new SampleHistory("traffic");
 
 export const sumOperations = (traffic, field, pattern = /./) =>
   traffic.operations.filter(({ name }) => pattern.test(name)).reduce((sum, operation) => sum + operation[field], 0);
