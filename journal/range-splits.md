@@ -183,3 +183,6 @@ In simulation seeds 14245, 15211, 15232 and 15243, ranges moved between two cell
 The first guess, noise in the size estimates, was wrong. A log of each decision in seed 14245 showed moves by load, of ranges with no write
 and one read per second. All four seeds had a `range_write_limit` of 10, from which the threshold of a busy cell was derived: 3 requests
 per second. Background jobs sent 7 to 27, to different ranges in each second. The limit now lowers the thresholds only where writes are offered.
+
+The moves then ended, and three schedules failed in the final audit. They had 136 to 153 ranges, each of which takes up to two round trips of 70 ms,
+and one attempt has 20 s. That check and the comparison of replicas now resume where they stopped, within the same limits.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -27,6 +28,15 @@ import (
 
 func newCheckContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 20*time.Second)
+}
+
+// checkProgress lets a check that visits every range resume after an error. With 150 ranges and 70 ms between
+// sites, one pass outlasts a check context, and often the interval between two moves. A complete pass resets it.
+type checkProgress struct {
+	// agreedDescriptors are those with which all replicas of a group have agreed.
+	agreedDescriptors []*replication.Descriptor
+	// auditCursor is the first key that is not audited yet.
+	auditCursor []byte
 }
 
 var replicatedRoles = []config.Role{config.RoleControl, config.RoleIndex}
@@ -134,7 +144,10 @@ func (s *simulation) checkReplicaRedundancy() error {
 
 // checkReplicaConsistency fails the test at once for a divergence, which no injected fault can cause.
 func (s *simulation) checkReplicaConsistency() error {
-	return s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+	err := s.visitGroups(func(hosts map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+		if slices.ContainsFunc(s.progress.agreedDescriptors, leader.Descriptor.EqualVT) {
+			return nil
+		}
 		ctx, cancel := newCheckContext()
 		defer cancel()
 		report, err := hosts[leader.LeaderNodeID].CheckConsistency(ctx, leader.Descriptor.GroupId)
@@ -144,8 +157,16 @@ func (s *simulation) checkReplicaConsistency() error {
 		if err == nil && len(report.MatchingNodeIDs) < placement.VoterCount {
 			err = fmt.Errorf("nodes %v did not report", report.SilentNodeIDs)
 		}
+		// Control is always checked again, so its descriptor is never mistaken for that of the first range.
+		if err == nil && leader.Descriptor.CellId != 0 {
+			s.progress.agreedDescriptors = append(s.progress.agreedDescriptors, leader.Descriptor)
+		}
 		return err
 	})
+	if err == nil {
+		s.progress.agreedDescriptors = nil
+	}
+	return err
 }
 
 // checkDataRedundancy reads every block, and does not trust the missing slots that control records.
@@ -222,11 +243,21 @@ func (s *simulation) visitShardFiles(visit func(drivePath string, file drivefs.E
 func (s *simulation) checkAudit() error {
 	ctx, cancel := newCheckContext()
 	defer cancel()
-	report, err := audit.Run(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, nil, nil)
-	if report.DanglingCount > 0 {
-		s.t.Fatalf("FAILURE: dangling entries: %+v", report.Dangling)
-	}
-	return err
+	hosts, _ := listHosts(s.cluster, config.RoleIndex)
+	return visitLeaders(hosts, func(_ map[uint32]*replication.Host, leader replication.ReplicaStatus) error {
+		endKey := leader.Descriptor.EndKey
+		if len(endKey) > 0 && bytes.Compare(endKey, s.progress.auditCursor) <= 0 {
+			return nil
+		}
+		report, err := audit.Run(ctx, s.cluster.Node(0).Index, s.cluster.Node(0).Control, s.progress.auditCursor, endKey)
+		if report.DanglingCount > 0 {
+			s.t.Fatalf("FAILURE: dangling entries: %+v", report.Dangling)
+		}
+		if err == nil {
+			s.progress.auditCursor = endKey
+		}
+		return err
+	})
 }
 
 func (s *simulation) listShardPaths() (paths []string) {

@@ -41,6 +41,7 @@ type simulation struct {
 	modelWorkload *apimodel.Workload
 	plan          *schedule
 	witnesses     witnessTracker
+	progress      checkProgress
 	clusterID     uint64
 }
 
