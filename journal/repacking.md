@@ -81,3 +81,12 @@ a drive is therefore in 2 ingest groups and not 8, down to 256 groups: 0.065%, a
 - **A full site.** Once writers tried two-site geometries, a refusal by drives that were all full took 1.5 s, because the rate limit of the group search outlasted
   the drives' backoff. The search now runs at once when the last writable spare is lost.
 - The first wide measurement showed 2.000 bytes per byte: it was taken while outputs were being merged.
+
+## An outage during a rebuild
+
+Single runs of `go run ./test/rebuild -repack-width 96`. Every object was readable in both.
+
+| Further flags | Result |
+| --- | --- |
+| `-preload-bytes 600000000 -extent-bytes 1000000 -rate 300 -timing deferred`: 9,000 drives, 535 extents for 750 wide groups, 150 drives deleted | Lowest margin 3; 0.98 inter-site bytes per byte. With repair, PUT p99 went from 199 to 324 ms and GET p99 from 71 to 203, which misses 1.5 times. The machine was overloaded, and the cause was not isolated. |
+| `-drives-per-node 4 -width 24 -failed-drives 3 -preload-bytes 1500000000 -extent-bytes 100000000 -size-scale 1 -rate 0 -disk-slowdown 4` | 17.1 of the 26.1 MB/s that the drives allow, over only 51 MB; 1.00 inter-site bytes per byte. |
