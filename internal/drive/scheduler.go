@@ -17,9 +17,9 @@ const (
 	maxWaitingOperations    = 4096
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
-	// clientMemory is how long after a client operation the repair classes together, and each lower class, run only
+	// clientIdleTimeout is how long after a client operation the repair classes together, and each lower class, run only
 	// one operation each, so that the next client operation does not queue behind several at the device.
-	clientMemory = 10 * time.Second
+	clientIdleTimeout = 10 * time.Second
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second
 	slowOperationDuration = time.Second
@@ -145,7 +145,7 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
 	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
-	hasRecentClient := now.Sub(s.classes[ClassClient].finishTime) < clientMemory
+	hasRecentClient := now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
 	if isContended || hasRecentClient {
 		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
 	}
