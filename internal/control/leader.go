@@ -144,9 +144,9 @@ func (l *leader) commitChange(ctx context.Context, change *clusterpb.MapUpdate) 
 	return true
 }
 
-func (l *leader) observe() *schedule.Observation {
+func (l *leader) buildObservation() *schedule.Observation {
 	m, summaries := l.machine.Load().Snapshot()
-	observation := l.liveness.observe(m)
+	observation := l.liveness.buildObservation(m)
 	observation.Summaries, observation.NowMs = summaries, l.timeSource.now().UnixMilli()
 	return observation
 }
@@ -155,7 +155,7 @@ func (l *leader) chooseGroups(allocation *controlpb.Allocation) []uint32 {
 	l.allocatorMutex.Lock()
 	defer l.allocatorMutex.Unlock()
 	if l.allocatorVersion != l.getMap().Version || time.Since(l.allocatorTime) > allocatorLifetime {
-		observation := l.observe()
+		observation := l.buildObservation()
 		l.allocator = schedule.NewAllocator(observation, newRandom())
 		l.allocatorVersion, l.allocatorTime = observation.Map.Version, time.Now()
 	}

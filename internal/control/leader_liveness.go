@@ -129,8 +129,8 @@ func (l *liveness) findMinimumEpoch(limit uint64, lease time.Duration) uint64 {
 	return limit
 }
 
-// observe returns the observation of m, without summaries and wall time.
-func (l *liveness) observe(m *cluster.Map) *schedule.Observation {
+// buildObservation returns the observation of m, without summaries and wall time.
+func (l *liveness) buildObservation(m *cluster.Map) *schedule.Observation {
 	unavailableSites := m.FindUnavailableSites()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -25,7 +25,7 @@ func (l *leader) runMembership(ctx context.Context) {
 	epochStart := time.Now()
 	for timing.Sleep(ctx, minimumMembershipInterval) {
 		l.timeSource.updateTime(l.getMap())
-		observation := l.observe()
+		observation := l.buildObservation()
 		current := observation.Map.Header
 		header := current.CloneVT()
 		header.ControlNodes = schedule.PlanControlVoters(observation)

@@ -26,7 +26,7 @@ const (
 func (l *leader) runGrowth(ctx context.Context) {
 	random := newRandom()
 	for {
-		observation := l.observe()
+		observation := l.buildObservation()
 		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)}) {
 			timing.Notify(l.placementWake)
 		}
@@ -44,7 +44,7 @@ func (l *leader) runSlotChanges(ctx context.Context) {
 	random := newRandom()
 	retryTimes := map[uint32]time.Time{}
 	for {
-		observation := l.observe()
+		observation := l.buildObservation()
 		planned := schedule.PlanSlotChanges(observation, func(group *clusterpb.Group) bool {
 			return !time.Now().Before(retryTimes[group.Id])
 		}, random)
@@ -59,7 +59,7 @@ func (l *leader) runSlotChanges(ctx context.Context) {
 				}
 			}
 			// The fences took time, so the destinations are chosen again.
-			observation = l.observe()
+			observation = l.buildObservation()
 			if l.commitSlotChanges(ctx, observation, schedule.PlanSlotChanges(observation, func(group *clusterpb.Group) bool {
 				return group.State == clusterpb.Group_FENCING && fencedGenerations[group.Id] == group.Generation
 			}, random)) {

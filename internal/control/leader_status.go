@@ -74,7 +74,7 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	if err != nil {
 		return nil, err
 	}
-	observation := l.observe()
+	observation := l.buildObservation()
 	status.MapVersion = observation.Map.Version
 	status.Groups = slices.Collect(maps.Values(observation.Summaries))
 	status.RepairRate, status.CopyRate, status.ScrubRate = l.progress.computeRates()

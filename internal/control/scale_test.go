@@ -101,14 +101,14 @@ func TestPausedLeaderCountsNoSilence(t *testing.T) {
 		m, record := &cluster.Map{Nodes: map[uint32]*clusterpb.Node{1: {}}}, newLiveness()
 		record.recordHeartbeat(1, &controlpb.HeartbeatRequest{WriterId: 7})
 		time.Sleep(time.Minute)
-		if silence := record.observe(m).Nodes[1].Silence; silence != 0 || record.isWriterDead(7, 20*time.Second) {
+		if silence := record.buildObservation(m).Nodes[1].Silence; silence != 0 || record.isWriterDead(7, 20*time.Second) {
 			t.Fatalf("after a pause, the silence is %v, or the writer is dead", silence)
 		}
 		for range 21 {
 			time.Sleep(time.Second)
-			record.observe(m)
+			record.buildObservation(m)
 		}
-		if silence := record.observe(m).Nodes[1].Silence; silence != 21*time.Second || !record.isWriterDead(7, 20*time.Second) {
+		if silence := record.buildObservation(m).Nodes[1].Silence; silence != 21*time.Second || !record.isWriterDead(7, 20*time.Second) {
 			t.Errorf("21 s later, the silence is %v, or the writer is live", silence)
 		}
 	})
