@@ -39,7 +39,7 @@ type liveness struct {
 	// listeningSince is the start of the term or the end of the last pause.
 	listeningSince time.Time
 	lastTick       time.Time
-	lastDark       [cluster.SiteCount]time.Time
+	lastOutageTime [cluster.SiteCount]time.Time
 	nodes          map[uint32]*nodeRecord
 	writers        map[uint64]*writerRecord
 }
@@ -48,8 +48,8 @@ func newLiveness() *liveness {
 	now := time.Now()
 	return &liveness{
 		termStart: now, listeningSince: now, lastTick: now,
-		lastDark: [cluster.SiteCount]time.Time{now, now, now},
-		nodes:    map[uint32]*nodeRecord{}, writers: map[uint64]*writerRecord{},
+		lastOutageTime: [cluster.SiteCount]time.Time{now, now, now},
+		nodes:          map[uint32]*nodeRecord{}, writers: map[uint64]*writerRecord{},
 	}
 }
 
@@ -141,9 +141,9 @@ func (l *liveness) buildObservation(m *cluster.Map) *schedule.Observation {
 	}
 	for site, isUnavailable := range unavailableSites {
 		if isUnavailable {
-			l.lastDark[site] = now
+			l.lastOutageTime[site] = now
 		}
-		observation.SinceDark[site] = now.Sub(l.lastDark[site])
+		observation.SinceOutage[site] = now.Sub(l.lastOutageTime[site])
 	}
 	for nodeID := range m.Nodes {
 		observation.Nodes[nodeID] = schedule.NodeObservation{Silence: l.computeSilence(l.termStart, now)}

@@ -38,14 +38,14 @@ type Observation struct {
 	NowMs     int64
 	// TermDuration is the time since this leader took office.
 	TermDuration time.Duration
-	// SinceDark is the time since each site was last dark, at most TermDuration.
-	SinceDark [cluster.SiteCount]time.Duration
+	// SinceOutage is the time since each site was last unavailable, at most TermDuration.
+	SinceOutage [cluster.SiteCount]time.Duration
 }
 
 // isAbsent reports whether node has been down for delay, not counting an outage of its site, and
 // is not in maintenance.
 func (o *Observation) isAbsent(node *clusterpb.Node, delay time.Duration) bool {
-	absence := min(o.Nodes[node.Id].Silence, o.SinceDark[node.Site])
+	absence := min(o.Nodes[node.Id].Silence, o.SinceOutage[node.Site])
 	return node.Down && absence > delay && !o.isInMaintenance(node)
 }
 
