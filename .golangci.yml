@@ -8,7 +8,7 @@ linters:
       rules:
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,http1,bench,history,object,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
@@ -22,6 +22,7 @@ linters:
           files: ["!$test", "**/internal/{object,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,cluster,erasure,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/recovery, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/http1, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/bench, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/history, desc: it is in a higher layer}

@@ -47,5 +47,8 @@ func (c *Client) ReadDeletionState(ctx context.Context, groupID uint32, extentID
 	case response.Group == nil:
 		return cluster.DeletionState{}, fmt.Errorf("group %d does not exist: %w", groupID, ErrInvalidRequest)
 	}
+	if err := cluster.CheckGeneration(response.Group.Generation, c.Map().Groups[groupID].GetGeneration()); err != nil {
+		return cluster.DeletionState{}, err
+	}
 	return cluster.NewDeletionState(response.Group, response.Extents, response.QuarantinePeriodMs), nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -77,10 +78,12 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 	if err := l.authorizeHeartbeat(m, rpc.IdentityFromContext(ctx), request); err != nil {
 		return nil, err
 	}
-	l.timeSource.recordHeartbeat(m, nodeID, request)
-	if l.liveness.recordHeartbeat(nodeID, request) {
-		// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
-		l.host.ExcuseSlowness()
+	if nodeID != pki.AdminNodeID { // An administrator's program gets maps and the time, and is no node.
+		l.timeSource.recordHeartbeat(m, nodeID, request)
+		if l.liveness.recordHeartbeat(nodeID, request) {
+			// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
+			l.host.ExcuseSlowness()
+		}
 	}
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
 		timing.Notify(l.membershipWake)

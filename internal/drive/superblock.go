@@ -138,11 +138,21 @@ func loadSuperblock(filesystem drivefs.FS) (loaded superblock, staleCopy int, er
 	}
 }
 
-// ReadClusterID returns the ID of the cluster that formatted a directory, or zero if the directory has
-// no readable superblock.
-func ReadClusterID(filesystem drivefs.FS) uint64 {
+// Origin is what a drive knows about its cluster without a map.
+type Origin struct {
+	ClusterID uint64
+	// FencedGeneration is the highest generation at which a group was fenced on the drive.
+	FencedGeneration uint64
+}
+
+// ReadOrigin returns the zero value if the directory has no readable superblock.
+func ReadOrigin(filesystem drivefs.FS) Origin {
 	loaded, _, _ := loadSuperblock(filesystem) // The Service reports the error.
-	return loaded.clusterID
+	origin := Origin{ClusterID: loaded.clusterID}
+	for _, generation := range loaded.fences.GetGroupGenerations() {
+		origin.FencedGeneration = max(origin.FencedGeneration, generation)
+	}
+	return origin
 }
 
 func writeSuperblockCopy(filesystem drivefs.FS, copyIndex int, encoded []byte) error {

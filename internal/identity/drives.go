@@ -3,10 +3,13 @@ package identity
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
@@ -18,10 +21,16 @@ const driveReadTimeout = time.Second
 type driveProbe struct {
 	filesystem drivefs.FS
 	reads      singleflight.Group
+	// origin is the result of the last read, or nil.
+	origin atomic.Pointer[drive.Origin]
 }
 
 func (p *driveProbe) startRead() <-chan singleflight.Result {
-	return p.reads.DoChan("", func() (any, error) { return drive.ReadClusterID(p.filesystem), nil })
+	return p.reads.DoChan("", func() (any, error) {
+		origin := drive.ReadOrigin(p.filesystem)
+		p.origin.Store(&origin)
+		return origin.ClusterID, nil
+	})
 }
 
 // readDrives returns the cluster ID of each formatted drive by path, and an error if any did not answer.
@@ -49,4 +58,22 @@ func (r *Resolver) readDrives() (clusterIDs map[string]uint64, err error) {
 		}
 	}
 	return clusterIDs, err
+}
+
+// checkRecoveryFence refuses a whole map from before a metadata recovery that has fenced one of the node's drives.
+func (r *Resolver) checkRecoveryFence(m *clusterpb.MapUpdate) error {
+	var generation uint64
+	for _, group := range m.Groups {
+		generation = max(generation, group.Generation)
+	}
+	for _, probe := range r.drives {
+		origin := probe.origin.Load()
+		if origin == nil || origin.ClusterID != m.Header.ClusterId {
+			continue
+		}
+		if err := cluster.CheckGeneration(generation, origin.FencedGeneration); err != nil {
+			return fmt.Errorf("drive %s: %w: %w", probe.filesystem.Path(), err, ErrForeignCluster)
+		}
+	}
+	return nil
 }

@@ -162,6 +162,9 @@ func (r *Resolver) AcceptMap(m *clusterpb.MapUpdate) error {
 			registration.IndexMountPoint = node.IndexMountPoint
 		}
 	}
+	if err := r.checkRecoveryFence(m); err != nil {
+		return err
+	}
 	return r.updateState(func(next *state) error {
 		if err := r.adoptRegistration(next, registration); err != nil {
 			return fmt.Errorf("accept the map: %w", err)

@@ -55,7 +55,7 @@ func (n *Node) serveRecovery() {
 		stores[ControlStoreDirectory] = recovery.Store{Backup: n.controlBackup, Callers: rpc.ControlNodes, GetHost: makeHostGetter(n.controlStore)}
 	}
 	recovery.Serve(recovery.Config{
-		Transport: n.Transport, Identity: n.identity, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, Stores: stores,
+		Transport: n.Transport, Source: n.Control, Identity: n.identity, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, Stores: stores,
 		RootKey: n.buildRootKey(), Cipher: n.secretCipher, Objects: n.Store, Logger: n.logger,
 	})
 }

@@ -28,6 +28,8 @@ const (
 	pollInterval  = time.Second
 	// storeOpenTimeout bounds the wait for the stores of running nodes.
 	storeOpenTimeout = time.Minute
+	// maxKeptSpans bounds the recovered spans after a release, because every node receives the header in each epoch.
+	maxKeptSpans     = 16
 	progressInterval = 10 * time.Second
 )
 
@@ -220,5 +222,6 @@ func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 			header.DeletionsSuspendedReason = ""
 		}
 		header.RecoveryHold = ""
+		header.RecoveredSpans = header.RecoveredSpans[max(0, len(header.RecoveredSpans)-maxKeptSpans):]
 	})
 }

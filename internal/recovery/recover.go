@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -70,9 +71,18 @@ func (c *Client) waitUntilServing(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	_, err := c.control.WaitForMap(ctx, func(clusterMap *cluster.Map) bool {
+	clusterMap, err := c.control.WaitForMap(ctx, func(clusterMap *cluster.Map) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(clusterMap.Groups)), cluster.AcceptsExtents)
 	})
+	// A gateway with an older map would write with an epoch that the new ranges reject.
+	isBehind := func(survey *recoverypb.Survey) bool { return survey.MapVersion < clusterMap.Version }
+	for deadline := time.Now().Add(storeOpenTimeout); err == nil && time.Now().Before(deadline); err = ctx.Err() {
+		timing.Sleep(ctx, pollInterval)
+		gateways := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetGateway))
+		if !slices.ContainsFunc(slices.Collect(maps.Values(gateways)), isBehind) {
+			return ctx.Err()
+		}
+	}
 	return err
 }
 
@@ -209,7 +219,22 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.restoreSpans(ctx, job)
+	result, err := c.restoreSpans(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	// Until now, a repeated recovery could have needed the surviving replicas.
+	return result, c.changeHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, job.lost, job.incarnation) })
+}
+
+// addRecoveredSpans records spans, which are in key order, and joins the adjacent ones.
+func addRecoveredSpans(header *clusterpb.Header, spans []*backuppb.KeySpan, incarnation uint64) {
+	for position, span := range spans {
+		if position == 0 || !bytes.Equal(spans[position-1].End, span.Start) {
+			header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: span.Start, Incarnation: incarnation})
+		}
+		header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = span.End
+	}
 }
 
 // restoreJob is the recovery of the lost keys of one kind of store.

@@ -64,6 +64,7 @@ type Store struct {
 // Config configures a Service.
 type Config struct {
 	Transport *rpc.Transport
+	Source    cluster.Source
 	Identity  *identity.Resolver
 	// FS and Directory locate the index directory.
 	FS        vfs.FS
@@ -112,7 +113,7 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 }
 
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
-	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), RestoredRowCount: s.restoredRowCount.Load()}
+	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
 	_, host, err := s.findHost(request.Store)
 	if errors.Is(err, identity.ErrUndecided) {
 		_, statErr := s.config.FS.Stat(filepath.Join(s.config.Directory, request.Store))

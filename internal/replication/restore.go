@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -38,11 +39,24 @@ func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
 	if r.isFrozen || !r.isSupersededBy(descriptor) {
 		return
 	}
-	tombstone := r.descriptor.CloneVT()
-	tombstone.Generation++
-	tombstone.Replicas = descriptor.Replicas
-	tombstone.NextReplicaId = descriptor.NextReplicaId
-	r.retire(tombstone)
+	// The tombstone removes no replica: if r has missed a split, its group may still serve other keys.
+	r.retire(r.descriptor)
+	r.retirement.addNodes(descriptor)
+}
+
+// RetireSuperseded stops the replicas of an earlier incarnation that overlap successor. They ask its voters for
+// the proof that lets them delete their rows. It does not block.
+func (h *Host) RetireSuperseded(successor *Descriptor) {
+	h.inbox.postTask(func() {
+		position, _ := h.directory.search(successor.StartKey)
+		for _, r := range h.directory.ordered[max(position-1, 0):] {
+			if r.descriptor.Overlaps(successor) {
+				r.retireIfSuperseded(successor)
+			} else if bytes.Compare(r.startKey, successor.StartKey) > 0 {
+				return
+			}
+		}
+	})
 }
 
 // RestoreSpec defines a group that a metadata recovery creates.

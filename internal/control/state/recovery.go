@@ -8,9 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// RecoveryAdvance is what a recovery adds to each counter. It exceeds what the lost commands can have used.
-const RecoveryAdvance = 1 << 24
-
 // IsResultRow reports whether the row with key serves only to recognize retried requests.
 func IsResultRow(key []byte) bool { return key[0] == prefixResult || key[0] == prefixResultOrder }
 
@@ -62,14 +59,15 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 		if group == nil {
 			continue
 		}
-		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + RecoveryAdvance, GroupGeneration: group.Generation}
+		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + cluster.RecoveryAdvance, GroupGeneration: group.Generation}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return err
 		}
 	}
-	m.counters.LastExtentSequence += RecoveryAdvance
-	m.counters.LastBucketId += RecoveryAdvance
-	m.counters.MapVersion += RecoveryAdvance
+	m.counters.LastExtentSequence += cluster.RecoveryAdvance
+	m.counters.LastBucketId += cluster.RecoveryAdvance
+	m.counters.MapVersion += cluster.RecoveryAdvance
+	m.workingMap.Version = m.counters.MapVersion // No other goroutine has this map.
 	m.counters.ResultCount = 0
 
 	// Every entity gets the new version, so that it replaces a later one in the map of a running node. The
@@ -77,11 +75,11 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	change := m.workingMap.BuildUpdate(0).CloneVT()
 	change.AccessKeys = append(change.AccessKeys, recovery.AccessKeys...)
 	change.Header.TombstoneFloor = m.counters.MapVersion
-	change.Header.Epoch += RecoveryAdvance
+	change.Header.Epoch += cluster.RecoveryAdvance
 	change.Header.IndexBootstrapped = true
 	BeginIncarnation(change.Header, recovery.Incarnation, recovery.Hold)
 	for _, group := range change.Groups {
-		group.Generation += RecoveryAdvance
+		group.Generation += cluster.RecoveryAdvance
 		group.State = clusterpb.Group_FENCING
 	}
 	if err := m.storeMapChange(writer, change); err != nil {

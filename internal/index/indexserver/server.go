@@ -130,6 +130,7 @@ func Open(config Config) (*Server, error) {
 	indexpb.ListRangesMethod.Handle(config.Transport, s.handleListRanges)
 	indexpb.GetLoadMethod.Handle(config.Transport, s.handleGetLoad)
 	s.tasks.Go(s.runBootstrap)
+	s.tasks.Go(s.runRecoveryFence)
 	s.tasks.Go(s.runMaintenance)
 	s.tasks.Go(s.runConsistencyChecks)
 	return s, nil

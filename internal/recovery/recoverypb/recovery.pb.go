@@ -76,6 +76,7 @@ type Survey struct {
 	Failure          string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                    // Empty if the store is open, or waits for the node to join the cluster.
 	Replicas         []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	RestoredRowCount uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
+	MapVersion       uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -148,6 +149,13 @@ func (x *Survey) GetReplicas() []*Survivor {
 func (x *Survey) GetRestoredRowCount() uint64 {
 	if x != nil {
 		return x.RestoredRowCount
+	}
+	return 0
+}
+
+func (x *Survey) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
 	}
 	return 0
 }
@@ -750,7 +758,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\xe0\x01\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\x81\x02\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -758,7 +766,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\tis_absent\x18\x03 \x01(\bR\bisAbsent\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x127\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.tristore.recovery.SurvivorR\breplicas\x12,\n" +
-	"\x12restored_row_count\x18\x06 \x01(\x04R\x10restoredRowCount\"\x8e\x01\n" +
+	"\x12restored_row_count\x18\x06 \x01(\x04R\x10restoredRowCount\x12\x1f\n" +
+	"\vmap_version\x18\a \x01(\x04R\n" +
+	"mapVersion\"\x8e\x01\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\"Y\n" +

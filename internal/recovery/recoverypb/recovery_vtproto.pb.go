@@ -49,6 +49,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.IsAbsent = m.IsAbsent
 	r.Failure = m.Failure
 	r.RestoredRowCount = m.RestoredRowCount
+	r.MapVersion = m.MapVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Survivor, len(rhs))
 		for k, v := range rhs {
@@ -389,6 +390,9 @@ func (this *Survey) EqualVT(that *Survey) bool {
 		}
 	}
 	if this.RestoredRowCount != that.RestoredRowCount {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -783,6 +787,11 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RestoredRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredRowCount))
@@ -1531,6 +1540,9 @@ func (m *Survey) SizeVT() (n int) {
 	if m.RestoredRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredRowCount))
 	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2031,6 +2043,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

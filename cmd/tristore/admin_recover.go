@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// maxPrintedUnindexed bounds the list of unindexed uploads in the text output.
+const maxPrintedUnindexed = 20
+
+// runWithRecoveryClient connects with the admin certificate. Progress goes to the standard error.
+func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*recovery.Client) error) error {
+	cluster, err := config.Load(f.configPath)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
+	credentials, err := pki.LoadCredentials(cluster.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	if err != nil {
+		return err
+	}
+	client, err := recovery.NewClient(cluster.BuildMapNodes(), rpc.Config{Credentials: credentials}, command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return run(client)
+}
+
+func newRecoverCommand(flags *adminFlags) *cobra.Command {
+	var isConfirmed, releases bool
+	var salvagePath string
+	command := &cobra.Command{
+		Use: "recover", Short: "Restore lost metadata from the data drives", Args: cobra.NoArgs,
+		Long: `Restore lost metadata from the data drives.
+
+It restores control, and each index range, if five or more of its nine replicas are gone. It leaves
+every group alone that has a quorum, or could have one with the nodes that do not answer. Start the
+nodes of at least two sites first, with empty index directories where theirs are lost.
+
+The last 10 s of writes may be lost, revocations of access keys among them. Do not run it while the
+index drives are only unmounted, and never mount the old ones afterwards. Garbage collection stays
+suspended until --release. See docs/recovery.md.
+
+It uses the admin certificate in the security directory, and works without a control quorum.`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !isConfirmed && !releases {
+				return errors.New("a recovery can lose the last 10 s of writes; read 'tristore admin recover --help', then repeat it with --confirm")
+			}
+			return flags.runWithRecoveryClient(command, func(client *recovery.Client) error {
+				if releases {
+					return releaseHold(command, flags, client)
+				}
+				return recoverMetadata(command, flags, client, salvagePath)
+			})
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
+	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
+	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
+	command.MarkFlagsMutuallyExclusive("confirm", "release")
+	return command
+}
+
+func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Client) error {
+	wasHeld, err := client.ReleaseHold(command.Context())
+	switch {
+	case err != nil:
+	case flags.printJSON:
+		err = writeJSON(command.OutOrStdout(), map[string]bool{"released": wasHeld})
+	case wasHeld:
+		fmt.Fprintln(command.OutOrStdout(), "Garbage collection resumes.")
+	default:
+		fmt.Fprintln(command.OutOrStdout(), "No recovery holds garbage collection.")
+	}
+	return err
+}
+
+// recoveryReport is the output of `tristore admin recover --confirm`.
+type recoveryReport struct {
+	recovery.Report
+	UnindexedCount       int    `json:"unindexed_count"`
+	UnscannedExtentCount int    `json:"unscanned_extent_count"`
+	SalvagePath          string `json:"salvage_list,omitempty"`
+	unindexed            []*recovery.UnindexedObject
+}
+
+func recoverMetadata(command *cobra.Command, flags *adminFlags, client *recovery.Client, salvagePath string) (err error) {
+	var report recoveryReport
+	report.Report, err = client.Recover(command.Context())
+	if err != nil {
+		return err
+	}
+	if report.Index != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
+		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.Index.Point)
+		report.UnindexedCount = len(report.unindexed)
+	}
+	if report.UnindexedCount > 0 {
+		report.SalvagePath = cmp.Or(salvagePath, time.Now().UTC().Format("unindexed-20060102T150405Z.json"))
+		var list bytes.Buffer
+		err = errors.Join(err, writeJSON(&list, report.unindexed))
+		err = errors.Join(err, os.WriteFile(report.SalvagePath, list.Bytes(), 0o600))
+	}
+	if flags.printJSON {
+		return errors.Join(err, writeJSON(command.OutOrStdout(), report))
+	}
+	printRecovery(command.OutOrStdout(), report)
+	return err
+}
+
+func printRecovery(output io.Writer, report recoveryReport) {
+	if report.Control == nil && report.Index == nil {
+		fmt.Fprintln(output, "Control and every index range have a quorum of stores. Nothing was changed.")
+		return
+	}
+	printRecoveryResult(output, "Control", report.Control)
+	printRecoveryResult(output, "Index", report.Index)
+	if report.UnindexedCount > 0 {
+		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.SalvagePath)
+	}
+	for _, upload := range report.unindexed[:min(report.UnindexedCount, maxPrintedUnindexed)] {
+		fmt.Fprintf(output, "  %s %q, %s\n", upload.Bucket, upload.Key, formatBytes(upload.Bytes))
+	}
+	if report.UnscannedExtentCount > 0 {
+		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
+	}
+	if report.Control != nil {
+		fmt.Fprintln(output, "Revocations of access keys and removals of nodes after the recovery point are lost: repeat them.")
+	}
+	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
+}
+
+func printRecoveryResult(output io.Writer, name string, result *recovery.Result) {
+	if result == nil {
+		fmt.Fprintf(output, "%s: had its quorum.\n", name)
+		return
+	}
+	fmt.Fprintf(output, "%s: restored %d rows in %d groups; the recovery point is %s.\n", name, result.RowCount, result.GroupCount, result.Point.Format(time.RFC3339))
+	if result.SurvivorCount > 0 {
+		fmt.Fprintf(output, "  %d key spans also have the entries of a surviving replica.\n", result.SurvivorCount)
+	}
+	for _, gap := range result.Gaps {
+		fmt.Fprintf(output, "  WARNING: the log has a gap, so earlier writes may be lost too, for the keys %s.\n", gap)
+	}
+	if result.LostAccessKeyCount > 0 {
+		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. The control node's root key was installed.\n", result.LostAccessKeyCount)
+	}
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/recovery"
+)
+
+func newUndeleteCommand(flags *adminFlags) *cobra.Command {
+	request := recovery.UndeleteRequest{ScratchFS: vfs.Default}
+	var timeText string
+	command := &cobra.Command{
+		Use: "undelete BUCKET", Short: "Copy back the objects that were deleted since a time", Args: cobra.ExactArgs(1),
+		Long: `Copy back the objects that were deleted since a time.
+
+Each key gets the object that its last deletion removed, with its ETag and metadata, and a new
+modification time. The time is within quarantine_period. If the bucket was deleted too, create it
+again first. Multipart uploads that were aborted do not return.
+
+It uses the admin certificate in the security directory, and sorts the log in $TMPDIR.
+With --json it prints one JSON object for each key.`,
+		Example: "  tristore admin undelete photos --prefix 2027/01/ --time 30m --dry-run",
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			request.Bucket = arguments[0]
+			request.Since, err = parsePastTime(timeText, time.Now())
+			if err != nil {
+				return err
+			}
+			directory, err := os.MkdirTemp("", "tristore-undelete-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(directory)
+			request.ScratchDirectory = filepath.Join(directory, "log")
+			return flags.runWithRecoveryClient(command, func(client *recovery.Client) error { return undeleteObjects(command, flags, client, request) })
+		},
+	}
+	command.Flags().StringVar(&request.Prefix, "prefix", "", "select the keys with this `prefix`")
+	command.Flags().StringVar(&timeText, "time", "", "undo the deletions since this `time`: RFC 3339, or a duration before now such as 30m")
+	command.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "list the objects, and copy nothing")
+	command.Flags().BoolVar(&request.Overwrites, "overwrite", false, "also replace the keys that exist again")
+	return command
+}
+
+func parsePastTime(text string, now time.Time) (time.Time, error) {
+	var age config.Duration
+	if age.UnmarshalText([]byte(text)) == nil && age.Duration > 0 {
+		return now.Add(-age.Duration), nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return parsed, fmt.Errorf("--time is %q, expected a time such as 2027-01-08T13:00:00Z or a duration such as 30m", text)
+	}
+	return parsed, nil
+}
+
+func undeleteObjects(command *cobra.Command, flags *adminFlags, client *recovery.Client, request recovery.UndeleteRequest) error {
+	verb := "restored"
+	if request.IsDryRun {
+		verb = "would restore"
+	}
+	var restoredCount, skippedCount, failedCount int
+	var outputErr error
+	gaps, err := client.Undelete(command.Context(), request, func(outcome recovery.UndeletedObject) {
+		line := fmt.Sprintf("%s %q, %s, deleted at %s", verb, outcome.Key, formatBytes(outcome.Size), outcome.DeletedAt.Format(time.RFC3339))
+		switch {
+		case outcome.Error != "":
+			failedCount++
+			line = fmt.Sprintf("failed %q: %s", outcome.Key, outcome.Error)
+		case outcome.IsSkipped:
+			skippedCount++
+			line = fmt.Sprintf("skipped %q, which exists; --overwrite replaces it", outcome.Key)
+		default:
+			restoredCount++
+		}
+		if flags.printJSON {
+			outputErr = cmp.Or(outputErr, writeJSON(command.OutOrStdout(), outcome))
+		} else {
+			fmt.Fprintln(command.OutOrStdout(), line)
+		}
+	})
+	if err != nil || outputErr != nil {
+		return cmp.Or(err, outputErr)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s %d objects, skipped %d\n", verb, restoredCount, skippedCount)
+	if failedCount > 0 {
+		return fmt.Errorf("%d objects were not restored; the same command tries them again", failedCount)
+	}
+	return judgeFailure(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
+}

@@ -1,0 +1,21 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+)
+
+// RecoveryAdvance is what a recovery of control adds to each counter. It exceeds what the lost commands can have used.
+const RecoveryAdvance = 1 << 24
+
+// ErrSupersededControl reports state of a control group that a metadata recovery has replaced.
+var ErrSupersededControl = errors.New("control runs on index directories from before a metadata recovery")
+
+// CheckGeneration returns ErrSupersededControl if a recovery separates the generation that control reports for a
+// group from a later one that is known.
+func CheckGeneration(reported, known uint64) error {
+	if known > reported+RecoveryAdvance/2 {
+		return fmt.Errorf("%w: it reports the group generation %d, expected at least %d", ErrSupersededControl, reported, known)
+	}
+	return nil
+}
