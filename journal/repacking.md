@@ -46,7 +46,8 @@ Objects of at most 1 MiB average 97 KB, so a GET reads `1 + 97 KB / unit` drives
 508 KiB needs 75 MB with its records; 1 MiB would need 150. Measured: 1.20 to 1.23. The payload is capped at 32 MiB, which gives 84+60 units of 390 KiB and a computed 1.25.
 
 Rounding each unit to a block costs 0.4%. Ending a stripe at the record with the least padding in its last sixteenth lowers a full
-54+42 output from 1.7899 to 1.7849 bytes per byte (`TestFullOutputOfPhotosHasLittlePadding`). The code itself takes 1.7778.
+54+42 output from 1.7899 to 1.7849 bytes per byte (`TestFullOutputOfPhotosHasLittlePadding`). The code itself takes 1.7778. Runs of 2 GB gave 1.794 before this change and
+before recovery points existed, and 1.802 with both; their outputs are partly filled.
 
 ## Verification
 
@@ -73,10 +74,10 @@ a drive is therefore in 2 ingest groups and not 8, down to 256 groups: 0.065%, a
 
 ## What failed
 
-- **Headroom from heartbeats.** At 90% full, outputs that the drives had not reported yet made a drive full for clients. The allocator now adds
-  what the extent table holds beyond a drive's report, and the size of the requested output.
+- **Headroom from heartbeats.** At 90% full, outputs that the drives had not reported yet made a drive full for clients. Adding what the extent table holds
+  beyond a drive's report still failed 2 runs of 8, probably because open extents hide the difference. The allocator now reserves each output's size for 5 s.
 - **Hedges.** With a site down, a late local decoding falls back to 65 or more slots, and a hedge that won was free. At 816 concurrent GETs that gave 8.10 reads per
-  GET. Charging ten reads per request gave 3.10, in a run so short that each gateway's initial budget dominates. At 4 concurrent GETs it is 1.62.
+  GET. Charging ten reads per request gave 3.10 and 2.17, in runs so short that each gateway's initial budget dominates. At 4 concurrent GETs it is 1.62.
 - **Whole-stripe recovery** reads up to 55 MiB for one GET, and had no limit. It now has one.
 - **A full site.** Once writers tried two-site geometries, a refusal by drives that were all full took 1.5 s, because the rate limit of the group search outlasted
   the drives' backoff. The search now runs at once when the last writable spare is lost.

@@ -156,7 +156,9 @@ func (l *leader) chooseGroups(allocation *controlpb.Allocation) []uint32 {
 	defer l.allocatorMutex.Unlock()
 	if l.allocatorVersion != l.getMap().Version || time.Since(l.allocatorTime) > allocatorLifetime {
 		observation := l.buildObservation()
+		previous := l.allocator
 		l.allocator = schedule.NewAllocator(observation, newRandom())
+		l.allocator.InheritReservations(previous)
 		l.allocatorVersion, l.allocatorTime = observation.Map.Version, time.Now()
 	}
 	return l.allocator.ChooseGroups(allocation)

@@ -36,9 +36,7 @@ type driveLoad struct {
 	openExtentCount int
 	fill            float64
 	slow            bool
-	// spareBytes were available beyond the headroom when the drive reported reportedBytes of shards.
-	// assignedBytes are the shards that the extent table and this allocator have put on it.
-	spareBytes, reportedBytes, assignedBytes float64
+	spareBytes      float64 // Available beyond the headroom and the reservations.
 }
 
 type writableGroup struct {
@@ -59,6 +57,9 @@ type Allocator struct {
 	groups []*writableGroup
 	byID   map[uint32]*writableGroup
 
+	nowMs        int64
+	reservations []reservation
+
 	driveCount, openSlotCount int
 	fewestImpairedSlots       int
 	meanFill, meanSlotBytes   float64
@@ -68,7 +69,7 @@ type Allocator struct {
 // NewAllocator returns the allocator for an observation.
 func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	allocator := &Allocator{
-		random: random, byID: map[uint32]*writableGroup{}, fewestImpairedSlots: erasure.MaxWidth,
+		nowMs: o.NowMs, random: random, byID: map[uint32]*writableGroup{}, fewestImpairedSlots: erasure.MaxWidth,
 		extentMaxBytes: float64(o.Map.Settings().ExtentMaxBytes),
 	}
 	loads := make(map[uint64]*driveLoad, len(o.Map.Drives))
@@ -77,7 +78,7 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			available, capacity := float64(report.AvailableBytes), float64(max(1, report.CapacityBytes))
 			loads[report.Id] = &driveLoad{
 				slow: report.Slow, fill: 1 - available/capacity,
-				spareBytes: available - min(headroomFraction*capacity, headroomBytes), reportedBytes: float64(report.ShardBytes),
+				spareBytes: available - min(headroomFraction*capacity, headroomBytes),
 			}
 		}
 	}
@@ -92,7 +93,6 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 			}
 			load := loads[driveID]
 			load.openExtentCount += openExtentCount
-			load.assignedBytes += countSealedBytes(summary, slot)
 			allocator.openSlotCount += openExtentCount
 			candidate.drives = append(candidate.drives, load)
 			candidate.fill += load.fill / float64(len(group.DriveIds))
@@ -149,7 +149,7 @@ func (g *writableGroup) admits(request *controlpb.Allocation) bool {
 		return g.acceptsIngest
 	}
 	lacksHeadroom := request.NeedsHeadroom && slices.ContainsFunc(g.drives, func(load *driveLoad) bool {
-		return load.spareBytes < max(0, load.assignedBytes-load.reportedBytes)+g.computeSlotBytes(float64(request.OutputBytes))
+		return load.spareBytes < g.computeSlotBytes(float64(request.OutputBytes))
 	})
 	return g.acceptsRepacked && len(g.drives) == int(request.RepackWidth) && (!g.isFull || request.UseReserve) && !lacksHeadroom
 }
@@ -168,10 +168,10 @@ func (a *Allocator) ChooseGroups(request *controlpb.Allocation) []uint32 {
 		}
 		for _, load := range group.drives {
 			load.openExtentCount++
-			load.assignedBytes += group.computeSlotBytes(float64(request.OutputBytes))
 		}
 		a.openSlotCount += len(group.drives)
 		group.openExtentCount++
+		a.addReservation(reservation{group.id, request.OutputBytes, a.nowMs})
 		chosen = append(chosen, group.id)
 	}
 	return chosen
@@ -243,12 +243,32 @@ func (g *writableGroup) computeSlotBytes(objectBytes float64) float64 {
 	return objectBytes / float64(erasure.DefaultGeometry(len(g.drives)).DataShards())
 }
 
-// countSealedBytes returns what a slot holds of the group's sealed and quarantined extents.
-func countSealedBytes(summary *clusterpb.GroupSummary, slot int) (byteCount float64) {
-	for _, class := range summary.GetClasses() {
-		if class.BlockCount > 0 && erasure.Geometry(class.Geometry).Slots().Subtract(class.MissingSlots()).Contains(slot) {
-			byteCount += float64(class.BlockCount * drive.BlockSize)
+// reservationPeriodMs covers the time until the reports of drives show an output of the repacker.
+const reservationPeriodMs = 5000
+
+// reservation is the space of a recently allocated output.
+type reservation struct {
+	groupID     uint32
+	outputBytes uint64
+	startMs     int64
+}
+
+func (a *Allocator) addReservation(added reservation) {
+	group, ageMs := a.byID[added.groupID], a.nowMs-added.startMs
+	if group == nil || added.outputBytes == 0 || ageMs < 0 || ageMs > reservationPeriodMs {
+		return
+	}
+	a.reservations = append(a.reservations, added)
+	for _, load := range group.drives {
+		load.spareBytes -= group.computeSlotBytes(float64(added.outputBytes))
+	}
+}
+
+// InheritReservations accounts for the recent choices of previous, which may be nil.
+func (a *Allocator) InheritReservations(previous *Allocator) {
+	if previous != nil {
+		for _, inherited := range previous.reservations {
+			a.addReservation(inherited)
 		}
 	}
-	return byteCount
 }

@@ -12,10 +12,6 @@ import (
 // fillWideGroups adds extents of dataBytes where the allocator puts repacked ones, until the mean drive has that fill.
 func (m *model) fillWideGroups(dataBytes uint64, targetFill float64) {
 	for fill := 0.0; fill < targetFill; fill, _ = m.measureFill() {
-		for driveID := range m.Map.Drives {
-			report := m.findReport(driveID)
-			report.ShardBytes = report.CapacityBytes - report.AvailableBytes
-		}
 		request := &controlpb.Allocation{Count: 1, RepackWidth: uint32(m.Map.FindRepackWidth()), NeedsHeadroom: true}
 		groupIDs := NewAllocator(m.Observation, m.random).ChooseGroups(request)
 		if len(groupIDs) == 0 {
