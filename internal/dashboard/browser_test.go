@@ -28,14 +28,36 @@ const (
 	hotPrefix = "صور/عطلة/" + markup + "/"
 )
 
-// TestLiveCluster runs the cluster in real time, behind a loopback proxy to its simulated network.
-func TestLiveCluster(t *testing.T) {
+// startLiveCluster runs a cluster in real time, behind a loopback proxy to the admin listener of its first node.
+func startLiveCluster(t *testing.T) (*testcluster.Cluster, *httptest.Server) {
 	c := testcluster.New(t, testcluster.Options{Log: io.Discard, Settings: map[string]string{"extent_max_age": "2s"}})
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Config.Nodes[0].AdminAddress})
 	proxy.Transport, proxy.ErrorLog = &http.Transport{DialContext: c.Dial}, log.New(io.Discard, "", 0)
 	server := httptest.NewServer(proxy)
 	t.Cleanup(server.Close)
+	return c, server
+}
 
+func TestSiteOutageAndLossOfControlQuorum(t *testing.T) {
+	c, server := startLiveCluster(t)
+	b := startBrowser(t)
+	b.navigate(server.URL)
+	b.submitSignIn(c.RootKey.AccessKey, c.RootKey.SecretKey)
+	b.waitUntil(`document.title`, "tristore: ok")
+
+	c.Kill(c.ListSite(2)...)
+	b.waitUntil(`$$("#findings .badge").map((badge) => badge.textContent).join()`, "SITE_DARK")
+	b.waitForText("#findings", "reads and writes continue")
+
+	c.Kill(c.ListSite(1)...)
+	b.waitForText("#findings", "CONTROL_UNAVAILABLE")
+	b.waitUntil(`$$(".node.gray").length`, 12)
+	b.waitUntil(`$("#sites").textContent.includes("free")`, false)
+	b.waitForText("#capacity", "Unknown")
+}
+
+func TestLiveCluster(t *testing.T) {
+	c, server := startLiveCluster(t)
 	client := &adminapi.Client{HTTP: server.Client(), URLs: []string{server.URL}, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
 	if _, err := adminapi.SplitRanges.Call(t.Context(), client, adminapi.SplitRequest{Bucket: testcluster.Bucket, Keys: []string{markup}}); err != nil {
 		t.Fatal(err)
