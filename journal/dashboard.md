@@ -18,6 +18,44 @@ A redraw of the heat map with 3,000 ranges and 300 samples took 283 ms (one run,
 
 A mistake: the canvas first had 400 pixel rows and was displayed in 200. Scaling drops every other row, so one hot range among thousands could vanish. It now has the displayed height, and ranges that share a pixel row show their maximum.
 
+## Sign-in
+
+The browser's prompt for basic authentication shows no error and has no sign-out.
+
+| Option | Outcome |
+| --- | --- |
+| A session cookie | Not built. Cookies are not isolated by port, so the S3 listener of the same host would receive it. It also outlives the tab. |
+| A token signed with the key | Not built. It would survive a restart, but sign-out could not withdraw it. |
+| A random bearer token in the node's memory and the tab's session storage | Chosen. Each request looks the key up again, so a revocation ends the session. Scripts of the page can read the token, so it has read-only rights. A restart signs everybody out. |
+
+## Rates and latencies
+
+Each poll sampled half a second, and missed three of eight one-second bursts. Fourteen buckets gave a p99 of 95 ms for 54 ms. A node now subtracts the reading of an earlier poll, and takes quantiles from a native histogram with buckets of 9%. Classic buckets of that width would add about 130 series per operation and node to every scrape.
+
+One run, 12 nodes on tmpfs, 20 ms between sites, 250 PUT/s: `tristore bench` reported a GET p99 of 55.8 ms over 50 s. Six of seven polls of the API gave 54.9 ms, and one 59.9 ms. Bench's PUT p99 was 178 ms, and the page showed 169 ms at the end.
+
+## Hot prefixes
+
+The first key of a range need not be in the bucket that loads it. The split detector's sample is emptied every 100 ms, so it can hold a single key. Each active range therefore keeps references to 64 written and 64 read keys, at one random number per operation, and prefixes are computed only for a status request.
+
+## Usage per bucket
+
+| Option | Outcome |
+| --- | --- |
+| Counters in the state machine | Not built. Exact, but every log entry writes one more row on nine stores, and a split, which moves no data, would have to scan the range under its highest load. |
+| Deltas from the gateways | Not built. They drift with every crash and unknown outcome. |
+| Sums in Pebble's table properties | Not built. They count overwritten and deleted rows until a compaction. |
+| The audit | Not built. Its figures are up to 30 days old. |
+| Leaders scan changed ranges on request, and cache the sums | Chosen. No mutation does any work, and a cluster that nobody asks scans nothing. |
+
+A request reads one cached message per range and per store that has led it. The scan is paced at 100,000 rows per second and store, so by calculation 25 billion objects on 45 stores take at least 93 minutes. This was not measured at scale. After the run above, both buckets matched a full listing: 12,964 and 1,933 objects.
+
+"Live data" in the capacity card came from the extent table. It was 0 B before the first seal, and 836 kB for a few dozen objects of 1 kB before the collector had measured their padding. The card now uses the buckets' sum.
+
+## Full index drives
+
+A leader that was low on space refused PUTs for good, although eight voters had space. It now transfers its active ranges. That alone would be unsafe: the stores of a cell fill at the same rate, so the last leader with space would exhaust all of its followers, and stop reads too. A range therefore refuses PUTs once a voter is low and fewer than five live ones have space. Up to four followers can still use up their reserve.
+
 ## Trace
 
 A ring buffer that is always on would show the past, but every request would pay for it. Capturing for a fixed window per call needs no state, but misses the requests between calls, and rare errors are what a trace is for. So a trace is a session with a lease: the first read starts it, each read renews it, and the gateway filters before it buffers.
