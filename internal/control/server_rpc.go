@@ -82,7 +82,7 @@ func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.Heartb
 		l.timeSource.recordHeartbeat(m, nodeID, request)
 		if l.liveness.recordHeartbeat(nodeID, request) {
 			// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
-			l.host.ExcuseSlowness()
+			l.host.SuppressLeaderTransfer()
 		}
 	}
 	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {

@@ -24,14 +24,14 @@ const (
 
 // slownessState belongs to the event loop.
 type slownessState struct {
-	startTime        time.Time
-	lastSyncDuration time.Duration
-	lastSyncTick     uint64
-	medianRoundTrip  time.Duration
-	latency          time.Duration
-	slowTickCount    int
-	excuseEndTick    uint64
-	penaltyEndTick   uint64
+	startTime          time.Time
+	lastSyncDuration   time.Duration
+	lastSyncTick       uint64
+	medianRoundTrip    time.Duration
+	latency            time.Duration
+	slowTickCount      int
+	suppressionEndTick uint64
+	penaltyEndTick     uint64
 }
 
 // peerLatency holds the measurements of one peer. Times are offsets from the start of their host.
@@ -44,10 +44,10 @@ type peerLatency struct {
 	remoteSendTime, localReceiveTime time.Duration
 }
 
-// ExcuseSlowness suspends the hand-off for five seconds. The application calls it while requests
+// SuppressLeaderTransfer suspends the hand-off for five seconds. The application calls it while requests
 // overload the store, because they would overload the next leader too.
-func (h *Host) ExcuseSlowness() {
-	h.inbox.postTask(func() { h.excuseEndTick = h.tickCount + slownessPenaltyTicks })
+func (h *Host) SuppressLeaderTransfer() {
+	h.inbox.postTask(func() { h.suppressionEndTick = h.tickCount + slownessPenaltyTicks })
 }
 
 // declinesLeadership reports whether the store hands its leaderships off and accepts no transfer.
@@ -89,7 +89,7 @@ func (h *Host) detectSlowness() {
 		h.latency = max(h.latency, h.lastSyncDuration)
 	}
 	peerLatency := findMedian(peerLatencies)
-	if h.latency <= slownessFactor*peerLatency+slownessMargin || h.tickCount < h.excuseEndTick {
+	if h.latency <= slownessFactor*peerLatency+slownessMargin || h.tickCount < h.suppressionEndTick {
 		h.slowTickCount = 0
 		return
 	}

@@ -89,7 +89,7 @@ func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
 	}
 	if isCounted {
 		if s.requests.windowCount++; s.requests.windowCount == int(overloadThreshold*s.config.TargetRequestRate*overloadWindow.Seconds())+1 {
-			s.host.ExcuseSlowness()
+			s.host.SuppressLeaderTransfer()
 		}
 	}
 	s.requests.mutex.Unlock()
