@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -20,6 +24,10 @@ import (
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
+
+// concurrentExtentCount extents are read, or quarantined, at once. Every store creates extents, so one node that
+// spent its round trips on each in turn would fall behind.
+const concurrentExtentCount = 16
 
 // RequestCheckpoints makes every group write a checkpoint. The recovery extents that were opened before
 // the call are then quarantined, and deleted after the quarantine period.
@@ -73,27 +81,36 @@ func (r *retention) runIfDue(ctx context.Context) error {
 
 // readManifests also returns those that it could read if it fails.
 func (r *retention) readManifests(ctx context.Context, rows map[uint64]*clusterpb.Extent) (all []*backuppb.Manifest, firstErr error) {
-	maps.DeleteFunc(r.manifests, func(extentID uint64, _ []*backuppb.Manifest) bool { return rows[extentID] == nil })
+	maps.DeleteFunc(r.manifests, func(extentID uint64, _ []*backuppb.Manifest) bool {
+		return rows[extentID] == nil || rows[extentID].Unrecoverable
+	})
+	var mutex sync.Mutex // Guards all and r.manifests.
+	var reads errgroup.Group
+	reads.SetLimit(concurrentExtentCount)
+	cached := maps.Clone(r.manifests)
+	all = slices.Concat(slices.Collect(maps.Values(cached))...)
 	for extentID, row := range rows {
 		isEmpty := row.State == clusterpb.Extent_SEALED && row.BlockCount == 0
-		if cluster.GetExtentKind(extentID) != cluster.CatalogExtent || row.Unrecoverable || isEmpty {
+		_, isCached := cached[extentID]
+		if cluster.GetExtentKind(extentID) != cluster.CatalogExtent || row.Unrecoverable || isEmpty || isCached {
 			continue
 		}
-		manifests, isCached := r.manifests[extentID]
-		if !isCached {
+		reads.Go(func() error {
 			shards := locateOnlineShards(r.config, extentID)
-			var err error
-			manifests, err = ReadManifests(ctx, r.config.Drives, shards)
+			manifests, err := ReadManifests(ctx, r.config.Drives, shards)
 			if err != nil {
-				firstErr = cmp.Or(firstErr, err)
-				continue
+				return err
 			}
+			mutex.Lock()
+			defer mutex.Unlock()
 			if row.State == clusterpb.Extent_SEALED && canDecode(row, shards) {
 				r.manifests[extentID] = manifests
 			}
-		}
-		all = append(all, manifests...)
+			all = append(all, manifests...)
+			return nil
+		})
 	}
+	firstErr = reads.Wait()
 	return all, firstErr
 }
 
@@ -126,26 +143,33 @@ func findHorizon(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Exte
 // retireExtents quarantines the extents that are empty or were sealed before horizonMs. If a later one is damaged
 // beyond repair or due for erasure, it requests the checkpoints that replace it.
 func (r *retention) retireExtents(ctx context.Context, rows map[uint64]*clusterpb.Extent, horizonMs int64) error {
+	var quarantines errgroup.Group
+	quarantines.SetLimit(concurrentExtentCount)
+	var requestErr error
 	for _, row := range rows {
 		clusterMap := r.config.Source.Map()
-		var err error
 		switch {
 		case row.State != clusterpb.Extent_SEALED:
 		case row.SealedMs >= horizonMs && row.BlockCount > 0:
 			needsReplacement := row.Unrecoverable || row.HasWrongParity || clusterMap.IsErasureDue(row, r.config.Clock.Now().UnixMilli())
-			if needsReplacement && clusterMap.Header.CheckpointRequestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
-				err = r.config.RequestCheckpoints(ctx)
+			if needsReplacement && requestErr == nil && clusterMap.Header.CheckpointRequestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
+				requestErr = r.config.RequestCheckpoints(ctx)
 			}
 		case clusterMap.Header.DeletionsSuspendedReason == "":
-			_, err = cluster.ModifyExtent(ctx, r.config.Table, row, func(current *clusterpb.Extent) bool {
-				wasSealed := current.State == clusterpb.Extent_SEALED
-				current.State = clusterpb.Extent_QUARANTINED
-				return wasSealed
-			})
+			quarantines.Go(func() error { return r.quarantineExtent(ctx, row) })
 		}
-		if err != nil {
-			return fmt.Errorf("extent %#x: %w", row.Id, err)
-		}
+	}
+	return errors.Join(requestErr, quarantines.Wait())
+}
+
+func (r *retention) quarantineExtent(ctx context.Context, row *clusterpb.Extent) error {
+	_, err := cluster.ModifyExtent(ctx, r.config.Table, row, func(current *clusterpb.Extent) bool {
+		wasSealed := current.State == clusterpb.Extent_SEALED
+		current.State = clusterpb.Extent_QUARANTINED
+		return wasSealed
+	})
+	if err != nil {
+		return fmt.Errorf("extent %#x: %w", row.Id, err)
 	}
 	return nil
 }
