@@ -44,3 +44,18 @@ records at a time, and a record waits for its stripe anyway. One core, blocks in
 MD5 is 16% of a saturated cluster's CPU time. The Go version would save at most 4% of the total, and the assembly
 7%, if every byte found a second stream. Neither was adopted: the assembly would be a second MD5 for one
 architecture, with a scheduler to pair the streams.
+
+## Sixteen streams after the stripe: adopted
+
+The first experiment failed because streams do not *arrive* together. They do *finish* together: no upload needs its digest before its
+stripe is acknowledged. So under load the last record of an upload is queued unhashed, and the first upload that needs its digest hashes all
+queued records, in the 16 lanes of AVX-512. That takes no goroutine, timer or waiting. `crypto/md5` still handles partial blocks, the
+padding, records of 1 MiB and more, gateways with fewer than 12 uploads, and other processors.
+
+| Records of 160 KB in a batch | 1 (`crypto/md5`) | 2 | 4 | 16 |
+| --- | --- | --- | --- | --- |
+| MB/s, one run of `go test ./internal/checksum/md5batch -bench .` | 699 | 673 | 1,282 | 5,212 |
+
+On this processor a lane has half the speed of the scalar code, so two streams only break even, and the last lane of a batch finishes
+in `crypto/md5`. MD5's share of a gateway's profile fell from 13.5% to 6.2% at 300 PUT/s, in one profile each. Two thirds of the rest is scalar.
+The batch is on the PUT's critical path, for about 3 ms per MB of its second longest record.

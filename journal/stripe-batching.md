@@ -125,3 +125,5 @@ that delay when the disk is out of bandwidth. The measurement did not confirm it
 On hard disks the number of open files per drive matters more than the policy. In simulation at 1,000 PUT/s, 3 gateways in place of 12 gave 78 / 110 ms with
 1.0 syncs per PUT, against 86 / 144 ms with 2.9. Forwarding small bodies to a few writers would have the same effect, plus one more hop for every byte. It was
 not built: sending traffic to fewer gateways gives the gain for free.
+
+[stripe-sharing.md](stripe-sharing.md) continues this with longer intervals, and with large records in small stripes.
