@@ -52,6 +52,7 @@ type Report struct {
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	Contradiction                controlpb.Contradiction
+	ErasureReports               []*clusterpb.ErasureReport
 }
 
 // Client is a node's connection to the control group. It implements cluster.Source,

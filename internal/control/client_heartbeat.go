@@ -100,6 +100,7 @@ func (c *Client) sendHeartbeat() error {
 		report := (*reporter)()
 		request.Drives = report.Drives
 		request.RecoveryLagMs = report.RecoveryLagMs
+		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)
 		if report.MinimumEpoch != 0 {

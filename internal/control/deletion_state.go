@@ -12,7 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-var readDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes)
+var readDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 
 type deletionStateReader = replication.TwoSiteReader[*controlpb.DeletionStateRequest, *controlpb.DeletionState]
 

@@ -84,6 +84,8 @@ var (
 		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")
 	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
 		"Raise scrub_bytes_per_second or scrub_period.")
+	erasureOverdue = defineKind("ERASURE_OVERDUE", warning, "deleted objects may have remained on drives for longer than erasure_period",
+		"Resolve the other findings first: rewrites need all sites and free space. If 'tristore admin progress' shows a backlog, raise erasure_period.")
 	rangeCannotSplit = defineKind("RANGE_CANNOT_SPLIT", warning, "index ranges are overloaded and cannot split",
 		"Strictly increasing keys load one range only. Put a varying component, such as the user, before the increasing one.")
 )

@@ -64,6 +64,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		s.addSharedDeviceFindings(&findings)
 		s.addGroupFindings(&findings)
 		s.addClockFindings(&findings)
+		s.addErasureFindings(&findings)
 		s.addRecoveryFindings(&findings)
 	}
 	// "critical" sorts before "warning".

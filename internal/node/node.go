@@ -32,6 +32,7 @@ import (
 	"github.com/tristore/tristore/internal/identity"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
+	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/rpc"
@@ -69,12 +70,13 @@ type Node struct {
 	writer       *writer.Writer
 	packer       *packer.Packer
 
-	storeWitness  *drive.StoreWitness
-	indexBackup   *backup.Service
-	controlBackup *backup.Service
-	secretCipher  *backup.SecretCipher
-	adminService  *admin.Service
-	traceRecorder trace.Recorder
+	storeWitness   *drive.StoreWitness
+	indexBackup    *backup.Service
+	controlBackup  *backup.Service
+	secretCipher   *backup.SecretCipher
+	adminService   *admin.Service
+	erasureReports maintenance.ErasureReports
+	traceRecorder  trace.Recorder
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
 
@@ -144,6 +146,9 @@ func (n *Node) start() (err error) {
 		}
 	}
 	n.startAdmin()
+	if n.self.HasRole(config.RoleIndex) {
+		n.startPurges()
+	}
 	n.serveRecovery()
 	n.Control.SetReporter(n.buildReport)
 	if n.self.AdminAddress == "" {
@@ -223,7 +228,7 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 }
 
 func (n *Node) buildReport() control.Report {
-	report := control.Report{Contradiction: n.findContradiction(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
+	report := control.Report{Contradiction: n.findContradiction(), ErasureReports: n.erasureReports.List(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
 	if n.driveService != nil {
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports

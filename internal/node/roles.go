@@ -135,7 +135,10 @@ func (n *Node) startStorage() {
 	})
 	n.addCloser(runner.Close)
 	rewriter := repack.NewRewriter(runner, repackReader, n.packer, n.environment.Hook)
-	gc.Start(runner, gc.Config{Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook})
+	gc.Start(runner, gc.Config{
+		Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook,
+		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,
+	})
 	audit.Start(runner, n.Control)
 	expiry.Start(runner)
 	scrubber := scrub.Start(scrub.Config{
@@ -145,6 +148,7 @@ func (n *Node) startStorage() {
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
+		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
 }

@@ -95,6 +95,11 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 	mutations := make([]*indexpb.Mutation, len(admitted))
 	for j, i := range admitted {
 		mutations[j] = request.Mutations[i]
+		// The collector finds the range by the key of a deleted object, which must not return to the log after
+		// its erasure. If a split comes first, the result's end key makes the client continue with the child.
+		if mutation := mutations[j]; mutation.Kind == indexpb.Mutation_RAISE_EPOCH_FLOOR {
+			mutations[j] = &indexpb.Mutation{Kind: mutation.Kind, Key: share.descriptor.StartKey, Epoch: mutation.Epoch}
+		}
 	}
 	command := rangestate.EncodeCommand(request.WriterId, request.Watermark, mutations...)
 	active.writtenBytes.Add(uint64(len(command)))

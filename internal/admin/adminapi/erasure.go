@@ -1,0 +1,29 @@
+package adminapi
+
+import (
+	"net/http"
+	"time"
+)
+
+// The endpoints of erasure. They are never modified.
+var (
+	GetErasure   = Endpoint[Empty, Erasure]{http.MethodGet, "erasure", notAudited}
+	StartErasure = Endpoint[Empty, Empty]{http.MethodPost, "erasure", audited}
+)
+
+// Erasure lists the locations that may still hold an object that was deleted before DeletedBefore.
+type Erasure struct {
+	// DeletedBefore is the time of the last request, or erasure_period ago if that is later.
+	DeletedBefore time.Time `json:"deleted_before"`
+	// Remaining includes the cluster's offline drives and stores.
+	Remaining []ErasureLocation `json:"remaining"`
+	// Removed are the drives and nodes that have left the cluster, which cannot erase them.
+	Removed []ErasureLocation `json:"removed"`
+}
+
+// ErasureLocation is a placement group, a node or a drive.
+type ErasureLocation struct {
+	Kind   string `json:"kind"`
+	Name   string `json:"name"`
+	Detail string `json:"detail"`
+}

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/health"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+func checkErasureSupport(m *cluster.Map) error {
+	if !m.HasErasurePeriod() {
+		return fmt.Errorf("%w: erasure needs cluster version %d, and the cluster is at %d", errRefused, release.ErasurePeriod, m.ClusterVersion())
+	}
+	return nil
+}
+
+func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
+	if _, err := s.Control.WaitForTime(ctx); err != nil {
+		return adminapi.Empty{}, err
+	}
+	return adminapi.Empty{}, s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		if err := checkErasureSupport(m); err != nil {
+			return nil, err
+		}
+		header := m.Header.CloneVT()
+		header.ErasureRequestedMs = s.Now().Add(cluster.ErasureRequestDelay).UnixMilli()
+		header.CheckpointRequestedMs = header.ErasureRequestedMs
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+}
+
+func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Erasure, error) {
+	var evidence health.Evidence
+	s.addControlStatus(ctx, &evidence)
+	if evidence.ControlErr != nil {
+		return adminapi.Erasure{}, fmt.Errorf("read the nodes' erasure reports: %w", evidence.ControlErr)
+	}
+	return health.NewSnapshot(evidence).DescribeErasure(), checkErasureSupport(evidence.Map)
+}
+
+// ReadCommitIndexes implements purge.Surveyor.
+func (s *Service) ReadCommitIndexes(ctx context.Context) map[uint64]uint64 {
+	var nodes []*clusterpb.Node
+	for _, node := range s.Control.Map().Nodes {
+		if node.Roles.GetIndex() && !node.Down && node.State != clusterpb.Node_REMOVED {
+			nodes = append(nodes, node)
+		}
+	}
+	request := &replicationpb.ReportRequest{Spans: []*replicationpb.GroupSpan{{}}}
+	var reports []*replicationpb.StoreReport
+	for _, result := range callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {
+		return reportIndexStoreMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, request)
+	}) {
+		if result.err == nil {
+			reports = append(reports, result.response.Report)
+		}
+	}
+	return health.CollectCommitIndexes(reports)
+}
+
+// CheckIndexQuorums implements purge.Surveyor.
+func (s *Service) CheckIndexQuorums(ctx context.Context) error {
+	survey := s.surveyIndexStores(ctx)
+	return survey.CheckVerifiedQuorums()
+}

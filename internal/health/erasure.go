@@ -1,0 +1,137 @@
+package health
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// erasureLocation is a location for which a report is expected. report is nil if its node has sent none.
+type erasureLocation struct {
+	kind   clusterpb.ErasureReport_Kind
+	name   string
+	node   *clusterpb.Node
+	report *clusterpb.ErasureReport
+}
+
+func (l erasureLocation) describe() adminapi.ErasureLocation {
+	detail := cmp.Or(l.report.GetDetail(), "not examined yet")
+	if l.node == nil || l.node.Down {
+		detail = "offline"
+	}
+	return adminapi.ErasureLocation{Kind: strings.ToLower(l.kind.String()), Name: l.name, Detail: detail}
+}
+
+func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
+	addLocations := func(node *clusterpb.Node, groupID uint32, name string, kinds ...clusterpb.ErasureReport_Kind) {
+		for _, kind := range kinds {
+			location := erasureLocation{kind: kind, name: name, node: node}
+			for _, report := range s.heartbeats[node.GetId()].GetErasureReports() {
+				if report.Kind == kind && report.GroupId == groupID && !node.Down {
+					location.report = report
+				}
+			}
+			locations = append(locations, location)
+		}
+	}
+	for _, groupID := range s.ListGroupIDs() {
+		addLocations(s.Nodes[s.GroupMaintainer(s.Groups[groupID])], groupID, fmt.Sprint("group ", groupID),
+			clusterpb.ErasureReport_EXTENTS, clusterpb.ErasureReport_RECOVERY_EXTENTS, clusterpb.ErasureReport_STRAY_FILES)
+	}
+	for _, node := range s.listSortedNodes() {
+		if node.Roles.GetStorage() && node.State != clusterpb.Node_REMOVED {
+			addLocations(node, 0, node.Name, clusterpb.ErasureReport_MOVED_FILES)
+		}
+		if node.Roles.GetIndex() && node.State != clusterpb.Node_REMOVED {
+			addLocations(node, 0, node.Name, clusterpb.ErasureReport_INDEX_STORE, clusterpb.ErasureReport_SET_ASIDE_STORES)
+		}
+	}
+	return locations
+}
+
+// addErasureFindings leaves the locations without a report to the findings for their nodes.
+func (s *Snapshot) addErasureFindings(findings *findingList) {
+	for _, location := range s.listErasureLocations() {
+		if deadlineMs := location.report.GetDeadlineMs(); deadlineMs != 0 && deadlineMs < s.Now.UnixMilli() {
+			described := location.describe()
+			findings.add(erasureOverdue, "%s of %s: %s", described.Kind, described.Name, described.Detail)
+		}
+	}
+}
+
+// DescribeErasure lists every location that is not proved to be erased. It requires Status.
+func (s *Snapshot) DescribeErasure() adminapi.Erasure {
+	deletedBeforeMs := max(s.Header.ErasureRequestedMs, s.Now.UnixMilli()-s.Settings().ErasurePeriodMs)
+	erasure := adminapi.Erasure{DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Remaining: []adminapi.ErasureLocation{}, Removed: []adminapi.ErasureLocation{}}
+	for _, location := range s.listErasureLocations() {
+		if location.report.GetErasedBeforeMs() < deletedBeforeMs {
+			erasure.Remaining = append(erasure.Remaining, location.describe())
+		}
+	}
+	for _, drive := range s.Drives {
+		location := adminapi.ErasureLocation{Kind: "drive", Name: fmt.Sprintf("%s (%s)", FormatDrive(s.Map, drive), adminapi.FormatID(drive.Id))}
+		if drive.State == clusterpb.Drive_REMOVED || s.Nodes[drive.NodeId].GetState() == clusterpb.Node_REMOVED {
+			location.Detail = stateRemoved
+			erasure.Removed = append(erasure.Removed, location)
+		} else if !s.IsDriveOnline(drive.Id) {
+			location.Detail = "offline"
+			erasure.Remaining = append(erasure.Remaining, location)
+		}
+	}
+	for _, node := range s.Nodes {
+		if node.Roles.GetIndex() && node.State == clusterpb.Node_REMOVED {
+			erasure.Removed = append(erasure.Removed, adminapi.ErasureLocation{Kind: "index_store", Name: node.Name, Detail: stateRemoved})
+		}
+	}
+	slices.SortFunc(erasure.Remaining, compareErasureLocations)
+	slices.SortFunc(erasure.Removed, compareErasureLocations)
+	return erasure
+}
+
+func compareErasureLocations(a, b adminapi.ErasureLocation) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+}
+
+// CheckVerifiedQuorums returns nil if a quorum of confirmed, verified and caught-up voters serves every key, and
+// no store has a contradicted replica.
+func (s *Survey) CheckVerifiedQuorums() error {
+	if len(s.FindUnservedSpans()) > 0 {
+		return errors.New("some index keys have no serving leader")
+	}
+	for _, set := range s.listServingSets() {
+		if voterCount := set.countVoters(set.isCounted); voterCount < quorumSize {
+			return fmt.Errorf("%s has %d verified voters, expected at least %d", formatCell(set.cellID), voterCount, quorumSize)
+		}
+	}
+	for nodeID, store := range s.stores {
+		for _, replicas := range store.Report.Unready {
+			if replicas.Reason == replicationpb.UnreadyReplicas_CONTRADICTED {
+				return fmt.Errorf("node %d has a contradicted replica", nodeID)
+			}
+		}
+	}
+	return nil
+}
+
+// CollectCommitIndexes returns, by group ID, the commit indexes of the leaders that a quorum follows.
+func CollectCommitIndexes(reports []*replicationpb.StoreReport) map[uint64]uint64 {
+	commitIndexes := map[uint64]uint64{}
+	for _, report := range reports {
+		for _, set := range report.ReplicaSets {
+			followerCount := replicaSet{members: set.Members}.countVoters(func(index int) bool { return set.Members[index].IsCaughtUp })
+			for _, group := range set.Groups {
+				if followerCount >= quorumSize && group.CommitIndex > commitIndexes[group.GroupId] {
+					commitIndexes[group.GroupId] = group.CommitIndex
+				}
+			}
+		}
+	}
+	return commitIndexes
+}

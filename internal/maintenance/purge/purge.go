@@ -1,0 +1,170 @@
+// Package purge removes deleted objects from a node's index store, and deletes the stores that it has set aside.
+//
+// Invariants:
+//  1. A store records a purge only if all its replicas had applied the commits that preceded its start.
+//  2. A store that was set aside is deleted only after quarantine_period of cluster time, and only once verified
+//     quorums serve every key, no replica is contradicted, and control in two sites allows deletions (I13, I14).
+package purge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/worker"
+)
+
+// A store purges up to one part in staggerDivisor of the cycle early, so that those of a cell compact at different times.
+const staggerDivisor = 4
+
+// Surveyor asks all index stores for their state.
+type Surveyor interface {
+	// ReadCommitIndexes returns, by range ID, indexes that include every commit before the call.
+	ReadCommitIndexes(ctx context.Context) map[uint64]uint64
+	// CheckIndexQuorums returns nil if a quorum of verified voters serves every key, and no replica is contradicted.
+	CheckIndexQuorums(ctx context.Context) error
+}
+
+// Config holds the dependencies of the job.
+type Config struct {
+	Source cluster.Source
+	Table  cluster.ExtentTable
+	Clock  maintenance.Clock
+	// FindHost returns the index store, or nil while it is not open.
+	FindHost func() *replication.Host
+	Surveyor Surveyor
+	Reports  *maintenance.ErasureReports
+	Logger   *slog.Logger
+}
+
+type purger struct{ Config }
+
+// Start runs the job once per collection interval, until the result is closed.
+func Start(config Config) *worker.Group {
+	workers := worker.NewGroup()
+	getInterval := func() time.Duration { return cluster.Duration(config.Source.Map().Settings().CollectionIntervalMs) }
+	waitForInterval := func(ctx context.Context) bool {
+		return worker.WaitForInterval(ctx, config.Source.MapChanged, getInterval)
+	}
+	workers.Repeat(waitForInterval, purger{config}.runRound)
+	return workers
+}
+
+func (p purger) runRound(ctx context.Context) {
+	if !p.Clock.IsTimeKnown() || !p.Source.Map().HasErasurePeriod() {
+		return
+	}
+	host := p.FindHost()
+	times, err := p.loadTimes(host)
+	if err != nil {
+		p.Reports.Publish(&clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_INDEX_STORE, Detail: err.Error()})
+		p.Reports.Publish(&clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_SET_ASIDE_STORES, Detail: err.Error()})
+		return
+	}
+	p.Reports.Publish(p.eraseSetAsideStores(ctx, host, times.StartedMs))
+	detail := ""
+	if p.isPurgeDue(host.StoreID(), times) {
+		p.reportStore(times, "being purged")
+		if err := p.purgeStore(ctx, host, times); err != nil {
+			detail = err.Error()
+		}
+	}
+	p.reportStore(times, detail)
+}
+
+// loadTimes starts the store's first period, unless it has begun.
+func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, error) {
+	if host == nil {
+		return nil, errors.New("the store is not open")
+	}
+	times, err := host.ReadErasureTimes()
+	nowMs := p.Clock.Now().UnixMilli()
+	times.ErasedBeforeMs = cluster.DiscardFutureTime(times.ErasedBeforeMs, nowMs)
+	if err != nil || cluster.DiscardFutureTime(times.StartedMs, nowMs) != 0 {
+		return times, err
+	}
+	times.StartedMs = nowMs
+	return times, host.WriteErasureTimes(times)
+}
+
+func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
+	p.Reports.Publish(&clusterpb.ErasureReport{
+		Kind: clusterpb.ErasureReport_INDEX_STORE, ErasedBeforeMs: times.ErasedBeforeMs, Detail: detail,
+		DeadlineMs: cmp.Or(times.ErasedBeforeMs, times.StartedMs) + p.Source.Map().Settings().ErasurePeriodMs,
+	})
+}
+
+func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bool {
+	clusterMap := p.Source.Map()
+	nowMs := p.Clock.Now().UnixMilli()
+	cycleMs := cluster.ComputeErasureCycleMs(clusterMap.Settings())
+	cycleMs -= int64(storeID % uint64(cycleMs/staggerDivisor+1))
+	requestedMs := clusterMap.Header.ErasureRequestedMs
+	return nowMs-cmp.Or(times.ErasedBeforeMs, times.StartedMs) >= cycleMs || times.ErasedBeforeMs < requestedMs && requestedMs <= nowMs
+}
+
+func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *replicationpb.ErasureTimes) error {
+	if p.Source.Map().Header.DeletionsSuspendedReason != "" {
+		return cluster.ErrDeletionsSuspended
+	}
+	start := p.Clock.Now()
+	if err := host.Purge(ctx, p.Surveyor.ReadCommitIndexes(ctx)); err != nil {
+		return err
+	}
+	p.Logger.Info("purged deleted rows from the index store", "duration", p.Clock.Now().Sub(start))
+	times.ErasedBeforeMs = start.UnixMilli()
+	return host.WriteErasureTimes(times)
+}
+
+// eraseSetAsideStores deletes them once they are due. All were set aside before startedMs, and may then have held
+// the deletions of a whole cycle. They stay for half of the remaining time, unless an erasure was requested.
+func (p purger) eraseSetAsideStores(ctx context.Context, host *replication.Host, startedMs int64) *clusterpb.ErasureReport {
+	header := p.Source.Map().Header
+	periodMs := header.Settings.ErasurePeriodMs
+	nowMs := p.Clock.Now().UnixMilli()
+	remainingMs := periodMs - cluster.ComputeErasureCycleMs(header.Settings)
+	retentionMs := remainingMs / 2
+	if nowMs-header.ErasureRequestedMs < periodMs {
+		retentionMs = header.Settings.QuarantinePeriodMs
+	}
+	paths, err := host.ListSetAsideStores()
+	switch {
+	case err != nil || len(paths) == 0:
+	case nowMs-startedMs < retentionMs:
+		err = fmt.Errorf("in quarantine until %s", time.UnixMilli(startedMs+retentionMs).UTC().Format(time.RFC3339))
+	default:
+		err = p.deleteSetAsideStores(ctx, host, paths)
+	}
+	if err != nil {
+		detail := fmt.Sprintf("%s: %v", strings.Join(paths, ", "), err)
+		return &clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_SET_ASIDE_STORES, DeadlineMs: startedMs + remainingMs, Detail: detail}
+	}
+	return &clusterpb.ErasureReport{Kind: clusterpb.ErasureReport_SET_ASIDE_STORES, ErasedBeforeMs: nowMs}
+}
+
+// deleteSetAsideStores requires quorums for all keys, because a damaged store cannot tell which ranges it held.
+func (p purger) deleteSetAsideStores(ctx context.Context, host *replication.Host, paths []string) error {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
+	defer cancel()
+	if err := p.Surveyor.CheckIndexQuorums(ctx); err != nil {
+		return err
+	}
+	groupIDs := p.Source.Map().ListGroupIDs()
+	if len(groupIDs) == 0 {
+		return errors.New("the cluster has no placement group yet")
+	}
+	if _, err := p.Table.ReadDeletionState(ctx, groupIDs[0], nil); err != nil {
+		return err
+	}
+	p.Logger.Info("deleting the index stores that were set aside", "directories", paths)
+	return host.DeleteSetAsideStores()
+}

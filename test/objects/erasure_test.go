@@ -1,0 +1,231 @@
+package objects
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/maintenance/repack"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/test/filesearch"
+)
+
+const (
+	erasedText = "ERASED-TEXT"
+	erasedKey  = "photos/" + erasedText
+	keptKey    = "photos/kept"
+)
+
+// putErasedAndKeptObjects writes erasedText as a key, as metadata and as content, into an extent that stays almost full.
+func (f *fixture) putErasedAndKeptObjects() (keptContent []byte) {
+	keptContent = generateBytes(1, 200_000)
+	f.WaitUntil(func() error {
+		f.putObject(keptKey, keptContent)
+		content := newContent([]byte(strings.Repeat(erasedText, 20)))
+		_, err := f.store().Put(f.t.Context(), f.toAddress(erasedKey), content, object.Metadata{ContentType: erasedText}, object.Conditions{})
+		requireError(f.t, err, nil)
+		if f.getFirstLocator(keptKey).ExtentId != f.getFirstLocator(erasedKey).ExtentId {
+			return fmt.Errorf("keys %q and %q are in different extents", keptKey, erasedKey)
+		}
+		return nil
+	})
+	return keptContent
+}
+
+// findErasedText searches copies of all disks, so that no file changes meanwhile.
+func (f *fixture) findErasedText() (paths []string) {
+	for _, nodeIndex := range f.ListNodes() {
+		disks := f.CopyDisks(nodeIndex)
+		indexPaths, err := filesearch.FindText(disks.Index, "/", erasedText)
+		requireError(f.t, err, nil)
+		paths = append(paths, indexPaths...)
+		for _, filesystem := range disks.Drives {
+			for _, entry := range filesystem.ListFiles() {
+				file, err := filesystem.Open(entry.Name, drivefs.ModeReadCached)
+				requireError(f.t, err, nil)
+				contents := make([]byte, entry.Size)
+				_, err = file.ReadAt(contents, 0)
+				requireError(f.t, err, nil)
+				if bytes.Contains(contents, []byte(erasedText)) {
+					paths = append(paths, fmt.Sprintf("node %d: %s", nodeIndex, entry.Name))
+				}
+			}
+		}
+	}
+	return paths
+}
+
+func (f *fixture) requireErased(keptContent []byte) {
+	f.t.Helper()
+	if paths := f.findErasedText(); len(paths) > 0 {
+		f.t.Fatalf("the deleted object remains in %v", paths)
+	}
+	f.requireContent(1, keptKey, keptContent)
+}
+
+func (f *fixture) startErasure() {
+	_, err := adminapi.StartErasure.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+	requireError(f.t, err, nil)
+}
+
+func (f *fixture) listRemainingLocations() []adminapi.ErasureLocation {
+	erasure, err := adminapi.GetErasure.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+	requireError(f.t, err, nil)
+	return erasure.Remaining
+}
+
+func (f *fixture) requireRemainingKinds(kinds ...string) {
+	f.t.Helper()
+	remaining := f.listRemainingLocations()
+	for _, kind := range kinds {
+		if !slices.ContainsFunc(remaining, func(location adminapi.ErasureLocation) bool { return location.Kind == kind }) {
+			f.t.Fatalf("the remaining locations are %v, expected one of kind %s", remaining, kind)
+		}
+	}
+}
+
+func (f *fixture) waitForErasure() {
+	f.t.Helper()
+	f.WaitUntil(func() error {
+		time.Sleep(time.Second)
+		if remaining := f.listRemainingLocations(); len(remaining) > 0 {
+			return fmt.Errorf("the erasure is incomplete in %v", remaining)
+		}
+		return nil
+	})
+}
+
+func (f *fixture) isErasureOverdue() bool {
+	status, err := adminapi.GetStatus.Call(f.t.Context(), f.NewAdminClient(0), adminapi.Empty{})
+	requireError(f.t, err, nil)
+	return slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID == "ERASURE_OVERDUE" })
+}
+
+func (f *fixture) setSuspensionReason(reason string) {
+	requireError(f.t, f.Node(0).Control.ChangeMap(f.t.Context(), func(current *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := current.Header.CloneVT()
+		header.DeletionsSuspendedReason = reason
+		return &clusterpb.MapUpdate{Header: header}, nil
+	}), nil)
+}
+
+func TestDeletedObjectIsErasedWithinThePeriodWithoutGarbageHint(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		keptContent := f.putErasedAndKeptObjects()
+		time.Sleep(25 * time.Second) // The extent is sealed, and measured without garbage.
+		f.deleteObject(erasedKey)
+		time.Sleep(5 * time.Second)
+		for _, row := range f.listExtents() {
+			_, err := cluster.ModifyExtent(t.Context(), f.Node(0).Control, row, func(current *clusterpb.Extent) bool {
+				current.GarbageBytes = 0
+				return current.State == clusterpb.Extent_SEALED
+			})
+			requireError(t, err, nil)
+		}
+		if len(f.findErasedText()) == 0 {
+			t.Fatal("no file has the object just after its deletion")
+		}
+		for range 29 {
+			time.Sleep(5 * time.Second)
+			if f.isErasureOverdue() {
+				t.Fatalf("the erasure is overdue in %v", f.listRemainingLocations())
+			}
+		}
+		f.requireErased(keptContent)
+	}, "erasure_period=150s", "audit_period=720h")
+}
+
+func TestRequestedErasureListsOfflineNodeAndCompletesAfterItsReturn(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		keptContent := f.putErasedAndKeptObjects()
+		time.Sleep(time.Second)
+		f.Crash(2)
+		f.deleteObject(erasedKey)
+		f.startErasure()
+		time.Sleep(15 * time.Second)
+		f.requireRemainingKinds("drive", "index_store", "extents")
+		f.Start(2)
+		f.waitForErasure()
+		f.requireErased(keptContent)
+	}, "audit_period=720h")
+}
+
+func TestRequestedErasureCoversRewriteThatWasPlannedBeforeTheDeletion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		reached, resume := f.pauseAt(repack.PointBeforeAllocate)
+		keptContent := f.putErasedAndKeptObjects()
+		<-reached
+		f.deleteObject(erasedKey)
+		f.startErasure()
+		time.Sleep(2 * cluster.ErasureRequestDelay)
+		resume()
+		f.waitForErasure()
+		f.requireErased(keptContent)
+	}, "repack_age=1s", "audit_period=720h")
+}
+
+func TestSetAsideStoreIsErasedOnlyWhileDeletionsAreAllowed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		keptContent := f.putErasedAndKeptObjects()
+		time.Sleep(time.Second)
+		f.Crash(2)
+		disk := f.Disks(2).Index
+		directory := disk.PathJoin(f.Config.Nodes[2].IndexDirectory, node.IndexStoreDirectory)
+		setAside := disk.PathJoin(directory, "corrupt")
+		requireError(t, disk.Rename(disk.PathJoin(directory, "database"), setAside), nil)
+		f.Start(2)
+		f.deleteObject(erasedKey)
+		f.setSuspensionReason("a replica is contradicted")
+		f.startErasure()
+		time.Sleep(30 * time.Second)
+		f.requireRemainingKinds("set_aside_stores")
+		if paths, err := filesearch.FindText(disk, setAside, erasedText); len(paths) == 0 {
+			t.Fatalf("%s lost its rows while deletions were suspended: %v", setAside, err)
+		}
+		if !f.isErasureOverdue() {
+			t.Error("health does not report the overdue store")
+		}
+		f.setSuspensionReason("")
+		f.waitForErasure()
+		f.requireErased(keptContent)
+	}, "erasure_period=2m")
+}
+
+func TestRestartsDoNotProlongTheQuarantineOfStrayFile(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		clusterMap := f.Node(0).Control.Map()
+		groupID := clusterMap.ListGroupIDs()[0]
+		strayFile := drive.LocateShard(clusterMap, cluster.ExtentID(groupID, 1<<20), 0)
+		filesystem := f.Disks(slices.Index(f.ListNodeIDs(f.ListNodes()...), strayFile.NodeID)).Drives[0]
+		path := drive.ShardFilePath(strayFile.ExtentID, strayFile.Slot)
+		requireError(t, errors.Join(filesystem.MakeDirectory("shards"), filesystem.MakeDirectory(filepath.Dir(path))), nil)
+		file, err := filesystem.Open(path, drivefs.ModeCreate)
+		requireError(t, err, nil)
+		requireError(t, file.Close(), nil)
+		hasFile := func() bool {
+			return slices.ContainsFunc(f.listShardFiles(), func(entry drivefs.Entry) bool { return entry.Name == path })
+		}
+		for restartCount := range 4 {
+			if restartCount <= 2 && !hasFile() {
+				t.Fatalf("%s was deleted within quarantine_period, after %d restarts", path, restartCount)
+			}
+			f.Kill(f.ListNodes()...)
+			f.Start(f.ListNodes()...)
+			time.Sleep(12 * time.Second)
+		}
+		if hasFile() {
+			t.Fatalf("%s remains after quarantine_period", path)
+		}
+	}, "quarantine_period=30s")
+}
