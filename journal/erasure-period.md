@@ -1,0 +1,52 @@
+# Erasure with a bound
+
+## Problem
+
+An extent was rewritten only at 30% garbage, so a deleted photo could stay for ever, with its key in the record directory.
+Its row stayed in Pebble's tables, and in the last 32 KiB of an idle range's log.
+
+## The cost of rewriting
+
+All figures are calculated, for 4 PB on 9,000 drives at 2 bytes per byte. An extent holds 6,700 photos. If only 1% of them
+are deleted per year, 99% of the extents have garbage after a cycle of 24.5 days. So everything is rewritten: 1.9 GB/s.
+
+| Resource | Rewriting | For comparison |
+| --- | --- | --- |
+| A drive | 0.42 MB/s written; 0.21 MB/s read, and up to 0.42 read back | The scrubber reads 0.73 MB/s |
+| A link, each way | 7 to 8.4 Gbit/s | Ingest at 40,000 PUT/s: 11; at the target of 80,000: 23 |
+| Index | 11,800 relocations/s, over all cells | 80,000 PUT/s |
+| CPU | 35 cores of 1,000 machines, if a photo costs a PUT's 3 ms | |
+
+Drives and CPU are no obstacle. The links are the real price: a third of what the target needs, all the time, and 74 times
+the mean ingest in object bytes. It is idle capacity outside the peak, and the repack class yields to clients.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite | Built. It adds nothing to a PUT, keeps every proof, and covers existing data. |
+| A key per object in its row | Not built. It avoids the traffic, but the collector finds rows through the keys in the record directory, which would have to be encrypted too. That needs a second index or whole-index scans. It is the next step if links are paid by the byte. |
+| Zero a record in place, and update the parity | Not built. A crash between two slots damages the neighbors, and nothing is quarantined. |
+
+## One time per location
+
+Every extent and store has one time before which it holds no deletion. Scheduling, the command and health all compare it with a
+cutoff. The times of the seal and of the last measurement did not suffice on paper: an old extent would be overdue at its first
+garbage hint, and one that was open at a request would escape it. A rewrite that was planned before a request is abandoned.
+
+The collector's sweep already read all rows of a group, so control needed no new work index. The quarantines of stray and moved
+files are now in a file on each drive of the sweeping node. Those of stray files still restart if the group's maintainer changes.
+
+## What Pebble keeps after a compaction
+
+- A table that is moved or ingested into the last level keeps its tombstones. A deletion of an unused key forces its rewrite.
+- Recycled WALs keep their old tails. A purge makes the present ones unrecyclable, so commits keep the benefit of recycling.
+- The MANIFEST has the bounds of all past tables, and no call rotates it. With `MaxManifestFileSize` 1, Pebble rotates once the edits
+  outnumber the tables, so a purge flushes until then. On a store of 14,000 tables that could take hours; it was not measured.
+
+## A wrong guess
+
+The first version passed the tests of the store, and failed the search of a cluster's drives: the deleted key was back in
+the WALs. The collector had raised the range's epoch floor with a mutation that was addressed by that key. The entry now has the range's start key.
+
+## Not done
+
+Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.
