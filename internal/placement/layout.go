@@ -219,8 +219,8 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 	var groups []Group
 	for _, id := range slices.Sorted(maps.Keys(l.groups)) {
 		if group := l.groups[id]; group.sharesDataWith(width) {
-		groups = append(groups, Group{ID: id, Drives: group.Drives, SizePercent: group.SizePercent})
-}
+			groups = append(groups, Group{ID: id, Drives: group.Drives, SizePercent: group.SizePercent})
+		}
 	}
 	empty := NewLayout(drives, groups, l.random)
 	empty.moveTolerance, empty.exchangeTolerance = emptyTolerance, emptyTolerance
