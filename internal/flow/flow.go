@@ -8,7 +8,8 @@
 //
 // Invariants:
 //  1. A resource is overloaded when its queue delay has exceeded its target for a period without
-//     decreasing. A stall completes no work and its backlog then decreases, so it is no overload.
+//     decreasing, and exceeds it by a margin.
+//     A stall completes no work and its backlog then decreases, so it is no overload.
 //  2. A Limiter refuses nothing unless its resource is overloaded.
 //  3. No decision of this package affects durability or consistency.
 package flow

@@ -27,7 +27,7 @@ func ComputeTransferCost(size int64) int {
 //
 // Its owner reports the cost of completed work, in bytes or requests, and the time that work spent in
 // queues. The Limiter admits everything until that delay has exceeded the target for a period without
-// decreasing. It then admits the rate
+// decreasing, and exceeds it by a margin. It then admits the rate
 //
 //	throughput * (1 + (TargetDelay - delay) / DrainTime)
 //
@@ -198,7 +198,10 @@ func (l *Limiter) detectOverloadLocked(now time.Time, delay time.Duration) bool 
 		l.highDelayStart = now
 		l.firstHighDelay = delay
 	}
-	return now.Sub(l.highDelayStart) >= l.period
+	// Clients that each await their response form a queue that does not grow, and refusals would only make them
+	// retry. The margin does not postpone the detection of twice the capacity, which adds a Period of delay in a Period.
+	margin := min(l.resource.TargetDelay, l.config.Period)
+	return now.Sub(l.highDelayStart) >= l.period && delay >= l.resource.TargetDelay+margin
 }
 
 func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {

@@ -127,3 +127,20 @@ func TestRefusalsEndSoonAfterTheCapacityReturns(t *testing.T) {
 		t.Fatalf("%d requests refused after 4s, expected none and the end of the overload", refusedCount)
 	}
 }
+
+func TestSteadyQueueOfAClosedLoopIsNotRefused(t *testing.T) {
+	model := newQueueModel()
+	model.run(750*time.Millisecond, 2)
+	result := model.run(5*time.Second, 1)
+	if result.refusedCounts[0] > 0 || result.maxDelay <= model.limiter.resource.TargetDelay {
+		t.Fatalf("%+v, expected no refusal at a delay above the target", result)
+	}
+}
+
+func TestTwiceTheCapacityIsRefusedAfterAboutASecond(t *testing.T) {
+	model := newQueueModel()
+	model.run(3*time.Second, 0.9)
+	if result := model.run(1500*time.Millisecond, 2); result.refusedCounts[0] == 0 {
+		t.Fatalf("%+v, expected refusals within 1.5s", result)
+	}
+}
