@@ -82,10 +82,20 @@ type Detector struct {
 	poolDuration       time.Duration
 	baseline           sample // Of the first hot window since the last verdict on drift.
 	splitBlockedReason string
+
+	unstableWindowCount int // Consecutive hot windows that did not join the pool.
+	// isLikelyMonotonic anticipates the verdict on drift, so that gateways refuse the excess before a
+	// backlog forms. It does not prevent a split.
+	isLikelyMonotonic bool
 }
 
 // SplitBlockedReason returns the reason why the range stays hot, or an empty string.
-func (d *Detector) SplitBlockedReason() string { return d.splitBlockedReason }
+func (d *Detector) SplitBlockedReason() string {
+	if d.splitBlockedReason == "" && d.isLikelyMonotonic {
+		return BlockedByMonotonicKeys
+	}
+	return d.splitBlockedReason
+}
 
 // RecordKey counts an operation that is offered for the first time. It copies key.
 func (d *Detector) RecordKey(key []byte) {
@@ -124,6 +134,7 @@ func (d *Detector) Evaluate(now time.Time, capacity float64) *Plan {
 
 	rangeCount := min(int(math.Ceil(rate/(TargetUtilization*capacity))), MaxRangeCount)
 	isStable := d.addHotWindow(current, elapsed)
+	d.predictDrift(current, isStable)
 	// The first window of a step may still have the keys of the earlier load, such as another date.
 	hasEnoughWindows := d.hotWindowCount == severeWindowCount || d.poolDuration >= severeWindowCount*windowDuration
 	isSustained := (rate > 2*capacity && hasEnoughWindows) || d.poolDuration >= sustainedDuration
@@ -168,15 +179,29 @@ func (d *Detector) addHotWindow(current sample, duration time.Duration) (isStabl
 	return true
 }
 
+// predictDrift sets isLikelyMonotonic if every window has differed from the previous one for
+// sustainedDuration, and the keys have left the baseline. A date change affects fewer windows.
+func (d *Detector) predictDrift(current sample, isStable bool) {
+	d.unstableWindowCount++
+	if isStable {
+		d.unstableWindowCount = 0
+	}
+	d.isLikelyMonotonic = d.unstableWindowCount >= int(sustainedDuration/windowDuration) && d.hasLeftBaseline(current)
+}
+
+func (d *Detector) hasLeftBaseline(current sample) bool {
+	return current.measureLargestShare(d.baseline.chooseQuantiles(driftRangeCount)) >= maxDriftShare
+}
+
 // checkDrift reports, every driftWindowCount windows, whether a split at the keys of the first of
 // them would still divide the operations. A few delayed or unrelated keys do not change that.
 func (d *Detector) checkDrift(current sample) bool {
 	if d.hotWindowCount%driftWindowCount != 0 || current.measureMedianShare() >= indivisibleShare {
 		return false
 	}
-	baseline := d.baseline
+	hasLeftBaseline := d.hasLeftBaseline(current)
 	d.baseline = current
-	if current.measureLargestShare(baseline.chooseQuantiles(driftRangeCount)) >= maxDriftShare {
+	if hasLeftBaseline {
 		d.splitBlockedReason = BlockedByMonotonicKeys
 		return false
 	}

@@ -198,3 +198,24 @@ func TestBoundariesAreShortestPrefixesOfSampledKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestIncreasingKeysAreReportedBeforeTheVerdictOnDrift(t *testing.T) {
+	var detector Detector
+	offerLoad(&detector, func(elapsed time.Duration) []byte { return fmt.Appendf(nil, "%020d", elapsed) }, 6000, sustainedDuration+windowDuration)
+	if reason := detector.SplitBlockedReason(); reason != BlockedByMonotonicKeys {
+		t.Errorf("splitBlockedReason is %q, expected %q", reason, BlockedByMonotonicKeys)
+	}
+}
+
+func TestDateChangeIsNeverReportedAsIncreasingKeys(t *testing.T) {
+	for changeTime := time.Duration(0); changeTime < sustainedDuration; changeTime += windowDuration / 2 {
+		var detector Detector
+		nextKey := makeZipfKeys(rand.New(rand.NewPCG(1, 2)), func(elapsed time.Duration) string {
+			if detector.isLikelyMonotonic {
+				t.Fatalf("a date change at %v is reported as increasing keys at %v", changeTime, elapsed)
+			}
+			return fmt.Sprint(elapsed >= changeTime)
+		})
+		offerLoad(&detector, nextKey, 6000, 2*time.Second)
+	}
+}
