@@ -19,11 +19,13 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 	return w.bulk.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
 }
 
-// computeLimitsLocked returns the stream's window, and the largest payload of its next stripe.
+// computeLimitsLocked returns the stream's window, and the largest payload of its next stripe. The queue is not empty.
 func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes int) {
 	// The streams share links and drives, so an overload of either limits both.
 	isOverloaded := s.writer.small.limiter.IsOverloaded(now) || s.writer.bulk.limiter.IsOverloaded(now)
-	windowBytes = s.batcher.ComputeWindow(isOverloaded, s.limiter.Throughput())
+	// An admitted video is many times the window of an overload, and would take as many round trips through full queues.
+	isOverdue := s.isBulk && now.Sub(s.queue[0].appendTime) > s.writer.config.Flow.BulkWrites.TargetDelay
+	windowBytes = s.batcher.ComputeWindow(isOverloaded && !isOverdue, s.limiter.Throughput())
 	return windowBytes, min(windowBytes/2, format.MaxStripePayload)
 }
 
