@@ -30,7 +30,11 @@ func (r *request) getObjectAttributes() error {
 	if err != nil || isAnswered {
 		return err
 	}
-	document := newXMLDocument("GetObjectAttributesResponse", min(len(current.Parts), page.limit)*partElementBytes)
+	size := min(len(current.Parts), page.limit) * partElementBytes
+	if err := r.reserveResponse(size); err != nil {
+		return err
+	}
+	document := newXMLDocument("GetObjectAttributesResponse", size)
 	if isSelected["ETag"] {
 		document.addText("ETag", current.ETag)
 	}

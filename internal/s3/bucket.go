@@ -146,7 +146,11 @@ func (r *request) listBuckets() error {
 	prefix := r.query.Get("prefix")
 	buckets := r.findVisibleBuckets(prefix, startAfter)
 	page := buckets[:min(limit, len(buckets))]
-	document := newXMLDocument("ListAllMyBucketsResult", len(page)*bucketElementBytes)
+	size := len(page) * bucketElementBytes
+	if err := r.reserveResponse(size); err != nil {
+		return err
+	}
+	document := newXMLDocument("ListAllMyBucketsResult", size)
 	document.addOwner("Owner", r.accessKey.Owner)
 	document.open("Buckets")
 	for _, bucket := range page {

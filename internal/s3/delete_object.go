@@ -94,6 +94,11 @@ func (r *request) deleteObjects() error {
 				return err
 			}
 		}
+		// A refusal must precede the deletes.
+		size := estimateDeleteResponse(entries)
+		if err := r.reserveResponse(size); err != nil {
+			return err
+		}
 		// All deletes run at once, so that they share one index commit for each range.
 		var group errgroup.Group
 		for index := range entries {
@@ -109,7 +114,7 @@ func (r *request) deleteObjects() error {
 			return err
 		}
 		r.deleteEntries = entries
-		document := newXMLDocument("DeleteResult", len(body))
+		document := newXMLDocument("DeleteResult", size)
 		for index := range entries {
 			if entry := &entries[index]; entry.err != nil || !isQuiet {
 				document.addDeleteOutcome(entry)
@@ -117,6 +122,13 @@ func (r *request) deleteObjects() error {
 		}
 		return r.writeXML(http.StatusOK, document)
 	})
+}
+
+func estimateDeleteResponse(entries []deleteEntry) (size int) {
+	for _, entry := range entries {
+		size += listEntryBytes + estimateEscapedLength(entry.key) + estimateEscapedLength(entry.fields["VersionId"])
+	}
+	return size
 }
 
 func (r *request) deleteEntry(entry *deleteEntry) (err error) {

@@ -26,7 +26,11 @@ func (r *request) listParts() error {
 	if err != nil {
 		return err
 	}
-	document := r.newUploadDocument("ListPartsResult", len(parts)*partElementBytes)
+	size := len(parts) * partElementBytes
+	if err := r.reserveResponse(size); err != nil {
+		return err
+	}
+	document := r.newUploadDocument("ListPartsResult", size)
 	document.addText("UploadId", uploadID)
 	document.addUploadOwnership(r.bucket.Owner)
 	document.addChecksumAlgorithm(upload.Checksum)

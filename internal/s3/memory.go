@@ -21,15 +21,27 @@ const (
 // documentMemory bounds the memory of listings and XML bodies. Requests queue only for listReads, which
 // none holds while it waits for its client.
 type documentMemory struct {
-	listReads, listResponses, requestBodies *flow.MemoryPool
+	listReads, responses, requestBodies *flow.MemoryPool
 }
 
 func newDocumentMemory(memoryLimit int64) documentMemory {
 	return documentMemory{
 		listReads:     flow.NewMemoryPool(memoryLimit / 16),
-		listResponses: flow.NewMemoryPool(memoryLimit / 16),
+		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
 	}
+}
+
+// reserveResponse reserves size bytes for a response until the request ends.
+func (r *request) reserveResponse(size int) error {
+	if size <= flow.ConnectionBufferBytes {
+		return nil
+	}
+	r.responseMemory = r.memory.responses.TryReserve(size)
+	if r.responseMemory == nil {
+		return fmt.Errorf("%w: a response needs %d bytes", flow.ErrMemoryExhausted, size)
+	}
+	return nil
 }
 
 // reserveListResponse reserves memory for the response that lists page until the request ends, and returns
@@ -40,11 +52,7 @@ func (r *request) reserveListResponse(page *object.ListPage) int {
 		for index := range page.Entries {
 			size += listEntryBytes + estimateEscapedLength(page.Entries[index].Key)
 		}
-		if size <= flow.ConnectionBufferBytes {
-			return size
-		}
-		r.responseMemory = r.memory.listResponses.TryReserve(size)
-		if r.responseMemory != nil {
+		if r.reserveResponse(size) == nil {
 			return size
 		}
 		page.Entries = slices.Clone(page.Entries[:len(page.Entries)/2])

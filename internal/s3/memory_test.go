@@ -41,3 +41,19 @@ func TestXMLBodiesAreChargedAsTheyArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeResponsesAreRefusedWhileUnsentOnesHoldTheMemory(t *testing.T) {
+	h := &handler{memory: newDocumentMemory(128 << 20)}
+	size := estimateDeleteResponse(slices.Repeat([]deleteEntry{{key: strings.Repeat("&", maxKeyBytes)}}, maxDeleteKeys))
+	first, second := &request{handler: h}, &request{handler: h}
+	if err := first.reserveResponse(size); err != nil {
+		t.Fatal(err)
+	}
+	if err := second.reserveResponse(size); !errors.Is(err, flow.ErrMemoryExhausted) {
+		t.Errorf("a second response of %d bytes: error %v, expected ErrMemoryExhausted", size, err)
+	}
+	first.responseMemory.Release()
+	if err := second.reserveResponse(size); err != nil {
+		t.Errorf("after the release of the first response: %v", err)
+	}
+}
