@@ -154,8 +154,8 @@ func listAdminURLs(cluster *config.Cluster) []string {
 type adminAction[Result any] struct {
 	fetch func(ctx context.Context, client *adminapi.Client, arguments []string) (Result, error)
 	print func(output io.Writer, result Result)
-	// judge, which may be nil, returns a resultError for an unfavorable result.
-	judge func(result Result) error
+	// checkResult, which may be nil, returns a resultError for an unfavorable result.
+	checkResult func(result Result) error
 }
 
 // attach makes the action the body of command, and returns command.
@@ -177,10 +177,10 @@ func (a adminAction[Result]) attach(flags *adminFlags, command *cobra.Command) *
 		} else {
 			a.print(command.OutOrStdout(), result)
 		}
-		if err != nil || a.judge == nil {
+		if err != nil || a.checkResult == nil {
 			return err
 		}
-		return a.judge(result)
+		return a.checkResult(result)
 	}
 	return command
 }
@@ -192,7 +192,7 @@ func fetchEndpoint[Result any](endpoint adminapi.Endpoint[adminapi.Empty, Result
 	}
 }
 
-func judgeFailure(hasFailed bool, exitCode int, format string, arguments ...any) error {
+func buildResultError(hasFailed bool, exitCode int, format string, arguments ...any) error {
 	if !hasFailed {
 		return nil
 	}

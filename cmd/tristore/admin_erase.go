@@ -48,8 +48,8 @@ func newErasureCommand(flags *adminFlags, shouldStart bool, command *cobra.Comma
 			}
 			printErasure(output, erasure)
 		},
-		judge: func(erasure adminapi.Erasure) error {
-			return judgeFailure(!shouldStart && len(erasure.Remaining) > 0, exitWarning, "the erasure is not complete")
+		checkResult: func(erasure adminapi.Erasure) error {
+			return buildResultError(!shouldStart && len(erasure.Remaining) > 0, exitWarning, "the erasure is not complete")
 		},
 	}.attach(flags, command)
 }

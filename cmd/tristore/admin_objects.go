@@ -27,10 +27,10 @@ func newLocateCommand(flags *adminFlags) *cobra.Command {
 
 func newVerifyCommand(flags *adminFlags) *cobra.Command {
 	action := newLocationAction(true)
-	action.judge = func(location adminapi.ObjectLocation) error {
+	action.checkResult = func(location adminapi.ObjectLocation) error {
 		return cmp.Or(
-			judgeFailure(!location.Readable, exitCritical, "the object is not readable"),
-			judgeFailure(len(location.Problems) > 0, exitWarning, "the object is readable, but %d shards are not valid", len(location.Problems)),
+			buildResultError(!location.Readable, exitCritical, "the object is not readable"),
+			buildResultError(len(location.Problems) > 0, exitWarning, "the object is readable, but %d shards are not valid", len(location.Problems)),
 		)
 	}
 	return action.attach(flags, &cobra.Command{Use: "verify BUCKET KEY", Short: "Check every shard of an object, and queue repairs", Args: cobra.ExactArgs(2)})
@@ -79,8 +79,8 @@ func newDamagedCommand(flags *adminFlags) *cobra.Command {
 				fmt.Fprintln(output, "the scan stopped at its limit; there may be more")
 			}
 		},
-		judge: func(report adminapi.DamageReport) error {
-			return judgeFailure(len(report.Objects) > 0, exitCritical, "objects are unreadable")
+		checkResult: func(report adminapi.DamageReport) error {
+			return buildResultError(len(report.Objects) > 0, exitCritical, "objects are unreadable")
 		},
 	}.attach(flags, &cobra.Command{Use: "damaged", Short: "List the keys of unreadable objects; scans the index if an extent is damaged"})
 }
@@ -92,8 +92,8 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 			fmt.Fprintf(output, "%d keys refer to %s; %d dangling entries\n", report.KeyCount, formatBytes(report.ReferencedBytes), report.DanglingCount)
 			printFaults(output, report.Dangling)
 		},
-		judge: func(report adminapi.AuditReport) error {
-			return judgeFailure(report.DanglingCount > 0, exitCritical, "the index has dangling entries")
+		checkResult: func(report adminapi.AuditReport) error {
+			return buildResultError(report.DanglingCount > 0, exitCritical, "the index has dangling entries")
 		},
 	}.attach(flags, &cobra.Command{Use: "audit", Short: "Scan the whole index for entries that refer to no stored record"})
 }

@@ -39,8 +39,8 @@ func newStatusCommand(flags *adminFlags) *cobra.Command {
 			err = calls.Wait()
 			return report, err
 		},
-		print: printStatus,
-		judge: func(report statusReport) error { return checkHealth(report.Health) },
+		print:       printStatus,
+		checkResult: func(report statusReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "status", Short: "Show health, redundancy, sites, quorums, capacity and throughput"})
 }
 
@@ -48,7 +48,7 @@ func checkHealth(health adminapi.Severity) error {
 	if health == adminapi.SeverityCritical {
 		return resultError{"health is critical", exitCritical}
 	}
-	return judgeFailure(health != adminapi.SeverityOK, exitWarning, "health is %s", health)
+	return buildResultError(health != adminapi.SeverityOK, exitWarning, "health is %s", health)
 }
 
 func printStatus(output io.Writer, report statusReport) {
@@ -140,7 +140,7 @@ func newHealthCommand(flags *adminFlags) *cobra.Command {
 			fmt.Fprintln(output, report.Health)
 			printFindings(output, report.Findings)
 		},
-		judge: func(report healthReport) error { return checkHealth(report.Health) },
+		checkResult: func(report healthReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "health", Short: "List problems with their remedies"})
 }
 

@@ -33,7 +33,7 @@ func newVerdictAction(endpoint adminapi.Endpoint[adminapi.TargetRequest, adminap
 			}
 			printLines(output, verdict.Reasons)
 		},
-		judge: func(verdict adminapi.Verdict) error { return judgeFailure(!verdict.Safe, exitWarning, "not safe") },
+		checkResult: func(verdict adminapi.Verdict) error { return buildResultError(!verdict.Safe, exitWarning, "not safe") },
 	}
 }
 
@@ -90,8 +90,8 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 			fmt.Fprintf(output, "%s %d slots (%s) and %d voters\n", verb, response.SlotCount, formatBytes(response.Bytes), response.VoterCount)
 			printLines(output, response.Obstacles)
 		},
-		judge: func(response adminapi.DrainResponse) error {
-			return judgeFailure(len(response.Obstacles) > 0, exitWarning, "the drain cannot complete")
+		checkResult: func(response adminapi.DrainResponse) error {
+			return buildResultError(len(response.Obstacles) > 0, exitWarning, "the drain cannot complete")
 		},
 	}.attach(flags, newTargetCommand(flags, "drain", "Move all data and votes off hardware, without lowering redundancy",
 		"Follow it with 'progress' and 'safe-to-remove'; cancel it with 'activate'."))

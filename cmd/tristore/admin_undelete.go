@@ -95,5 +95,5 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client *recovery
 	if failedCount > 0 {
 		return fmt.Errorf("%d objects were not restored; the same command tries them again", failedCount)
 	}
-	return judgeFailure(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
+	return buildResultError(len(gaps) > 0, exitWarning, "the log has a gap, so deletions may be missing for the keys %s", strings.Join(gaps, ", and "))
 }
