@@ -26,6 +26,8 @@ import (
 const (
 	surveyTimeout = 5 * time.Second
 	pollInterval  = time.Second
+	// nodeStartTimeout bounds the wait for nodes that may have just been started.
+	nodeStartTimeout = 10 * time.Second
 	// storeOpenTimeout bounds the wait for the stores of running nodes.
 	storeOpenTimeout = time.Minute
 	// maxKeptSpans bounds the recovered spans after a release, because every node receives the header in each epoch.
@@ -125,6 +127,23 @@ func (c *Client) surveyNodes(ctx context.Context, store string, nodeIDs []uint32
 		}
 	}
 	return result
+}
+
+// waitForNodes returns when every node answers, or after nodeStartTimeout.
+func (c *Client) waitForNodes(ctx context.Context) {
+	silentIDs := c.listNodeIDs(func(*clusterpb.Roles) bool { return true })
+	deadline := time.Now().Add(nodeStartTimeout)
+	for {
+		surveyed := c.surveyNodes(ctx, "", silentIDs)
+		silentIDs = slices.DeleteFunc(silentIDs, func(nodeID uint32) bool { return surveyed[nodeID] != nil })
+		if len(silentIDs) == 0 {
+			return
+		}
+		if time.Now().After(deadline) || !timing.Sleep(ctx, pollInterval) {
+			c.reportProgress("these nodes do not answer: %s", c.formatNodes(silentIDs))
+			return
+		}
+	}
 }
 
 // waitForStores returns a survey in which each of nodeIDs is silent, or has a store that is open or has failed.

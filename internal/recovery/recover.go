@@ -50,6 +50,7 @@ type Report struct {
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
 // cluster serves again. After an error it can be repeated, and continues with what is still lost.
 func (c *Client) Recover(ctx context.Context) (report Report, err error) {
+	c.waitForNodes(ctx)
 	report.Control, err = c.recoverControl(ctx)
 	if err != nil {
 		return report, fmt.Errorf("recover control: %w", err)

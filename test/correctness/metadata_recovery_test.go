@@ -382,3 +382,22 @@ func TestOldStoresThatReturnAfterARecoveryServeNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestLaggingLogIsAFindingAndBlocksNoCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 9})
+		keys := f.putObjects(0, "a", 1)
+		for _, isFull := range []bool{true, false} {
+			time.Sleep(2 * maxLostWrites) // The drives release their preallocated space.
+			f.setDrivesFull(isFull)
+			f.deleteKeys(keys)
+			time.Sleep(2 * maxLostWrites)
+			status, err := callAdmin(f, 0, adminapi.GetStatus, adminapi.Empty{})
+			requireNoError(t, err)
+			hasFinding := slices.ContainsFunc(status.Findings, func(finding adminapi.Finding) bool { return finding.ID == "RECOVERY_POINT_OLD" })
+			if isOld := status.Recovery.PointAgeSeconds > maxLostWrites.Seconds(); hasFinding != isFull || isOld != isFull {
+				t.Errorf("with full drives %v, the recovery is %+v and the findings are %+v", isFull, status.Recovery, status.Findings)
+			}
+		}
+	})
+}

@@ -162,6 +162,5 @@ func destroyIndexDirectories(c *harness.Cluster) (err error) {
 	for _, member := range c.Config.Nodes {
 		err = errors.Join(err, os.RemoveAll(member.IndexDirectory), c.StartNode(member.Name))
 	}
-	time.Sleep(3 * time.Second) // Without control, no probe shows that a node listens.
 	return err
 }
