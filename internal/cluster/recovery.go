@@ -3,7 +3,11 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"time"
 )
+
+// MaxRecoveryPointAge is the most that a metadata recovery may lose (I16).
+const MaxRecoveryPointAge = 10 * time.Second
 
 // RecoveryAdvance is what a recovery of control adds to each counter. It exceeds what the lost commands can have used.
 const RecoveryAdvance = 1 << 24

@@ -10,9 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// maxRecoveryPointAge is the most that a metadata recovery may lose (I16).
-const maxRecoveryPointAge = 10 * time.Second
-
 // getRecoveryLag returns zero for a node that is down, because it leads no group.
 func (s *Snapshot) getRecoveryLag(node *clusterpb.Node) time.Duration {
 	if node.Down {
@@ -32,7 +29,7 @@ func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 func (s *Snapshot) addRecoveryFindings(findings *findingList) {
 	for _, node := range s.listSortedNodes() {
 		lag := s.getRecoveryLag(node)
-		findings.addIf(lag > maxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
+		findings.addIf(lag > cluster.MaxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))
 	}
 }
 

@@ -31,9 +31,14 @@ func (q FileQuarantine) HasEnded(shard drive.Shard, now time.Time, period time.D
 // the collector then treat it as any sealed extent.
 func (r *Runner) RestoreExtent(ctx context.Context, row *clusterpb.Extent) error {
 	r.Logger.Error("the index refers to a quarantined extent; restoring it", "extent_id", row.Id)
+	return UndoQuarantine(ctx, r.Table, row)
+}
+
+// UndoQuarantine makes a quarantined extent sealed and due for measurement.
+func UndoQuarantine(ctx context.Context, table cluster.ExtentTable, row *clusterpb.Extent) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	_, err := cluster.ModifyExtent(ctx, r.Table, row, func(current *clusterpb.Extent) bool {
+	_, err := cluster.ModifyExtent(ctx, table, row, func(current *clusterpb.Extent) bool {
 		if current.State != clusterpb.Extent_QUARANTINED {
 			return false
 		}

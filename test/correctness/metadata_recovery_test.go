@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance/backup"
@@ -228,6 +229,7 @@ func TestRecoveryOfOneCellLeavesTheOther(t *testing.T) {
 		otherHolder := f.findNodeIndex(f.Node(0).Control.Map().Cells[1].NodeIds[0])
 		expected := f.findHost(otherHolder, node.IndexStoreDirectory).ListReplicas()[0].Descriptor
 
+		quarantined := f.createQuarantinedExtent()
 		lost := f.listReplicaHolders(node.IndexStoreDirectory)
 		f.WipeIndexDisks(lost...)
 		f.Start(lost...)
@@ -237,9 +239,24 @@ func TestRecoveryOfOneCellLeavesTheOther(t *testing.T) {
 		if report.Index.GroupCount != 1 || !actual.Descriptor.EqualVT(expected) {
 			t.Fatalf("recovered %+v, and the other range is {%v}, expected one group and {%v}", report.Index, actual.Descriptor, expected)
 		}
+		if row, err := f.Node(0).Control.GetExtent(t.Context(), quarantined.Id); row.GetState() != clusterpb.Extent_SEALED {
+			t.Errorf("the quarantined extent is {%v} with error %v, expected that it needs a new proof", row, err)
+		}
 		f.WaitUntilReady()
 		f.requireKeys(otherHolder, append(present, f.putObjects(otherHolder, "b", 3)...), nil)
 	})
+}
+
+func (f *fixture) createQuarantinedExtent() *clusterpb.Extent {
+	table := f.Node(0).Control
+	rows, err := table.AllocateExtents(f.t.Context(), cluster.AllocationRequest{WriterID: 1, Count: 1})
+	requireNoError(f.t, err)
+	row, err := table.SealExtent(f.t.Context(), cluster.Seal{ExtentID: rows[0].Id})
+	requireNoError(f.t, err)
+	row.State = clusterpb.Extent_QUARANTINED
+	row, err = table.UpdateExtent(f.t.Context(), row)
+	requireNoError(f.t, err)
+	return row
 }
 
 func TestRecoveryFencesAndListsLostWrites(t *testing.T) {

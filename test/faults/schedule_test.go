@@ -15,8 +15,8 @@ import (
 const (
 	episodeCount    = 14
 	schedulePutRate = 300
-	// collectionDuration exceeds three epochs, quarantine_period, and a collection on either side of it.
-	collectionDuration = 15 * time.Second
+	// collectionDuration exceeds three epochs, the shortest quarantine of 10 s, and a collection on either side of it.
+	collectionDuration = 24 * time.Second
 )
 
 // newScheduleSettings shortens every background period, so that splits, seals, rebuilds, scrubbing,

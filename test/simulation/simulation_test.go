@@ -28,9 +28,9 @@ var (
 // faultDuration is the virtual time during which requests are sent and faults begin.
 const faultDuration = 20 * time.Second
 
-// collectionDuration exceeds three epochs, the longest quarantine_period, and a collection on either
+// collectionDuration exceeds three epochs, the shortest quarantine of 10 s, and a collection on either
 // side of it. A wrong deletion of a sealed extent is complete after it.
-const collectionDuration = 10 * time.Second
+const collectionDuration = 17 * time.Second
 
 // simulation is one run of one schedule.
 type simulation struct {

@@ -50,7 +50,8 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
-	return row, planAction(row, c.Clock.Now(), state.QuarantinePeriod), nil
+	// The newest recovery point may still refer to the extent, if it lacks the relocation of its records.
+	return row, planAction(row, c.Clock.Now(), max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)), nil
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.
