@@ -16,7 +16,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/state"
-	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
@@ -230,21 +229,6 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 	}
 	// Until now, a repeated recovery could have needed the surviving replicas.
 	return result, c.changeHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, job.lost, job.incarnation) })
-}
-
-// undoQuarantines returns the quarantined object extents to the collector. Their proofs may rest on relocations
-// and deletions that the recovered ranges lack.
-func (c *Client) undoQuarantines(ctx context.Context) error {
-	const maxConcurrentUpdates = 256
-	var updates errgroup.Group
-	updates.SetLimit(maxConcurrentUpdates)
-	err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: c.control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
-		if row.State == clusterpb.Extent_QUARANTINED && !cluster.IsRecoveryExtent(row.Id) {
-			updates.Go(func() error { return maintenance.UndoQuarantine(ctx, c.control, row) })
-		}
-		return nil
-	})
-	return errors.Join(err, updates.Wait())
 }
 
 // addRecoveredSpans records spans, which are in key order, and joins the adjacent ones.

@@ -103,7 +103,7 @@ func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err 
 	readState := func(suffix byte, message rpc.Message) error {
 		value, found, err := v.Get(makeStateKey(v.descriptor.GroupId, suffix))
 		if !found {
-			return cmp.Or(err, error(ErrGroupNotFound))
+			return cmp.Or(err, ErrGroupNotFound)
 		}
 		return message.UnmarshalVT(value)
 	}
