@@ -123,11 +123,21 @@ func (w *Workload) readVersionList(key *keyHistory) error {
 
 func (w *Workload) readAllVersions(key *keyHistory) error {
 	for _, acknowledged := range key.versions {
-		if err := w.readVersion(key, acknowledged); err != nil {
+		if err := w.repeatRead(func() error { return w.readVersion(key, acknowledged) }); err != nil {
 			return err
 		}
 	}
-	return w.readVersionList(key)
+	return w.repeatRead(func() error { return w.readVersionList(key) })
+}
+
+// repeatRead gives read one attempt per endpoint. Requests rotate over the endpoints, so with a site down no long
+// sequence of them would succeed otherwise.
+func (w *Workload) repeatRead(read func() error) error {
+	err := read()
+	for attempt := 1; err != nil && attempt < len(w.config.Endpoints); attempt++ {
+		err = read()
+	}
+	return err
 }
 
 // listedVersion is a Version element or, without an ETag, a DeleteMarker element.
