@@ -70,7 +70,7 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 	clusterMap := c.control.Map()
 	var extentIDs []uint64
 	err = cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs()}, func(row *clusterpb.Extent) error {
-		isRecent := row.State == clusterpb.Extent_OPEN || row.SealedMs >= startTime.UnixMilli()
+		isRecent := row.State == clusterpb.Extent_OPEN || row.State == clusterpb.Extent_SEALED && row.SealedMs >= startTime.UnixMilli()
 		if isRecent && row.Epoch <= clusterMap.Header.CollectableEpoch && !cluster.IsRecoveryExtent(row.Id) {
 			extentIDs = append(extentIDs, row.Id)
 		}
