@@ -50,8 +50,12 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
-	// The newest recovery point may still refer to the extent, if it lacks the relocation of its records.
-	return row, planAction(row, c.Clock.Now(), max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)), nil
+	period := state.QuarantinePeriod
+	if !cluster.IsRecoveryExtent(extentID) {
+		// The newest recovery point still refers to the extent if it lacks the relocation of its records.
+		period = max(period, cluster.MaxRecoveryPointAge)
+	}
+	return row, planAction(row, c.Clock.Now(), period), nil
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.
