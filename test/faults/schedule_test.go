@@ -68,7 +68,11 @@ func TestRandomFaultSchedules(t *testing.T) {
 }
 
 func runSchedule(t *testing.T, seed uint64) {
-	s := &schedule{foreignImages: buildForeignImages(t), testCluster: startCluster(t, newScheduleSettings()), random: rand.New(rand.NewPCG(seed, 0))}
+	settings := newScheduleSettings()
+	if seed%2 == 0 {
+		settings["erasure_period"] = "90s"
+	}
+	s := &schedule{foreignImages: buildForeignImages(t), testCluster: startCluster(t, settings), random: rand.New(rand.NewPCG(seed, 0))}
 	s.watchHealth()
 	s.victimSite = s.random.IntN(siteCount)
 	s.extraDrive = s.chooseDrive(s.selectOthers(s.selectSite(s.victimSite)))
