@@ -36,6 +36,7 @@ the range. `NextVersionIdMarker` carries that number, because clients delete a p
 
 A reader that finds an incomplete change completes it first, so GetBucketVersioning never reports a protection that is
 not in effect. An expiry carries the same configuration version, which stops a removed rule at its acknowledgment.
+Control and the ranges can be recovered to different points, so a recovery copies each configuration to the ranges again.
 
 ## Expiry
 

@@ -60,9 +60,13 @@ func (c *Client) Recover(ctx context.Context) (report Report, err error) {
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
 	if report.Control == nil && report.Index == nil {
-		return report, nil
+		return report, c.reconfigureBuckets(ctx) // An earlier call may have failed before this step.
 	}
-	return report, c.runStep(func() string { return "waiting until every range has a quorum and a placement group accepts writes" }, func() error { return c.waitUntilServing(ctx) })
+	err = c.runStep(func() string { return "waiting until every range has a quorum and a placement group accepts writes" }, func() error { return c.waitUntilServing(ctx) })
+	if err != nil {
+		return report, err
+	}
+	return report, c.reconfigureBuckets(ctx)
 }
 
 func (c *Client) waitUntilServing(ctx context.Context) error {

@@ -199,3 +199,32 @@ func TestVersioningWaitsForItsClusterVersion(t *testing.T) {
 		f.requireEntries("")
 	})
 }
+
+// Control records the last change as applied and the ranges lack it, as if the index's log had lost its end.
+func TestRecoveryKeepsVersionsAndEnforcesTheReportedConfiguration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		versionID := f.requireSuccess(http.MethodPut, "key", "original").header.Get("X-Amz-Version-Id")
+		f.requireSuccess(http.MethodDelete, "key", "")
+		f.requireSuccess(http.MethodPut, "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+		_, err := f.Node(0).Control.ModifyBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) {
+			bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
+		})
+		requireNoError(t, err)
+		time.Sleep(10 * time.Second)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err = client.Recover(t.Context())
+		requireNoError(t, err)
+		f.WaitUntilReady()
+		f.requireSuccess(http.MethodPut, "key", "second")
+		f.requireSuccess(http.MethodPut, "key", "third")
+		f.requireEntries("Version:key Version:key DeleteMarker:key Version:key")
+		if actual := f.requireSuccess(http.MethodGet, "key?versionId="+versionID, "").body; actual != "original" {
+			t.Errorf("the oldest version has the content %q, expected \"original\"", actual)
+		}
+	})
+}

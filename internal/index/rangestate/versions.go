@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"cmp"
 	"hash/maphash"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -55,6 +56,8 @@ func (c *change) isBucketVersioned() bool {
 func (c *change) configureBucket() indexpb.Status {
 	configuration := c.mutation.Arguments.GetConfiguration()
 	if configuration.GetVersion() > c.getConfiguration().GetVersion() {
+		// Only a recovered control can forget that the bucket is versioned. Its keys may have histories.
+		configuration.Versioning = cmp.Or(configuration.Versioning, c.getConfiguration().GetVersioning())
 		bucketID := indexkey.BucketID(c.mutation.Key)
 		c.machine.versions.configurations[bucketID] = configuration
 		c.machine.versions.isConfigurationChanged = true
