@@ -51,22 +51,31 @@ func (a *recoveryAccess) listInventory(_ context.Context, request *drivepb.Inven
 		if err != nil {
 			continue
 		}
+		files, err := selectShardFiles(filesystem, request)
+		if err != nil {
+			continue
+		}
 		a.listedDrives.Store(loaded.driveID, filesystem)
 		inventory.Drives = append(inventory.Drives,
-			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: selectShardFiles(filesystem, request)})
+			&drivepb.DriveInventory{DriveId: loaded.driveID, ClusterId: loaded.clusterID, Files: files})
 	}
 	return inventory, nil
 }
 
-// selectShardFiles omits the directories that cannot be listed.
-func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile) {
-	groups, _ := filesystem.List(shardsDirectory)
+func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile, err error) {
+	groups, err := filesystem.List(shardsDirectory)
+	if err != nil {
+		return nil, err
+	}
 	for _, group := range groups {
 		groupID, err := strconv.ParseUint(group.Name, 10, 32)
 		if err != nil {
 			continue
 		}
-		entries, _ := filesystem.List(formatGroupDirectory(uint32(groupID)))
+		entries, err := filesystem.List(formatGroupDirectory(uint32(groupID)))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		for _, entry := range entries {
 			key, isValid := parseShardFileName(uint32(groupID), entry.Name)
 			isSelected := slices.Contains(request.Kinds, uint32(cluster.GetExtentKind(key.extentID)))
@@ -75,7 +84,7 @@ func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) 
 			}
 		}
 	}
-	return files
+	return files, nil
 }
 
 func (a *recoveryAccess) readBlocks(ctx context.Context, request *drivepb.ShardRequest, _ rpc.Payload) (*rpc.Empty, rpc.Payload, error) {

@@ -15,9 +15,7 @@ import (
 // ConfigureBucket returns once every range of the bucket has its versioning state and configuration
 // version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
 func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
-	arguments := &indexpb.Arguments{Configuration: &indexpb.BucketConfiguration{
-		Version: bucket.ConfigurationVersion, Versioning: bucket.Versioning, HasLifecycleRules: len(bucket.LifecycleRules) > 0,
-	}}
+	arguments := &indexpb.Arguments{Configuration: indexpb.NewBucketConfiguration(bucket)}
 	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(ctx context.Context, key []byte) ([]byte, error) {
 		result, err := c.executeCommand(ctx, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIGURE_BUCKET, Key: key, Arguments: arguments})
 		return result.GetDetails().GetNextKey(), err

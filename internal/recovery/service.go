@@ -190,7 +190,11 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 		spec.Descriptor.GroupId = max(rand.Uint64(), 1)
 		spec.Finish = func(batch *replication.Batch) error {
 			rangestate.WriteRecoveredFloor(batch, r.request.EpochFloor)
-			return ctx.Err()
+			clusterMap, err := r.config.Source.RefreshMap(ctx)
+			if err != nil {
+				return err
+			}
+			return cmp.Or(rangestate.WriteRecoveredConfigurations(batch, clusterMap.Buckets), ctx.Err())
 		}
 	}
 	spec.ScanRows = func(span replication.Span, set func(key, value []byte)) error {
@@ -216,9 +220,9 @@ func (r *restoration) finishControl(ctx context.Context, batch *replication.Batc
 	completion := state.Recovery{
 		Incarnation: replication.GetIncarnation(r.request.Template.Generation),
 		Hold:        holdReason,
-		ListNewerExtents: func(afterSequence uint64) []uint64 {
+		ListNewerExtents: func(clusterMap *cluster.Map, afterSequence uint64) ([]uint64, error) {
 			inventory := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
-			return slices.Collect(maps.Keys(inventory.Shards))
+			return slices.Collect(maps.Keys(inventory.Shards)), inventory.CheckCompleteness(clusterMap)
 		},
 	}
 	if r.response.LostAccessKeyCount > 0 { // Otherwise no administrator might remain.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -40,7 +41,8 @@ type Recovery struct {
 	Incarnation uint64
 	Hold        string
 	// ListNewerExtents returns the extents that have shard files and a sequence number above afterSequence.
-	ListNewerExtents func(afterSequence uint64) []uint64
+	// It fails if too few drives of a group of clusterMap answer, because a missed extent would later be deleted.
+	ListNewerExtents func(clusterMap *cluster.Map, afterSequence uint64) ([]uint64, error)
 	// AccessKeys replace the restored ones with the same IDs.
 	AccessKeys []*clusterpb.AccessKey
 }
@@ -53,7 +55,11 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	if err != nil {
 		return err
 	}
-	for _, extentID := range recovery.ListNewerExtents(m.counters.LastExtentSequence) {
+	newerExtentIDs, err := recovery.ListNewerExtents(m.workingMap, m.counters.LastExtentSequence)
+	if err != nil {
+		return fmt.Errorf("list the extents that were allocated after the recovery point: %w", err)
+	}
+	for _, extentID := range newerExtentIDs {
 		m.counters.LastExtentSequence = max(m.counters.LastExtentSequence, cluster.GetExtentSequence(extentID))
 		group := m.workingMap.Groups[cluster.ExtentGroupID(extentID)]
 		if group == nil {

@@ -1,6 +1,10 @@
 package rangestate
 
 import (
+	"bytes"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -15,4 +19,23 @@ func IsResultRow(localKey []byte) bool {
 // floor would have rejected (I4).
 func WriteRecoveredFloor(batch *replication.Batch, floor uint64) {
 	batch.SetLocal([]byte{localEpochFloor}, indexpb.EncodeRow(&indexpb.EpochFloor{Epoch: floor}))
+}
+
+// WriteRecoveredConfigurations gives a recovered range the configurations of its buckets that the change log lacked.
+// Control has them recorded as applied, so the range would otherwise overwrite the objects of a versioned bucket.
+func WriteRecoveredConfigurations(batch *replication.Batch, buckets map[uint64]*clusterpb.Bucket) error {
+	for bucketID, bucket := range buckets {
+		keys := GetSpan(batch.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
+		if bytes.Compare(keys.Start, keys.End) >= 0 {
+			continue
+		}
+		var restored indexpb.BucketConfiguration
+		if _, err := loadRow(batch.GetLocal, makeConfigurationKey(bucketID), &restored); err != nil {
+			return err
+		}
+		if bucket.ConfigurationVersion > restored.Version {
+			batch.SetLocal(makeConfigurationKey(bucketID), indexpb.EncodeRow(indexpb.NewBucketConfiguration(bucket)))
+		}
+	}
+	return nil
 }
