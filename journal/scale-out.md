@@ -133,3 +133,111 @@ the common start time. With the collapse, they used the machine time that was me
 
 On 1,000 machines I made that mistake once more, and lost a quarter of the cluster's time. The remaining runs went out as one schedule, with no
 chance to look at a result and react, which is why the collapse in the outage was fixed only afterwards.
+
+## The runs of release 0.2.0
+
+[reference-cluster.md](reference-cluster.md) has the later ones.
+
+### Method
+
+Each machine is a virtual machine with one role and one virtual disk, which holds all of its drives. Processors
+differ in speed by up to a factor of two. All traffic passes through a single-threaded user-space tunnel on each machine.
+These are the mean busy cores at 80,000 PUT/s:
+
+| Role | Machines | Cores each | Busy | tristore | Tunnel | Client | Withheld by the host: mean, maximum |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| gateway | 213 | 4 | 1.72 | 0.75 | 0.44 | 0.23 | 0.20, 1.74 |
+| storage | 465 and 274 | 1 and 2 | 0.60 | 0.24 | 0.17 | | 0.05, 0.81 |
+| index | 39 | 4 | 2.08 | 1.09 | 0.50 | | 0.14, 0.63 |
+| control | 9 | 3 | 0.54 | 0.16 | 0.15 | | 0.05, 0.11 |
+
+The tunnel and the kernel work outside tristore's threads are half of the busy time. `memory_limit` is 2 GiB. The
+clients use the same cores as the servers, in one of two ways:
+
+- **Local:** one client on each gateway's machine, over loopback. Nothing moves load away from a slow gateway, and a
+  gateway reads only objects that it wrote. The bodies do not cross a tunnel on their way in.
+- **Remote:** one client on each two-core storage machine, balanced over four gateways of its site.
+
+```sh
+tristore bench --endpoint GATEWAY_URLS --client-index I --client-count N --start-at TIME --timeout 5s \
+    --rate 2000:3s,8000:3s,20000:6s,40000:10s,60000:12s,70000:10s,80000:62s --date-change 80s \
+    --history I.history --output I.result
+tristore check I.history
+tristore bench report *.result --window 44-106 --svg timeline.svg
+```
+
+Every client's history was checked alone. None had a violation of P1 to P3; [the outage](#a-site-outage) has P4.
+
+### The main job
+
+Full-size photo mix, 18+18, with 0.54 reads, deletes and listings per PUT. Rows of 60 machines are the median and range
+of three alternating runs; the others are one run. The runs of `18401c8` lacked that commit's changes to repair and sealing,
+and one of the 108 machines, a gateway, did not start.
+
+| Machines | Cores | Clients | Commit | PUT/s | Seconds | PUT p50 / p99 / p99.9, ms | Within 250 ms | GET p99, ms | Objective |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 60 | 132 | local | `v0.1.0` | 3,400 | 8 | 108 / 266 / 422 | 98.9% (98.8–99.2) | 150 | 1 of 3 |
+| 60 | 132 | local | `v0.1.0` | 4,000 | 8 | 120 / 299 / 446 | 98.1% (97.6–98.6) | 199 | 0 of 3 |
+| 60 | 132 | local | `18401c8` | 3,400 | 8 | 122 / 186 / 227 | 99.95% (99.7–100) | 85 | 3 of 3 |
+| 60 | 132 | local | `18401c8` | 4,000 | 8 | 133 / 211 / 256 | 99.9% (89.7–99.9) | 122 | 2 of 3 |
+| 102 | 222 | local | `18401c8` | 6,000 | 12 | 122 / 199 / 274 | 99.8% | 75 | met |
+| 102 | 222 | local | `18401c8` | 7,300 | 12 | 128 / 274 / 680 | 98.7% | 128 | missed |
+| 108 | 231 | remote | `18401c8` | 6,500 | 8 | 141 / 236 / 348 | 99.35% | 130 | met |
+| 108 | 231 | remote | `18401c8` | 8,000 | 12 | 158 / 348 / 582 | 94.4% | 207 | missed |
+| 1,000 | 2,048 | remote | `a7bddbf` | 40,000 | 10 | 137 / 215 / 365 | 99.6% | 133 | met |
+| 1,000 | 2,048 | local | `a7bddbf` | 40,000 | 10 | 120 / 199 / 307 | 99.7% | 87 | met |
+| 1,000 | 2,048 | local | `a7bddbf` | 60,000 | 12 | 137 / 244 / 1,491 | 99.1% | 105 | met |
+| 1,000 | 2,048 | local | `a7bddbf` | 70,000 | 10 | 141 / 244 / 1,294 | 98.96% | 99 | missed |
+| 1,000 | 2,048 | local | `a7bddbf` | **80,000** | **62** | 145 / 252 / 397 | **98.4%** | 120 | missed |
+
+![Timeline of the ramp](../docs/images/peak.svg)
+
+**The target of 80,000 PUT/s within the objective is narrowly missed.** The cluster acknowledged 79,600 PUT/s, or
+12.7 GB/s, on one prefix, and the date change is not visible. One gateway, whose host withheld 1.7 of its 4 cores,
+had every failed request, and missed all of its PUTs, 0.47% of the total. The other 212 had 98.9% within 250 ms, and nine of them had 38% of their late PUTs.
+That gateway's backlog outgrew the client's timeout; [admission by delay](../docs/architecture.md#overload) was added for it, and has run on 57 machines only.
+
+The highest rate within the objective, per core, is 30 PUT/s on 60 machines, 27 on 102 and 29 on 1,000, which meets the target of at most 20% less.
+
+With objects at a tenth of their size, 471 machines with 1,884 cores met the objective at 80,000 PUT/s for 28 s: 99.7% within
+250 ms, and GET p99 122 ms (commit `886c6d7`, clients on further machines).
+
+### Faults at peak
+
+1,000 machines, commit `a7bddbf`, remote clients, 40,000 PUT/s.
+
+![Timeline of the faults](../docs/images/faults-at-peak.svg)
+
+| Seconds | Event | Within 250 ms | GET p99, ms | Highest PUT p99 of a second, ms | Objective |
+| --- | --- | --- | --- | --- | --- |
+| 4–14 | None | 99.6% | 133 | | met |
+| 14–24 | A gateway, an index machine and a storage machine are killed | 99.6% | 112 | 520 | met |
+| 24–34 | Three such machines are paused for 5 s | 97.6% | 299 | 1,491 | **missed** |
+| 34–48 | An index and a storage machine get 100 ms of delay and 20 IOPS | 99.3% | 126 | 471 | met |
+| 4–54 | All of these | 99.1% | 137 | | met |
+
+Of 3.1 million requests, 303 failed with a timeout or a closed connection. One gateway also answered about a quarter of its GETs with
+`503 SlowDown` throughout, 921 in all; the cause is [not established](scale-out.md#unexplained).
+
+#### A site outage
+
+The same cluster, with local clients in two sites only. 150 drives of those sites are deleted, and the third is cut off 22 s later.
+
+![Timeline of the outage](../docs/images/site-outage.svg)
+
+**The target of 40,000 PUT/s within the objective is missed, and so was P4.** Each remaining machine writes as many bytes as at 80,000 PUT/s, and
+also serves degraded reads and repair, which exceeds its capacity. In the 40 s after the cut, 67% of the offered PUTs were acknowledged, 10% were refused, and 23% of them and 3% of
+the GETs exceeded the client's timeout of 5 s. During the outage, 130 of the 142 clients read all of their 2.3 million keys back correctly; the other 12 did not finish within 75 s.
+Before the cut, two gateways stalled for 12 and 5 s; commit `6203445` removes the [likely cause](scale-out.md#unexplained).
+The weakest object had a margin of one drive after the cut, and two at the end.
+
+Those timeouts were a congestion collapse, which commit `c8f9abe` [fixes](admission.md). It was measured on 57 machines with 111 cores and 468 drives, of which 8 are deleted 3 s
+before the third site is paused. Without faults they meet the objective at 2,800 PUT/s. Rates and latencies are from 10 s after the pause; timeouts count from the pause.
+
+| Commit | Offered PUT/s | Acknowledged PUT/s | PUT p99, ms | Within 250 ms | Timeouts |
+| --- | --- | --- | --- | --- | --- |
+| `a7bddbf`, three runs | 2,800 | 1; 249; 2,805 | none; 4,915; 3,113 | 0; 0; 14% | 39,043; 29,381; 0 |
+| `c8f9abe`, three runs | 2,800 | 2,716; 2,816; 2,311 | 1,393; 532; 2,458 | 1; 53; 0% | 0; 0; 126 |
+| `c8f9abe` | 1,600 | 1,601 | 182 | 100% | 0 |
+
+At 1,600 PUT/s the objective and P4 hold, and all 70,000 keys were read back during the outage. An overloaded cluster now refuses the excess, but a few PUTs can still take over 5 s.

@@ -30,7 +30,7 @@ Eighteen gateways missed the objective at 227 MB/s each.
   is safer than 18+18, with 42% fewer units and 17% more bytes. It helps only below the peak, where bytes are not the limit, and fences
   and seals would have to allow for a subset of a group. It is the next step for processor time at low rates.
 
-None of these was built. Many small gateways need only fewer stripes on each.
+None of these was built. Many small gateways need only fewer stripes on each. On real machines, [30 gateways did better than 48](reference-cluster.md).
 
 ## Fewer stripes
 
