@@ -50,3 +50,6 @@ the WALs. The collector had raised the range's epoch floor with a mutation that 
 ## Not done
 
 Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.
+
+With a period of 30 s, simulation seeds 3, 7 and 15 passed. Seed 11, with 100 ranges and 70 ms between sites, failed: recovery extents
+were overdue when it gave up waiting for health. The likely cause is that their checkpoints start 11 s after they are due, which leaves 9 s of that period.
