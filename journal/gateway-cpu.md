@@ -38,6 +38,21 @@ at the same time, can be compared.
 | Raw system calls | 2,031; 1,437; 1,498 | 1,898; 1,380; 1,505 |
 | All six | 2,071; 1,532; 1,977 | 1,898; 1,380; 1,505 |
 
+A default development cluster on tmpfs, without added latency, in alternating closed loops of 2 to 3 s before and after all six changes:
+
+| Case, connections | Machine | PUT/s before | After |
+| --- | --- | --- | --- |
+| 4 KiB, 512 | nearly idle, then busy | 49,884; 47,599; 26,742; 35,238 | 51,418; 53,270; 23,215; 29,098 |
+| Photo mix, 512 | the same | 10,870; 6,524; 4,587; 7,913 | 10,722; 11,000; 4,544; 7,713 |
+| 4 KiB, 512 | overloaded | 7,651; 8,367; 8,232 | 6,358; 6,784; 8,215 |
+| Photo mix, 512 | overloaded | 1,693; 2,058; 1,222 | 1,634; 1,462; 1,726 |
+| 160 KB, 1 | overloaded | 189; 200; 190 | 190; 179; 200 |
+| 4 MiB, 32 | overloaded | 94; 108; 103 | 111; 115; 149 |
+| 1 GiB, 2 (MB/s) | overloaded | 373; 382; 451 | 498; 416; 534 |
+
+In the second row, a PUT took 2,031 to 2,256 µs of all roles before, and 1,759 to 1,960 after. PUTs of 4 KiB were slower in four of the five pairs on a contended machine,
+and two overloaded photo runs had 492 and 74 refusals, against none before. I did not find the cause of either.
+
 ## Not built
 
 | Idea | Share that it could save, from the profile |

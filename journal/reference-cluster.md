@@ -57,6 +57,7 @@ the earlier 5,000 PUT/s is therefore the layout's or the hosts'. The versions di
 - **Starved index machines, probably.** In the second run, a sixth of the PUTs were late at 5,000 PUT/s, while stripes took 52 ms, as in the first. Two index machines
   lost about 2 cores each to their hosts. But the good runs had such a machine too, and replacing both did not reach the objective at 10,000. A store gives up its
   leaderships only after five consecutive slow ticks, which short pauses may never cause. I did not record where the leaders were.
+  In that second run, overloaded ranges also refused 324 requests when the fault load started, before any fault.
 - **Fixed costs.** From 5,000 to 11,000 PUT/s the processes grow from 26 to 39 cores: 2,100 µs for each further PUT, on a base of 16 cores. That base alone is
   3,200 µs per PUT at 5,000. It needs fewer units at low rates, from a narrower code or from fewer writers.
 - **Repair.** An outage alone keeps the objective at 4,000 PUT/s. With six drives rebuilding, the median PUT rises from 150 to about 240 ms, although the busiest storage
