@@ -32,6 +32,7 @@ linters:
           deny:
             - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/lifecycle, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/lifecycle, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/maintenance, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}
         tiers:
