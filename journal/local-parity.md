@@ -30,11 +30,11 @@ triple it takes 0.75 µs.
 
 ## What it costs in risk
 
-S2 is the probability that any object is unreadable with a site down and 150 of the other 6,000 drives failed. The other columns
+The outage risk is the probability that any object is unreadable with a site down and 150 of the other 6,000 drives failed. The other columns
 are the share of groups that are undecodable, as local parity / Reed-Solomon, in 1,000 random trials on the output of `placement`
 (60 machines per site for racks; one machine per slot for machines).
 
-| Code | S2, both | Any drives | A rack in each of two sites, of 2 | A rack in every site, of 2 | of 3 | of 4 | A third of all machines |
+| Code | Outage risk, both | Any drives | A rack in each of two sites, of 2 | A rack in every site, of 2 | of 3 | of 4 | A third of all machines |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 6+6 | 99% | 4 / 6 | 0 / 0 | 35% / 0 | 6.7% / 0 | 0 / 0 | 0 / 0 |
 | 12+12 | 9.1% | 7 / 12 | 0 / 0 | 57% / 0 | 2.1% / 0 | 0 / 0 | 0.06% / 0 |

@@ -42,7 +42,7 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
   needed, and 5 of 64 runs at a tenth of the rates took over 2 s. The plan now uses the mean of the
   two, and the slowest of 240 recoveries took 0.8 s. At a fortieth of the rates (a limit of 100),
   2 of 240 still take 2.1 s, probably because a second split needs longer to gather its sample. The
-  quick test of S1 therefore runs at a tenth, with the same bound.
+  quick test of a hot prefix therefore runs at a tenth, with the same bound.
 - **Concurrent splits chose the same leader.** Each gave its children to the least loaded store, which
   then led 1,230 of 2,825 writes/s. A child now goes to a random store below the mean; the busiest
   store led about 400 at the same stage.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-B1 was missed for HEAD (90,820/s against a target of 153,000), GET of 160 KB (26,651 against 33,000), GET of
+The goal of twice the fastest other store was missed for HEAD (90,820/s against a target of 153,000), GET of 160 KB (26,651 against 33,000), GET of
 4 MiB (1,341 against 3,130), and GET and PUT of 1 GiB. Only the GET of 160 KB had been profiled.
 
 ## Method

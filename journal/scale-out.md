@@ -190,7 +190,7 @@ and one of the 108 machines, a gateway, did not start.
 | 1,000 | 2,048 | local | `a7bddbf` | 70,000 | 10 | 141 / 244 / 1,294 | 98.96% | 99 | missed |
 | 1,000 | 2,048 | local | `a7bddbf` | **80,000** | **62** | 145 / 252 / 397 | **98.4%** | 120 | missed |
 
-![Timeline of the ramp](../docs/images/peak.svg)
+![Timeline of the ramp](images/peak.svg)
 
 **The target of 80,000 PUT/s within the objective is narrowly missed.** The cluster acknowledged 79,600 PUT/s, or
 12.7 GB/s, on one prefix, and the date change is not visible. One gateway, whose host withheld 1.7 of its 4 cores,
@@ -206,7 +206,7 @@ With objects at a tenth of their size, 471 machines with 1,884 cores met the obj
 
 1,000 machines, commit `a7bddbf`, remote clients, 40,000 PUT/s.
 
-![Timeline of the faults](../docs/images/faults-at-peak.svg)
+![Timeline of the faults](images/faults-at-peak.svg)
 
 | Seconds | Event | Within 250 ms | GET p99, ms | Highest PUT p99 of a second, ms | Objective |
 | --- | --- | --- | --- | --- | --- |
@@ -223,7 +223,7 @@ Of 3.1 million requests, 303 failed with a timeout or a closed connection. One g
 
 The same cluster, with local clients in two sites only. 150 drives of those sites are deleted, and the third is cut off 22 s later.
 
-![Timeline of the outage](../docs/images/site-outage.svg)
+![Timeline of the outage](images/site-outage.svg)
 
 **The target of 40,000 PUT/s within the objective is missed, and so was P4.** Each remaining machine writes as many bytes as at 80,000 PUT/s, and
 also serves degraded reads and repair, which exceeds its capacity. In the 40 s after the cut, 67% of the offered PUTs were acknowledged, 10% were refused, and 23% of them and 3% of

@@ -30,7 +30,7 @@ func useFastStore(_ uint32, config *indexserver.Config) {
 	config.FS, config.MemTableBytes, config.CacheBytes = vfs.NewMem(), 32<<20, 128<<20
 }
 
-// S1 at its full rates. Computation takes no virtual time, so this measures the protocol alone.
+// A hot prefix at 40,000 writes per second. Computation takes no virtual time, so this measures the protocol alone.
 func TestHotPrefixAtFullRate(t *testing.T) {
 	skipUnlessLong(t)
 	for _, presplit := range []bool{false, true} {

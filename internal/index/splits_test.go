@@ -56,14 +56,14 @@ func countDistinct[Value comparable](ranges []*indexpb.RangeStatus, getValue fun
 
 func getLeaderID(status *indexpb.RangeStatus) uint32 { return status.Route.LeaderNodeId }
 
-// S1 at a tenth of its rates, in virtual time.
+// A hot prefix at a tenth of the full rates, in virtual time.
 func TestHotPrefixSplitsAndSplitsAgainOnANewDate(t *testing.T) {
 	options := limitWrites(400, true)
 	options.Configure = useFastStore
 	verifyHotPrefixRecovery(t, options, 4000)
 }
 
-// S1 at a fortieth of its rates, where a split has few sampled keys.
+// A hot prefix at a fortieth of the full rates, where a split has few sampled keys.
 func TestHotPrefixAtLowWriteLimit(t *testing.T) {
 	skipUnlessLong(t)
 	verifyHotPrefixRecovery(t, limitWrites(100, true), 1000)
