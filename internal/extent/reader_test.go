@@ -20,6 +20,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -235,7 +236,7 @@ func TestHedgeDoesNotWaitForASecondSlowDrive(t *testing.T) {
 	})
 }
 
-func TestReadsAreNotHedgedWhileAllDrivesAreSlow(t *testing.T) {
+func TestOnlyOutliersAreHedgedWhileAllDrivesAreSlow(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		records := f.writeSealedRecords(slices.Repeat([]int{30_000}, 400)...)
 		reader := f.startReader(readerConfig{})
@@ -243,12 +244,24 @@ func TestReadsAreNotHedgedWhileAllDrivesAreSlow(t *testing.T) {
 		f.requireReadable(reader, records[:100]...)
 		initialHedgeCount := f.getCounter("tristore_extent_hedged_reads_total")
 		var reads sync.WaitGroup
-		for _, record := range records[380:] { // They queue on one drive, for up to 2 s.
-			reads.Go(func() { f.requireReadable(reader, record) })
+		latencies := make([]time.Duration, 20)
+		for index, record := range records[380:] { // They queue on one drive, for up to 2 s.
+			reads.Go(func() {
+				startTime := time.Now()
+				f.requireReadable(reader, record)
+				latencies[index] = time.Since(startTime)
+			})
 			time.Sleep(100 * time.Millisecond)
+			if index == 15 { // No read has waited for a second yet.
+				extenttest.RequireEqual(t, "hedge count", f.getCounter("tristore_extent_hedged_reads_total"), initialHedgeCount)
+			}
 		}
 		reads.Wait()
-		extenttest.RequireEqual(t, "hedge count", f.getCounter("tristore_extent_hedged_reads_total"), initialHedgeCount)
+		outliers := slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency < flow.DefaultConfig().Hedging.MaxDelay })
+		hedgeCount := int(f.getCounter("tristore_extent_hedged_reads_total") - initialHedgeCount)
+		if hedgeCount == 0 || hedgeCount > len(outliers) {
+			t.Fatalf("%d hedges, expected some, and at most one for each of the %d outliers", hedgeCount, len(outliers))
+		}
 	})
 }
 

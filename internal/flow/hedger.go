@@ -58,10 +58,8 @@ func (h *Hedger) estimateLatency(slots erasure.SlotSet) (latency time.Duration) 
 	return latency
 }
 
-// IsOutlier reports whether a read that has awaited slots for elapsed hedges without a token.
-func (h *Hedger) IsOutlier(slots erasure.SlotSet, elapsed time.Duration) bool {
-	return elapsed >= min(max(time.Duration(h.config.OutlierFactor)*h.estimateLatency(slots), h.config.MaxDelay), h.config.MaxOutlierDelay)
-}
+// IsOutlier reports whether a read that has waited for elapsed hedges without a token.
+func (h *Hedger) IsOutlier(elapsed time.Duration) bool { return elapsed >= h.config.MaxDelay }
 
 // TakeToken reports whether a read that awaits slots may hedge.
 func (h *Hedger) TakeToken(slots erasure.SlotSet) bool {

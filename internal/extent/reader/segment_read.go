@@ -132,7 +132,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-timer.C:
 			outstanding := s.findOutstandingSlots()
 			hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
-			isOutlier := r.hedger.IsOutlier(outstanding, time.Since(startTime)) && !r.limiter.IsOverloaded(time.Now())
+			isOutlier := r.hedger.IsOutlier(time.Since(startTime)) && !r.limiter.IsOverloaded(time.Now())
 			if !hasHedgeToken && !r.config.Background && !isOutlier {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
 			}
