@@ -23,9 +23,12 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes int) {
 	// The streams share links and drives, so an overload of either limits both.
 	isOverloaded := s.writer.small.limiter.IsOverloaded(now) || s.writer.bulk.limiter.IsOverloaded(now)
-	// An admitted video is many times the window of an overload, and would take as many round trips through full queues.
-	isOverdue := s.isBulk && now.Sub(s.queue[0].appendTime) > s.writer.config.Flow.BulkWrites.TargetDelay
-	windowBytes = s.batcher.ComputeWindow(isOverloaded && !isOverdue, s.limiter.Throughput())
+	windowBytes = s.batcher.ComputeWindow(isOverloaded, s.limiter.Throughput())
+	if policy := s.writer.config.Flow; s.isBulk && now.Sub(s.queue[0].appendTime) > policy.BulkWrites.TargetDelay {
+		// An admitted video is many times the window of an overload, and would take as many round trips through
+		// full queues. The whole normal window would delay reads on a slow link.
+		windowBytes = max(windowBytes, policy.Stripes.BulkWindowBytes/3)
+	}
 	return windowBytes, min(windowBytes/2, format.MaxStripePayload)
 }
 
