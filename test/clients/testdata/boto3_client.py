@@ -37,8 +37,11 @@ client.put_object(Bucket=BUCKET, Key="spaced", Body=b"content", Metadata={"note"
 assert client.head_object(Bucket=BUCKET, Key="spaced")["Metadata"] == {"note": "a \t b"}
 version_2_presigner = boto3.client("s3", endpoint_url=endpoint_url, region_name="us-east-1")
 try:
-    urllib.request.urlopen(urllib.request.Request(
-        version_2_presigner.generate_presigned_url("put_object", Params={"Bucket": BUCKET, "Key": "refused"}), method="PUT"))
+    urllib.request.urlopen(
+        urllib.request.Request(
+            version_2_presigner.generate_presigned_url("put_object", Params={"Bucket": BUCKET, "Key": "refused"}), method="PUT"
+        )
+    )
     raise AssertionError("a URL with Signature Version 2 was accepted")
 except urllib.error.HTTPError as error:
     assert error.code == 400 and b"s3v4" in error.read()
