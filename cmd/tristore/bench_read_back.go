@@ -62,18 +62,18 @@ func appendReadBack(command *cobra.Command, config bench.ReadBackConfig, paths [
 	if err != nil {
 		return nil, err
 	}
-	var segment bytes.Buffer
-	if err := bench.ReadBack(command.Context(), config, histories, &segment); err != nil {
+	var section bytes.Buffer
+	if err := bench.ReadBack(command.Context(), config, histories, &section); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(paths[0], os.O_WRONLY|os.O_APPEND, 0)
 	if err == nil {
-		_, err = file.Write(segment.Bytes())
+		_, err = file.Write(section.Bytes())
 		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("append the read-back: %w", err)
 	}
-	readBack, err := history.Read(&segment)
+	readBack, err := history.Read(&section)
 	return append(histories, readBack...), err
 }

@@ -16,7 +16,7 @@ import (
 
 // The file format is specified in docs/formats/history.md.
 const (
-	segmentMagic  = "TSHIST"
+	sectionMagic  = "TSHIST"
 	formatVersion = 1
 	// blockTargetSize is the uncompressed size at which a block is written.
 	blockTargetSize = 256 << 10
@@ -27,7 +27,7 @@ const (
 // ErrMalformedFile means that a history file is damaged, incomplete or of an unsupported version.
 var ErrMalformedFile = errors.New("malformed history file")
 
-// Writer writes one history as a segment of a history file. Segments can be concatenated.
+// Writer writes one history as a section of a history file. Sections can be concatenated.
 // It is safe for concurrent use.
 type Writer struct {
 	compressor *zstd.Encoder
@@ -41,7 +41,7 @@ type Writer struct {
 	err         error
 }
 
-// NewWriter starts a segment on output.
+// NewWriter starts a section on output.
 func NewWriter(output io.Writer, header Header) (*Writer, error) {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
 	if err != nil {
@@ -52,7 +52,7 @@ func NewWriter(output io.Writer, header Header) (*Writer, error) {
 		return nil, fmt.Errorf("encode history header: %w", err)
 	}
 	writer := &Writer{compressor: compressor, output: output}
-	writer.write(binary.BigEndian.AppendUint16([]byte(segmentMagic), formatVersion))
+	writer.write(binary.BigEndian.AppendUint16([]byte(sectionMagic), formatVersion))
 	writer.writeBlock(encodedHeader)
 	return writer, writer.err
 }
@@ -71,7 +71,7 @@ func (w *Writer) Record(operation Operation) {
 	}
 }
 
-// Close ends the segment, after all calls of Record have returned. It does not close the output.
+// Close ends the section, after all calls of Record have returned. It does not close the output.
 func (w *Writer) Close() error {
 	if len(w.block.data) > 0 {
 		w.writeBlock(w.block.data)
@@ -96,7 +96,7 @@ func (w *Writer) write(data []byte) {
 	}
 }
 
-// ReadFiles returns the histories of all segments of the files.
+// ReadFiles returns the histories of all sections of the files.
 func ReadFiles(paths ...string) ([]History, error) {
 	var histories []History
 	for _, path := range paths {
@@ -104,17 +104,17 @@ func ReadFiles(paths ...string) ([]History, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read history: %w", err)
 		}
-		segments, err := Read(file)
+		sections, err := Read(file)
 		file.Close()
 		if err != nil {
 			return nil, fmt.Errorf("read history %s: %w", path, err)
 		}
-		histories = append(histories, segments...)
+		histories = append(histories, sections...)
 	}
 	return histories, nil
 }
 
-// Read returns the history of each segment of input. A segment without its end marker is an error,
+// Read returns the history of each section of input. A section without its end marker is an error,
 // because its client may have sent mutations that it did not record.
 func Read(input io.Reader) ([]History, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maximumBlockSize))
@@ -128,18 +128,18 @@ func Read(input io.Reader) ([]History, error) {
 		if _, err := reader.Peek(1); errors.Is(err, io.EOF) && len(histories) > 0 {
 			return histories, nil
 		}
-		history, err := readSegment(reader, decompressor)
+		history, err := readSection(reader, decompressor)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			err = errors.New("no end marker: the client was killed or is still running, or the file is truncated")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w: segment %d: %w", ErrMalformedFile, len(histories), err)
+			return nil, fmt.Errorf("%w: section %d: %w", ErrMalformedFile, len(histories), err)
 		}
 		histories = append(histories, history)
 	}
 }
 
-func readSegment(reader io.Reader, decompressor *zstd.Decoder) (History, error) {
+func readSection(reader io.Reader, decompressor *zstd.Decoder) (History, error) {
 	var history History
 	frames, err := readFrames(reader)
 	if err != nil {
@@ -163,16 +163,16 @@ func readSegment(reader io.Reader, decompressor *zstd.Decoder) (History, error) 
 	return history, errors.Join(errs...)
 }
 
-// readFrames returns the compressed blocks of one segment.
+// readFrames returns the compressed blocks of one section.
 func readFrames(reader io.Reader) ([][]byte, error) {
-	var preamble [len(segmentMagic) + 2]byte
+	var preamble [len(sectionMagic) + 2]byte
 	if _, err := io.ReadFull(reader, preamble[:]); err != nil {
 		return nil, err
 	}
-	if magic := string(preamble[:len(segmentMagic)]); magic != segmentMagic {
-		return nil, fmt.Errorf("magic %q, expected %q", magic, segmentMagic)
+	if magic := string(preamble[:len(sectionMagic)]); magic != sectionMagic {
+		return nil, fmt.Errorf("magic %q, expected %q", magic, sectionMagic)
 	}
-	if version := binary.BigEndian.Uint16(preamble[len(segmentMagic):]); version != formatVersion {
+	if version := binary.BigEndian.Uint16(preamble[len(sectionMagic):]); version != formatVersion {
 		return nil, fmt.Errorf("format version %d, expected %d", version, formatVersion)
 	}
 	var frames [][]byte

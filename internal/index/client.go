@@ -46,7 +46,7 @@ type ClientConfig struct {
 type Client struct {
 	config           ClientConfig
 	routes           routeCache
-	directory        directory
+	routeLookup      routeLookup
 	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
 	monitors         sync.Map // The *storeMonitor by node ID.
 	limiters         sync.Map // The *rangeLimiter by rangeVersion.

@@ -49,7 +49,7 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 func (s *Store) runPrefetch(ctx context.Context, p *prefetch) {
 	defer close(p.done)
 	if memory := s.downloadMemory.TryReserveLookahead(int(p.locator.Length)); memory != nil {
-		download, _ := s.fetchSegment(ctx, segment{p.locator, 0, int(p.locator.Length), reader.CacheAlways})
+		download, _ := s.fetchRecordRange(ctx, recordRange{p.locator, 0, int(p.locator.Length), reader.CacheAlways})
 		download.Release()
 		memory.Release()
 	}

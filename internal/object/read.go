@@ -50,7 +50,7 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 		<-object.prefetchDone
 	}
 	for {
-		written, err := s.writeSegments(ctx, w, selectSegments(object.row.Locators, offset, length))
+		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))
 		if !errors.Is(err, extent.ErrExtentDeleted) {
 			if err == nil && written != length {
 				return fmt.Errorf("locators cover %d of %d requested bytes", written, length)
@@ -80,15 +80,15 @@ func (s *Store) OpenRange(ctx context.Context, object *Object, offset, length in
 	return reader
 }
 
-// segment is a byte range of one record.
-type segment struct {
+// recordRange is a byte range of one record.
+type recordRange struct {
 	locator        *clusterpb.Locator
 	offset, length int
 	cachePolicy    reader.CachePolicy
 }
 
-func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segment {
-	var segments []segment
+func selectRecordRanges(locators []*clusterpb.Locator, offset, length int64) []recordRange {
+	var recordRanges []recordRange
 	cachePolicy := reader.CacheNever
 	if len(locators) == 1 {
 		cachePolicy = reader.CacheIfRepeated
@@ -101,9 +101,9 @@ func selectSegments(locators []*clusterpb.Locator, offset, length int64) []segme
 			offset -= int64(locator.Length)
 			continue
 		}
-		segmentLength := min(length, int64(locator.Length)-offset)
-		segments = append(segments, segment{locator, int(offset), int(segmentLength), cachePolicy})
-		offset, length = 0, length-segmentLength
+		recordRangeLength := min(length, int64(locator.Length)-offset)
+		recordRanges = append(recordRanges, recordRange{locator, int(offset), int(recordRangeLength), cachePolicy})
+		offset, length = 0, length-recordRangeLength
 	}
-	return segments
+	return recordRanges
 }

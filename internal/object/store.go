@@ -82,7 +82,7 @@ func NewStore(config Config) *Store {
 	return &Store{
 		config:       config,
 		uploadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Large: largeBytes, Lookahead: quarter - largeBytes, Slow: quarter * 3 / 2}),
-		// Downloads never wait for a large reservation: they read a shorter segment.
+		// Downloads never wait for a large reservation: they read a shorter record range.
 		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
 		socketMemory:   flow.NewMemoryPool(quarter / 4),
 		md5Queue:       md5batch.NewQueue(),

@@ -45,10 +45,10 @@ func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []u
 		}
 	}
 	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
-	for _, segment := range backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan) {
-		switch descriptor := segment.Candidate; {
+	for _, assignment := range backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan) {
+		switch descriptor := assignment.Candidate; {
 		case descriptor == nil || !election.HasQuorum(descriptor, s.mayHaveStore):
-			lost = append(lost, segment.Span)
+			lost = append(lost, assignment.Span)
 		case !election.HasQuorum(descriptor, s.hasStore):
 			for _, member := range descriptor.Replicas {
 				if s.mayHaveStore(member) && !s.hasStore(member) {
@@ -89,12 +89,12 @@ func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
 // assignBases gives each key of spans the first of candidates that contains it.
 func assignBases(spans []*backuppb.KeySpan, candidates []*recoverypb.Base) (bases []*recoverypb.Base, err error) {
 	for _, span := range spans {
-		for _, segment := range backup.AssignKeys(span, candidates, (*recoverypb.Base).GetSpan) {
-			if segment.Candidate == nil {
-				return nil, fmt.Errorf("no readable checkpoint has the keys %s; start the storage nodes of at least two sites", FormatSpan(segment.Span))
+		for _, assignment := range backup.AssignKeys(span, candidates, (*recoverypb.Base).GetSpan) {
+			if assignment.Candidate == nil {
+				return nil, fmt.Errorf("no readable checkpoint has the keys %s; start the storage nodes of at least two sites", FormatSpan(assignment.Span))
 			}
-			base := segment.Candidate.CloneVT()
-			base.Span = segment.Span
+			base := assignment.Candidate.CloneVT()
+			base.Span = assignment.Span
 			bases = append(bases, base)
 		}
 	}

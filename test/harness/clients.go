@@ -78,12 +78,12 @@ func (c *Cluster) CheckReadBack(ctx context.Context, nodes []devcluster.NodeDesc
 	if err != nil {
 		return err
 	}
-	var segment bytes.Buffer
+	var section bytes.Buffer
 	config := bench.ReadBackConfig{Target: c.buildTarget(nodes), Concurrency: bench.DefaultReadBackConcurrency, Timeout: clientTimeout, RetryTimeout: 10 * time.Second}
-	if err := bench.ReadBack(ctx, config, histories, &segment); err != nil {
+	if err := bench.ReadBack(ctx, config, histories, &section); err != nil {
 		return err
 	}
-	readBack, err := history.Read(&segment)
+	readBack, err := history.Read(&section)
 	if err != nil {
 		return err
 	}
@@ -109,8 +109,8 @@ func (c *Cluster) NewS3Client(nodes []devcluster.NodeDescription) (*s3client.Cli
 func (c *Cluster) ListWrittenSizes() (map[string]int64, error) {
 	histories, err := history.Read(bytes.NewReader(c.history.Bytes()))
 	sizes := map[string]int64{}
-	for _, segment := range histories {
-		for _, operation := range segment.Operations {
+	for _, section := range histories {
+		for _, operation := range section.Operations {
 			if operation.Kind == history.Put && operation.Outcome == history.OK {
 				sizes[operation.Key] = operation.Version.Size
 			}

@@ -49,14 +49,14 @@ func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(e
 	return selected
 }
 
-// Segment is a span of keys, and the candidate that AssignKeys has chosen for it, or the zero value if none.
-type Segment[Candidate any] struct {
+// Assignment is a span of keys, and the candidate that AssignKeys has chosen for it, or the zero value if none.
+type Assignment[Candidate any] struct {
 	Span      *backuppb.KeySpan
 	Candidate Candidate
 }
 
-// AssignKeys divides keys into maximal segments, in key order, and gives each to the first of candidates that contains it.
-func AssignKeys[Candidate any](keys *backuppb.KeySpan, candidates []Candidate, getSpan func(Candidate) *backuppb.KeySpan) []Segment[Candidate] {
+// AssignKeys divides keys into maximal spans, in key order, and gives each to the first of candidates that contains it.
+func AssignKeys[Candidate any](keys *backuppb.KeySpan, candidates []Candidate, getSpan func(Candidate) *backuppb.KeySpan) []Assignment[Candidate] {
 	starts := [][]byte{keys.GetStart()}
 	for _, candidate := range candidates {
 		span := getSpan(candidate)
@@ -73,19 +73,19 @@ func AssignKeys[Candidate any](keys *backuppb.KeySpan, candidates []Candidate, g
 			owners[position] = index + 1
 		}
 	}
-	var segments []Segment[Candidate]
+	var assignments []Assignment[Candidate]
 	for position, owner := range owners {
 		if position > 0 && owner == owners[position-1] {
 			continue
 		}
 		if position > 0 {
-			segments[len(segments)-1].Span.End = starts[position]
+			assignments[len(assignments)-1].Span.End = starts[position]
 		}
-		segment := Segment[Candidate]{Span: &backuppb.KeySpan{Start: starts[position], End: keys.GetEnd()}}
+		assignment := Assignment[Candidate]{Span: &backuppb.KeySpan{Start: starts[position], End: keys.GetEnd()}}
 		if owner > 0 {
-			segment.Candidate = candidates[owner-1]
+			assignment.Candidate = candidates[owner-1]
 		}
-		segments = append(segments, segment)
+		assignments = append(assignments, assignment)
 	}
-	return segments
+	return assignments
 }

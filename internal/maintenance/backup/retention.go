@@ -129,10 +129,10 @@ func findHorizon(manifests []*backuppb.Manifest, rows map[uint64]*clusterpb.Exte
 	isIntact := func(extentID uint64) bool { return rows[extentID] != nil && !rows[extentID].Unrecoverable }
 	horizonMs = math.MaxInt64
 	for _, store := range []string{IndexStore, ControlStore} {
-		for _, segment := range AssignKeys(&backuppb.KeySpan{}, SelectManifests(manifests, store, isIntact), (*backuppb.Manifest).GetSpan) {
-			horizonMs = min(horizonMs, segment.Candidate.GetStartMs()-maxClockError.Milliseconds())
+		for _, assignment := range AssignKeys(&backuppb.KeySpan{}, SelectManifests(manifests, store, isIntact), (*backuppb.Manifest).GetSpan) {
+			horizonMs = min(horizonMs, assignment.Candidate.GetStartMs()-maxClockError.Milliseconds())
 			// The checkpoint's own extents stay, whatever the clock of its writer.
-			for _, chunk := range segment.Candidate.GetChunks() {
+			for _, chunk := range assignment.Candidate.GetChunks() {
 				horizonMs = min(horizonMs, cmp.Or(rows[chunk.ExtentId].SealedMs, math.MaxInt64))
 			}
 		}

@@ -12,28 +12,28 @@ import (
 	"github.com/tristore/tristore/internal/flow"
 )
 
-// shortSegmentSize is what a large download reads at a time while the lookahead pool is exhausted.
-const shortSegmentSize = 256 << 10
+// shortRecordRangeSize is what a large download reads at a time while the lookahead pool is exhausted.
+const shortRecordRangeSize = 256 << 10
 
-// segmentSender reads segments, the later ones ahead of their use, and writes them to a client in order.
+// recordRangeSender reads record ranges, the later ones ahead of their use, and writes them to a client in order.
 //
 // It reads no further ahead than its window: the share of a slow client, or the bytes that this client has
 // accepted since its last delay if those are more. flow.Transfer describes when reclaimMemory may use the fields.
-type segmentSender struct {
+type recordRangeSender struct {
 	store    *Store
 	transfer *flow.Transfer
 	// The bytes that remain to be sent are those of reads, followed by those of unread.
-	reads  []*segmentRead
-	unread []segment
+	reads  []*recordRangeRead
+	unread []recordRange
 	// promptBytes counts the bytes sent since the client's last delay.
 	promptBytes int
 	sentBytes   int64
 	discards    sync.WaitGroup
 }
 
-// segmentRead is a read, with the memory that it occupies.
-type segmentRead struct {
-	unsent segment
+// recordRangeRead is a read, with the memory that it occupies.
+type recordRangeRead struct {
+	unsent recordRange
 	memory *flow.Reservation
 	// done guards download and err.
 	done     sync.WaitGroup
@@ -41,24 +41,24 @@ type segmentRead struct {
 	err      error
 }
 
-func (r *segmentRead) release() {
+func (r *recordRangeRead) release() {
 	r.done.Wait()
 	r.download.Release()
 	r.download = nil
 	r.memory.Release()
 }
 
-func (s *Store) fetchSegment(ctx context.Context, segment segment) (*reader.Download, error) {
+func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange) (*reader.Download, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return s.config.Reader.Fetch(ctx, segment.locator, segment.offset, segment.length, segment.cachePolicy)
+	return s.config.Reader.Fetch(ctx, recordRange.locator, recordRange.offset, recordRange.length, recordRange.cachePolicy)
 }
 
-// writeSegments returns the number of bytes that it wrote to w.
-func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segment) (int64, error) {
+// writeRecordRanges returns the number of bytes that it wrote to w.
+func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange) (int64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	// The initial window lets an object of one small record take one read.
-	sender := &segmentSender{store: s, unread: segments, promptBytes: smallRecordSize}
+	sender := &recordRangeSender{store: s, unread: recordRanges, promptBytes: smallRecordSize}
 	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
 	defer func() {
 		sender.transfer.Close()
@@ -80,7 +80,7 @@ func (s *Store) writeSegments(ctx context.Context, w io.Writer, segments []segme
 }
 
 // startReads ensures that there is a read, and starts more while the window and free memory allow.
-func (s *segmentSender) startReads(ctx context.Context) error {
+func (s *recordRangeSender) startReads(ctx context.Context) error {
 	windowBytes := max(s.store.downloadMemory.SlowShare(), s.promptBytes, format.ChunkSize)
 	if len(s.reads) == 0 {
 		read, err := s.reserveFirstRead(ctx, windowBytes)
@@ -88,7 +88,7 @@ func (s *segmentSender) startReads(ctx context.Context) error {
 			return err
 		}
 		// The first read needs no goroutine, and runs after the others have started.
-		defer func() { read.download, read.err = s.store.fetchSegment(ctx, read.unsent) }()
+		defer func() { read.download, read.err = s.store.fetchRecordRange(ctx, read.unsent) }()
 	}
 	for _, read := range s.reads {
 		windowBytes -= read.unsent.length
@@ -101,19 +101,19 @@ func (s *segmentSender) startReads(ctx context.Context) error {
 		}
 		windowBytes -= next.length
 		read := s.addRead(next.length, memory)
-		read.done.Go(func() { read.download, read.err = s.store.fetchSegment(ctx, next) })
+		read.done.Go(func() { read.download, read.err = s.store.fetchRecordRange(ctx, next) })
 	}
 	return nil
 }
 
-// reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short segment.
-func (s *segmentSender) reserveFirstRead(ctx context.Context, windowBytes int) (*segmentRead, error) {
+// reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short record range.
+func (s *recordRangeSender) reserveFirstRead(ctx context.Context, windowBytes int) (*recordRangeRead, error) {
 	length := s.unread[0].limitLength(windowBytes)
-	if length > shortSegmentSize && (length > smallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
+	if length > shortRecordRangeSize && (length > smallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
 		if memory := s.store.downloadMemory.TryReserveLookahead(length); memory != nil {
 			return s.addRead(length, memory), nil
 		}
-		length = s.unread[0].limitLength(shortSegmentSize)
+		length = s.unread[0].limitLength(shortRecordRangeSize)
 	}
 	memory, err := s.store.downloadMemory.Reserve(ctx, length, s.sentBytes == 0)
 	if err != nil {
@@ -123,21 +123,21 @@ func (s *segmentSender) reserveFirstRead(ctx context.Context, windowBytes int) (
 }
 
 // limitLength returns the length of s or, if that exceeds maxBytes, of a prefix that ends with a chunk.
-func (s segment) limitLength(maxBytes int) int {
+func (s recordRange) limitLength(maxBytes int) int {
 	if s.length <= maxBytes {
 		return s.length
 	}
 	return maxBytes - (s.offset+maxBytes)%format.ChunkSize
 }
 
-func (s *segment) skipBytes(byteCount int) {
+func (s *recordRange) skipBytes(byteCount int) {
 	s.offset += byteCount
 	s.length -= byteCount
 }
 
 // addRead moves the first length bytes of unread to a new read.
-func (s *segmentSender) addRead(length int, memory *flow.Reservation) *segmentRead {
-	read := &segmentRead{unsent: s.unread[0], memory: memory}
+func (s *recordRangeSender) addRead(length int, memory *flow.Reservation) *recordRangeRead {
+	read := &recordRangeRead{unsent: s.unread[0], memory: memory}
 	read.unsent.length = length
 	s.reads = append(s.reads, read)
 	s.unread[0].skipBytes(length)
@@ -148,7 +148,7 @@ func (s *segmentSender) addRead(length int, memory *flow.Reservation) *segmentRe
 }
 
 // sendFirstRead writes the bytes of the first read, until they end or reclaimMemory discards them.
-func (s *segmentSender) sendFirstRead(ctx context.Context, w io.Writer) error {
+func (s *recordRangeSender) sendFirstRead(ctx context.Context, w io.Writer) error {
 	read := s.reads[0]
 	read.done.Wait()
 	s.transfer.StartBuffer()
@@ -160,7 +160,7 @@ func (s *segmentSender) sendFirstRead(ctx context.Context, w io.Writer) error {
 }
 
 // sendBuffer performs one write. Its buffer cannot be reclaimed, so a large one needs a reservation.
-func (s *segmentSender) sendBuffer(ctx context.Context, w io.Writer, read *segmentRead) error {
+func (s *recordRangeSender) sendBuffer(ctx context.Context, w io.Writer, read *recordRangeRead) error {
 	size := min(read.unsent.length, flow.ConnectionBufferBytes)
 	if size < read.unsent.length && s.promptBytes >= smallRecordSize {
 		largeSize := min(read.unsent.length, reader.WriteSize)
@@ -187,7 +187,7 @@ func (s *segmentSender) sendBuffer(ctx context.Context, w io.Writer, read *segme
 }
 
 // reclaimMemory runs while the request waits for a slow client. It discards the reads beyond the client's share.
-func (s *segmentSender) reclaimMemory() {
+func (s *recordRangeSender) reclaimMemory() {
 	var reservations []*flow.Reservation
 	for _, read := range s.reads {
 		reservations = append(reservations, read.memory)

@@ -24,9 +24,9 @@ const (
 	lookupsPerBackoffLevel = 4
 )
 
-// directory holds the operations that wait for a route. The index stores are the range directory:
+// routeLookup holds the operations that wait for a route. The index stores know the routes:
 // one lookup at a time asks them about the keys of all waiting operations.
-type directory struct {
+type routeLookup struct {
 	mutex     sync.Mutex
 	waiting   []*operation
 	isRunning bool
@@ -34,21 +34,21 @@ type directory struct {
 
 // lookUpRoute dispatches op after the next lookup.
 func (c *Client) lookUpRoute(op *operation) {
-	c.directory.mutex.Lock()
-	c.directory.waiting = append(c.directory.waiting, op)
-	wasRunning := c.directory.isRunning
-	c.directory.isRunning = true
-	c.directory.mutex.Unlock()
+	c.routeLookup.mutex.Lock()
+	c.routeLookup.waiting = append(c.routeLookup.waiting, op)
+	wasRunning := c.routeLookup.isRunning
+	c.routeLookup.isRunning = true
+	c.routeLookup.mutex.Unlock()
 	if !wasRunning {
 		c.startLookup()
 	}
 }
 
 func (c *Client) startLookup() {
-	c.directory.mutex.Lock()
-	operations := slices.DeleteFunc(c.directory.waiting, func(op *operation) bool { return !op.isWaitedFor() })
-	c.directory.waiting, c.directory.isRunning = nil, len(operations) > 0
-	c.directory.mutex.Unlock()
+	c.routeLookup.mutex.Lock()
+	operations := slices.DeleteFunc(c.routeLookup.waiting, func(op *operation) bool { return !op.isWaitedFor() })
+	c.routeLookup.waiting, c.routeLookup.isRunning = nil, len(operations) > 0
+	c.routeLookup.mutex.Unlock()
 	if len(operations) == 0 {
 		return
 	}
