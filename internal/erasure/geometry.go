@@ -50,6 +50,9 @@ var wideDataShards = map[int]int{63: 34, 96: 54, 144: 84}
 // WideWidths returns the widths whose DefaultGeometry stores less than two bytes per byte, in ascending order.
 func WideWidths() []int { return slices.Sorted(maps.Keys(wideDataShards)) }
 
+// MaxIngestWidth is the width of the widest groups to which gateways write. Those of WideWidths exceed it.
+const MaxIngestWidth = 36
+
 // TwoSiteGeometry returns the geometry for writes to a group of width slots while excludedSite is
 // unreachable. Both other sites hold the same shards, of which two are parity. It fails for width 3, where
 // two sites cannot satisfy the durability rule.

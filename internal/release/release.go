@@ -23,6 +23,21 @@ const Baseline Version = 3
 // LocalParity adds the geometries with local parity, and groups of more than 63 slots.
 const LocalParity Version = 4
 
+// Versioning adds object versions, tags and lifecycle rules.
+const Versioning = LocalParity
+
+// Repacking adds repack reasons and settings, batched relocations and the repack I/O class.
+const Repacking = LocalParity
+
+// MetadataRecovery adds recovery extents, their methods and header fields, and the setting checkpoint_period.
+const MetadataRecovery = LocalParity
+
+// ErasurePeriod adds the setting erasure_period, erasure requests and reports, and the erasure times of extents and stores.
+const ErasurePeriod = LocalParity
+
+// UsageReports adds the usage of buckets, the hot prefixes of ranges, and the index status STORE_FULL.
+const UsageReports = LocalParity
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

@@ -1,4 +1,0 @@
-package erasure
-
-// MaxIngestWidth is the width of the widest groups to which gateways write. Those of WideWidths exceed it.
-const MaxIngestWidth = 36
