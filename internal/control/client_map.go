@@ -98,12 +98,18 @@ func (c *Client) ChangeMap(ctx context.Context, buildChange func(*cluster.Map) (
 
 // MarkIndexBootstrapped records that the first index range exists.
 func (c *Client) MarkIndexBootstrapped(ctx context.Context) error {
+	return c.ModifyHeader(ctx, func(header *clusterpb.Header) { header.IndexBootstrapped = true })
+}
+
+// ModifyHeader commits the changes, if any, that modify makes to a copy of the header.
+// After a conflict it calls modify again, with the newer header.
+func (c *Client) ModifyHeader(ctx context.Context, modify func(*clusterpb.Header)) error {
 	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		if m.Header.IndexBootstrapped {
+		header := m.Header.CloneVT()
+		modify(header)
+		if header.EqualVT(m.Header) {
 			return nil, nil
 		}
-		header := m.Header.CloneVT()
-		header.IndexBootstrapped = true
 		return &clusterpb.MapUpdate{Header: header}, nil
 	})
 }

@@ -221,22 +221,13 @@ func checkVersion(clusterMap *cluster.Map) error {
 	return nil
 }
 
-// changeHeader commits the changes that modify makes to the header.
-func (c *Client) changeHeader(ctx context.Context, modify func(*clusterpb.Header)) error {
-	return c.control.ChangeMap(ctx, func(clusterMap *cluster.Map) (*clusterpb.MapUpdate, error) {
-		header := clusterMap.Header.CloneVT()
-		modify(header)
-		return &clusterpb.MapUpdate{Header: header}, nil
-	})
-}
-
 // ReleaseHold lets collection resume after a recovery, and reports whether it was held.
 func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil || clusterMap.Header.RecoveryHold == "" {
 		return false, err
 	}
-	return true, c.changeHeader(ctx, func(header *clusterpb.Header) {
+	return true, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		if header.DeletionsSuspendedReason == header.RecoveryHold {
 			header.DeletionsSuspendedReason = ""
 		}

@@ -216,7 +216,7 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 	if _, err := assignBases(job.lost, job.candidates); err != nil {
 		return nil, err
 	}
-	err = c.changeHeader(ctx, func(header *clusterpb.Header) {
+	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
 		state.BeginIncarnation(header, job.incarnation, holdReason)
 		job.epochFloor = header.Epoch
@@ -232,7 +232,7 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	// Until now, a repeated recovery could have needed the surviving replicas.
-	return result, c.changeHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, job.lost, job.incarnation) })
+	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, job.lost, job.incarnation) })
 }
 
 // addRecoveredSpans records spans, which are in key order, and joins the adjacent ones.

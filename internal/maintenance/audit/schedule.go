@@ -9,31 +9,30 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
-// MapChanger applies the change that plan computes from the current map. A nil change is no change.
-type MapChanger interface {
-	ChangeMap(ctx context.Context, plan func(*cluster.Map) (*clusterpb.MapUpdate, error)) error
+// HeaderModifier commits the changes, if any, that modify makes to a copy of the map's header.
+type HeaderModifier interface {
+	ModifyHeader(ctx context.Context, modify func(*clusterpb.Header)) error
 }
 
 // auditor audits each range of its node's shares at a fixed phase of the audit period. The map records
 // up to which time each share is complete, so an audit that a restart interrupts or misses is made later.
 type auditor struct {
 	*maintenance.Runner
-	changer         MapChanger
+	modifier        HeaderModifier
 	auditedKeys     prometheus.Counter
 	danglingEntries prometheus.Counter
 }
 
 // Start adds the periodic audit to runner.
-func Start(runner *maintenance.Runner, changer MapChanger) {
+func Start(runner *maintenance.Runner, modifier HeaderModifier) {
 	a := &auditor{
-		Runner: runner, changer: changer,
+		Runner: runner, modifier: modifier,
 		auditedKeys:     runner.NewCounter("audited_keys_total", "Index keys compared with the extent table."),
 		danglingEntries: runner.NewCounter("dangling_entries_total", "Locators found to address no stored record."),
 	}
@@ -46,7 +45,7 @@ func (a *auditor) auditOwnShares(ctx context.Context) error {
 		return nil
 	}
 	if len(a.Source.Map().Header.AuditedUntilMs) != maintenance.ShareCount {
-		return modifyHeader(ctx, a.changer, func(header *clusterpb.Header) {
+		return modifyHeader(ctx, a.modifier, func(header *clusterpb.Header) {
 			if len(header.AuditedUntilMs) != maintenance.ShareCount {
 				header.AuditedUntilMs = slices.Repeat([]int64{a.Clock.Now().UnixMilli()}, maintenance.ShareCount)
 			}
@@ -78,7 +77,7 @@ func (a *auditor) auditShare(ctx context.Context, share int, fromMs int64, range
 	if err := errors.Join(results...); err != nil || len(results) == 0 {
 		return err
 	}
-	return modifyHeader(ctx, a.changer, func(header *clusterpb.Header) {
+	return modifyHeader(ctx, a.modifier, func(header *clusterpb.Header) {
 		if share < len(header.AuditedUntilMs) {
 			header.AuditedUntilMs[share] = toMs
 		}
@@ -102,14 +101,14 @@ func (a *auditor) auditRange(ctx context.Context, route *indexpb.Route) error {
 			return err
 		}
 		if len(report.quarantinedExtents) == 0 {
-			return Record(ctx, a.changer, report)
+			return Record(ctx, a.modifier, report)
 		}
 	}
 }
 
 // Record replaces the map's count of dangling entries among the keys of a complete audit.
-func Record(ctx context.Context, changer MapChanger, report Report) error {
-	return modifyHeader(ctx, changer, func(header *clusterpb.Header) {
+func Record(ctx context.Context, modifier HeaderModifier, report Report) error {
+	return modifyHeader(ctx, modifier, func(header *clusterpb.Header) {
 		counts := slices.DeleteFunc(header.DanglingEntries, func(entries *clusterpb.DanglingEntries) bool { return report.span.Contains(entries.FirstKey) })
 		if report.DanglingCount > 0 {
 			first := report.Dangling[0]
@@ -121,15 +120,8 @@ func Record(ctx context.Context, changer MapChanger, report Report) error {
 }
 
 // modifyHeader changes the map only if modify changes the header.
-func modifyHeader(ctx context.Context, changer MapChanger, modify func(*clusterpb.Header)) error {
+func modifyHeader(ctx context.Context, modifier HeaderModifier, modify func(*clusterpb.Header)) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	return changer.ChangeMap(ctx, func(current *cluster.Map) (*clusterpb.MapUpdate, error) {
-		header := current.Header.CloneVT()
-		modify(header)
-		if header.EqualVT(current.Header) {
-			return nil, nil
-		}
-		return &clusterpb.MapUpdate{Header: header}, nil
-	})
+	return modifier.ModifyHeader(ctx, modify)
 }
