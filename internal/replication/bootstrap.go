@@ -100,7 +100,7 @@ func (h *Host) handleBootstrapRequest(ctx context.Context, request *pb.Bootstrap
 
 // hasHeldGroup reports whether the store has held any group; all descend from the first.
 func (h *Host) hasHeldGroup() bool {
-	return len(h.directory.ordered) > 0 || len(h.tombstones) > 0 || h.store.HasQuarantine()
+	return h.hasAnyReplicaState() || h.store.HasQuarantine()
 }
 
 func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*Batch) error) error {

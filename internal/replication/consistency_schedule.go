@@ -14,8 +14,6 @@ const (
 	minConsistencyPollInterval = time.Second
 	maxConsistencyPollInterval = time.Minute
 	consistencyCheckTimeout    = 10 * time.Minute
-	// kindComparisonTime is the second byte of the keys under prefixStore that hold comparison times.
-	kindComparisonTime = 't'
 )
 
 // ConsistencySchedule configures RunConsistencyChecks.
@@ -78,7 +76,7 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 		comparisonTime, isRecorded := comparisonTimes[groupID]
 		if !isRecorded || checkID != recordedChecks[groupID] {
 			recordedChecks[groupID] = checkID
-			batch.Set(binary.BigEndian.AppendUint64(prefix, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
+			batch.Set(makeStoreRowKey(kindComparisonTime, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
 		} else if period > 0 && hasPhasePassed(groupID, period, comparisonTime, now) {
 			dueGroupIDs = append(dueGroupIDs, groupID)
 		}

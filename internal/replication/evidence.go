@@ -72,10 +72,6 @@ func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
 
 func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
 
-func makeEvidenceKey(kind byte, id uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefixStore, kind}, id)
-}
-
 // startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
 func (h *Host) startRun() error {
 	e := &h.evidence
@@ -121,7 +117,7 @@ func (h *Host) makeSyncCounter() *pb.SyncCounter {
 func (h *Host) commitWithCounter(batch *Batch) error {
 	counter := h.makeSyncCounter()
 	counter.SyncCount++
-	batch.setMessage(makeEvidenceKey(kindOwnCounter, counter.RunNumber), counter)
+	batch.setMessage(makeStoreRowKey(kindOwnCounter, counter.RunNumber), counter)
 	if err := h.store.commit(batch, pebble.Sync); err != nil {
 		return err
 	}

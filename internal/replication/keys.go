@@ -23,11 +23,14 @@ const (
 	suffixContradiction = 'x'
 )
 
-// The second byte of the keys under prefixStore that hold evidence.
+// The second byte of the keys under prefixStore.
 const (
-	kindEvidenceState = 'e'
-	kindPeerCounter   = 'p'
-	kindOwnCounter    = 'r'
+	kindEvidenceState  = 'e'
+	kindPeerCounter    = 'p'
+	kindOwnCounter     = 'r'
+	kindComparisonTime = 't'
+	kindObserverNote   = 'n'
+	kindErasureTimes   = 'x'
 )
 
 const groupPrefixLength = 9
@@ -60,4 +63,9 @@ func makePrefixSpan(prefix []byte) Span {
 
 func makeGroupSpan(prefix byte, groupID uint64) Span {
 	return makePrefixSpan(makeGroupPrefix(prefix, groupID))
+}
+
+// makeStoreRowKey returns the key of one of the store's own rows. id is a run number, a store ID or a group ID, depending on kind.
+func makeStoreRowKey(kind byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixStore, kind}, id)
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// kindObserverNote is the second byte of the keys under prefixStore that hold the notes of the ChangeObserver.
-const kindObserverNote = 'n'
-
 // ChangeKind is the operation of a Change.
 type ChangeKind byte
 
@@ -135,7 +132,7 @@ func (h *Host) ReadNotes() (map[uint64][]byte, error) {
 func (h *Host) WriteNotes(notes map[uint64][]byte) error {
 	batch := newBatch(h.store.database, nil)
 	for groupID, note := range notes {
-		key := binary.BigEndian.AppendUint64([]byte{prefixStore, kindObserverNote}, groupID)
+		key := makeStoreRowKey(kindObserverNote, groupID)
 		if note == nil {
 			batch.Delete(key)
 		} else {

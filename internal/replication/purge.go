@@ -12,12 +12,8 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-const (
-	// kindErasureTimes is the second byte of the key under prefixStore that holds the ErasureTimes.
-	kindErasureTimes = 'x'
-	// truncationDelay lets the live followers receive the entries that a purge truncates, so that they need no snapshot.
-	truncationDelay = time.Second
-)
+// truncationDelay lets the live followers receive the entries that a purge truncates, so that they need no snapshot.
+const truncationDelay = time.Second
 
 // Purge removes from the store's logs and files whatever was deleted or overwritten up to commitIndexes, which
 // the leaders have reported, by group ID. It fails before it changes anything if a local replica has not

@@ -62,7 +62,7 @@ func (w *evidenceWrite) addRows(batch *Batch) {
 		batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
 	}
 	for storeID, counter := range w.peerCounters {
-		batch.setMessage(makeEvidenceKey(kindPeerCounter, storeID), counter)
+		batch.setMessage(makeStoreRowKey(kindPeerCounter, storeID), counter)
 	}
 }
 
