@@ -77,8 +77,8 @@ func VerifyBlocks(blocks []byte, extentID uint64, slot int, firstBlock uint32) B
 	return states
 }
 
-// foldBlocks returns the XOR of the payloads of blocks.
-func foldBlocks(blocks []byte) []byte {
+// FoldBlocks returns the XOR of the payloads of blocks.
+func FoldBlocks(blocks []byte) []byte {
 	fold := make([]byte, BlockPayloadSize)
 	for block := range slices.Chunk(blocks, BlockSize) {
 		subtle.XORBytes(fold, fold, block)

@@ -79,7 +79,7 @@ func (s *Service) registerHandlers() {
 	handleShardMethod(s, verifyAndFoldMethod, func(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
 		states, payload, err := handleReadAvailable(ctx, call)
 		defer payload.Release()
-		return states, rpc.Payload{Bytes: foldBlocks(payload.Bytes)}, err
+		return states, rpc.Payload{Bytes: FoldBlocks(payload.Bytes)}, err
 	})
 	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)

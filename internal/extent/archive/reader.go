@@ -184,9 +184,7 @@ func (r *extentReader) readRecord(ctx context.Context) (format.Record, error) {
 	for slot, unit := range units {
 		windows[slot] = format.BlockWindow{Start: header.StripeBlock, Bytes: unit}
 	}
-	directory := make([]byte, header.DirectoryLength)
-	(&format.PayloadCursor{Layout: header.Layout(), Windows: windows}).Read(directory)
-	entries, err := format.ParseDirectory(directory, header)
+	entries, err := format.ReadDirectory(header, windows)
 	if err != nil || len(entries) != 1 {
 		return format.Record{}, cmp.Or(err, fmt.Errorf("%w: the stripe has %d records, expected 1", format.ErrCorrupt, len(entries)))
 	}

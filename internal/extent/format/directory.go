@@ -93,3 +93,11 @@ func (h UnitHeader) newLocator(offset, length int, checksumSeed uint32) *cluster
 		ChecksumSeed:   checksumSeed,
 	}
 }
+
+// ReadDirectory parses the directory of the stripe with header. windows holds its blocks, by slot.
+func ReadDirectory(header UnitHeader, windows []BlockWindow) ([]DirectoryEntry, error) {
+	directory := make([]byte, header.DirectoryLength)
+	cursor := PayloadCursor{Layout: header.Layout(), Windows: windows}
+	cursor.Read(directory)
+	return ParseDirectory(directory, header)
+}

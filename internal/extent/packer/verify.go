@@ -2,10 +2,8 @@ package packer
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
@@ -62,10 +60,7 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 			return err
 		}
 		windows[slot] = format.BlockWindow{Start: header.StripeBlock, Bytes: units[slot].Bytes}
-		folds[slot] = make([]byte, drive.BlockPayloadSize)
-		for block := range slices.Chunk(units[slot].Bytes, drive.BlockSize) {
-			subtle.XORBytes(folds[slot], folds[slot], block)
-		}
+		folds[slot] = drive.FoldBlocks(units[slot].Bytes)
 	}
 	if !e.geometry.IsCodeWord(folds, e.geometry.Slots()) {
 		return fmt.Errorf("%w: the parity does not match the data", format.ErrCorrupt)
@@ -74,10 +69,7 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 }
 
 func visitRecords(header format.UnitHeader, windows []format.BlockWindow, visit func(format.DirectoryEntry, []byte) error) error {
-	directory := make([]byte, header.DirectoryLength)
-	cursor := format.PayloadCursor{Layout: header.Layout(), Windows: windows}
-	cursor.Read(directory)
-	entries, err := format.ParseDirectory(directory, header)
+	entries, err := format.ReadDirectory(header, windows)
 	if err != nil {
 		return err
 	}

@@ -93,19 +93,18 @@ func (s *stripeScanner) readHeader(ctx context.Context, block, readAhead uint32)
 }
 
 func (s *stripeScanner) readDirectory(ctx context.Context, header format.UnitHeader) (entries []format.DirectoryEntry, err error) {
-	layout, directory := header.Layout(), make([]byte, header.DirectoryLength)
+	layout := header.Layout()
 	parse := func(cursor *format.PayloadCursor) (err error) {
-		cursor.Read(directory)
-		entries, err = format.ParseDirectory(directory, header)
+		entries, err = format.ReadDirectory(header, cursor.Windows)
 		return err
 	}
-	if segments := layout.FindSegments(0, len(directory)); len(segments) == 1 && s.window.Blocks().Contains(segments[0].Blocks) {
+	if segments := layout.FindSegments(0, int(header.DirectoryLength)); len(segments) == 1 && s.window.Blocks().Contains(segments[0].Blocks) {
 		windows := make([]format.BlockWindow, header.Geometry.Width())
 		windows[segments[0].Slot] = s.window
 		if parse(&format.PayloadCursor{Layout: layout, Windows: windows}) == nil {
 			return entries, nil
 		}
 	}
-	err = s.reader.readPayload(ctx, s.row.Id, layout, 0, len(directory), parse)
+	err = s.reader.readPayload(ctx, s.row.Id, layout, 0, int(header.DirectoryLength), parse)
 	return entries, err
 }
