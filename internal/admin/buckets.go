@@ -37,12 +37,7 @@ func (s *Service) listBuckets(ctx context.Context, _ adminapi.Empty) (adminapi.B
 	if !m.Supports(release.UsageReports) {
 		return adminapi.BucketList{}, fmt.Errorf("%w: bucket usage needs cluster version %d, and the cluster has %d", errRefused, release.UsageReports, m.ClusterVersion())
 	}
-	var stores []*clusterpb.Node
-	for _, node := range m.Nodes {
-		if node.Roles.GetIndex() && !node.Down && node.State != clusterpb.Node_REMOVED {
-			stores = append(stores, node)
-		}
-	}
+	stores := m.ListNodesInService((*clusterpb.Roles).GetIndex)
 	var ranges []*indexpb.RangeUsage
 	for _, result := range callNodes(ctx, stores, func(ctx context.Context, nodeID uint32) (*indexpb.UsageReport, error) {
 		return reportUsageMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})

@@ -47,12 +47,7 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 
 // ReadCommitIndexes implements purge.Surveyor.
 func (s *Service) ReadCommitIndexes(ctx context.Context) map[uint64]uint64 {
-	var nodes []*clusterpb.Node
-	for _, node := range s.Control.Map().Nodes {
-		if node.Roles.GetIndex() && !node.Down && node.State != clusterpb.Node_REMOVED {
-			nodes = append(nodes, node)
-		}
-	}
+	nodes := s.Control.Map().ListNodesInService((*clusterpb.Roles).GetIndex)
 	request := &replicationpb.ReportRequest{Spans: []*replicationpb.GroupSpan{{}}}
 	var reports []*replicationpb.StoreReport
 	for _, result := range callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.StoreStatus, error) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,9 +58,7 @@ func (s *Service) takeControlSnapshot(ctx context.Context) (*health.Snapshot, er
 }
 
 func (s *Service) pingNodes(ctx context.Context) health.PingResults {
-	nodes := slices.DeleteFunc(slices.Collect(maps.Values(s.Control.Map().Nodes)), func(node *clusterpb.Node) bool {
-		return node.Down || node.State == clusterpb.Node_REMOVED
-	})
+	nodes := s.Control.Map().ListNodesInService(func(*clusterpb.Roles) bool { return true })
 	results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.PingResponse, error) {
 		return pingMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
 	})

@@ -51,7 +51,7 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 	m := observation.Map
 	var downCounts, capacityBytes, availableBytes [cluster.SiteCount]float64
 	for _, node := range m.Nodes {
-		if node.Down && node.State != clusterpb.Node_REMOVED && node.MaintenanceUntilMs <= observation.NowMs {
+		if node.Down && node.State != clusterpb.Node_REMOVED && !cluster.IsInMaintenance(node, observation.NowMs) {
 			downCounts[node.Site]++
 		}
 		for _, report := range observation.Nodes[node.Id].Heartbeat.GetDrives() {

@@ -106,7 +106,7 @@ func (s *Snapshot) listAssignedVoterRisks(targets Targets) []string {
 	}
 	var reasons []string
 	for name, nodeIDs := range nodeIDsByName {
-		liveCount := len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !isInService(s.Nodes[nodeID]) }))
+		liveCount := len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !cluster.IsInService(s.Nodes[nodeID]) }))
 		if liveCount <= quorumSize && slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool { return targets.Nodes[nodeID] != nil }) {
 			reasons = append(reasons, formatVoterShortage(name, liveCount))
 		}
@@ -118,12 +118,8 @@ func formatVoterShortage(name string, liveCount int) string {
 	return fmt.Sprintf("%s would have %d live voters, expected at least %d", name, liveCount, quorumSize+1)
 }
 
-func isInService(node *clusterpb.Node) bool {
-	return !node.Down && node.State != clusterpb.Node_REMOVED
-}
-
 func isLiveGateway(node *clusterpb.Node) bool {
-	return node.Roles.GetGateway() && isInService(node)
+	return node.Roles.GetGateway() && cluster.IsInService(node)
 }
 
 // findProvedSlots returns the online slots of group whose contents its summary describes. A slot

@@ -43,7 +43,7 @@ func (s *Snapshot) DescribeNodes() []adminapi.Node {
 			StoreFailure: cmp.Or(heartbeat.GetIndexFailure(), heartbeat.GetControlFailure()),
 			Drives:       s.describeDrives(drivesByNode[node.Id], heartbeat.GetDrives(), slotCounts),
 		}
-		if node.MaintenanceUntilMs > s.Now.UnixMilli() {
+		if s.isInMaintenance(node) {
 			described.MaintenanceUntil = adminapi.ConvertTime(node.MaintenanceUntilMs)
 		}
 		nodes = append(nodes, described)

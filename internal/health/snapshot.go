@@ -99,7 +99,7 @@ func (s *Snapshot) isLivenessUnproved(node *clusterpb.Node) bool {
 }
 
 func (s *Snapshot) isInMaintenance(node *clusterpb.Node) bool {
-	return node.MaintenanceUntilMs > s.Now.UnixMilli()
+	return cluster.IsInMaintenance(node, s.Now.UnixMilli())
 }
 
 // findKnownUnavailableSites reports no site without control, because the cached map may be outdated.

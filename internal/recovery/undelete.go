@@ -73,10 +73,8 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 		return nil, err
 	}
 	u := &undeletion{Client: c, request: request, bucketID: bucket.Id, found: found, visit: visit}
-	for _, member := range clusterMap.Nodes {
-		if member.Roles.GetGateway() && !member.Down && member.State != clusterpb.Node_REMOVED {
-			u.gatewayIDs = append(u.gatewayIDs, member.Id)
-		}
+	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
+		u.gatewayIDs = append(u.gatewayIDs, member.Id)
 	}
 	if len(u.gatewayIDs) == 0 {
 		return nil, errors.New("no gateway is running")

@@ -50,7 +50,7 @@ func (o *Observation) isAbsent(node *clusterpb.Node, delay time.Duration) bool {
 }
 
 func (o *Observation) isInMaintenance(node *clusterpb.Node) bool {
-	return node.MaintenanceUntilMs > o.NowMs
+	return cluster.IsInMaintenance(node, o.NowMs)
 }
 
 // getCurrentHeartbeat returns the last heartbeat of a node that is not overdue, or nil.
