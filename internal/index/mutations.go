@@ -76,10 +76,9 @@ func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions C
 // ReplaceMetadata replaces the object of key with object, keeping the current row's locators and tags.
 // It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID and conditions hold.
 func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
-	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{
-		Kind:      indexpb.Mutation_REPLACE_METADATA,
-		Arguments: &indexpb.Arguments{VersionId: versionID, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion},
-	})
+	arguments := conditions.buildArguments()
+	arguments.VersionId = versionID
+	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments})
 	return err
 }
 
@@ -109,10 +108,10 @@ func (c *Client) PutPart(ctx context.Context, key Key, epoch uint64, uploadID []
 // the range sets from the rows of parts, and removes the upload with all of its parts. It fails
 // with ErrAlreadyCompleted, ErrNoSuchUpload, ErrPartChanged or an error of conditions.
 func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (Released, error) {
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{
-		Kind:      indexpb.Mutation_COMPLETE_UPLOAD,
-		Arguments: &indexpb.Arguments{UploadId: uploadID, Parts: parts, IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion},
-	})
+	arguments := conditions.buildArguments()
+	arguments.UploadId = uploadID
+	arguments.Parts = parts
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments})
 }
 
 // AbortUpload removes an upload and its parts. It fails with ErrNoSuchUpload.

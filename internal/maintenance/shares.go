@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -35,7 +34,7 @@ func (r *Runner) ListOwnShares() []int {
 
 func listShareOwners(clusterMap *cluster.Map) []uint32 {
 	var owners []uint32
-	for _, groupID := range slices.Sorted(maps.Keys(clusterMap.Groups)) {
+	for _, groupID := range clusterMap.ListGroupIDs() {
 		nodeID := clusterMap.GroupMaintainer(clusterMap.Groups[groupID])
 		if nodeID != 0 && !slices.Contains(owners, nodeID) {
 			owners = append(owners, nodeID)

@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // compactionScheduler runs as many compactions as Pebble allows, and starts none once the store has
@@ -93,8 +95,5 @@ func (s *compactionScheduler) releasePermit() {
 }
 
 func (s *compactionScheduler) wakeGranter() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
+	timing.Notify(s.changed)
 }

@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -134,7 +133,7 @@ func (u *undeletion) listBases() []*recoverypb.Base {
 }
 
 func (u *undeletion) undeleteBucket(ctx context.Context, sourceID uint64) error {
-	prefix := append(binary.BigEndian.AppendUint64(nil, sourceID), u.request.Prefix...)
+	prefix := indexkey.Encode(sourceID, u.request.Prefix)
 	bases, err := assignBases([]*backuppb.KeySpan{{Start: prefix, End: indexkey.PrefixEnd(prefix)}}, u.listBases())
 	if err != nil {
 		return err

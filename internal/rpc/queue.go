@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -151,10 +153,7 @@ func (q *sendQueue) startWrite(queued *queuedFrame) {
 		}
 	}
 	q.socketOwner = ownerDrain
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
-	}
+	timing.Notify(q.wakeup)
 }
 
 func (q *sendQueue) canWriteDirectlyLocked(queued *queuedFrame) bool {
