@@ -300,14 +300,18 @@ func (t *tracker) planChangeSet() (set *backuppb.ChangeSet, statements []*backup
 
 // MeasureLag returns the longest time for which a change of a led group has been outside a verified recovery point.
 func (t *tracker) MeasureLag() (lag time.Duration) {
-	t.selectLedGroups(func(g *group) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, g := range t.groups {
+		if g.ledDescriptor == nil {
+			continue
+		}
 		if len(g.pending) > 0 {
 			lag = max(lag, time.Since(g.pending[0].observedTime))
 		}
 		if !g.gapTime.IsZero() {
 			lag = max(lag, time.Since(g.gapTime))
 		}
-		return false
-	})
+	}
 	return lag
 }
