@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // DefaultSettings returns the settings of a new cluster.
@@ -29,6 +30,21 @@ func DefaultSettings() *clusterpb.Settings {
 		CheckpointPeriodMs:       (7 * day).Milliseconds(),
 		ErasurePeriodMs:          (30 * day).Milliseconds(),
 		RepackAgeMs:              (6 * time.Hour).Milliseconds(),
+	}
+}
+
+// ApplyVersionDefaults gives each unset setting that the cluster version supports its default.
+// A cluster that an earlier release created lacks these settings.
+func ApplyVersionDefaults(settings *clusterpb.Settings, version release.Version) {
+	defaults := DefaultSettings()
+	if version >= release.Repacking && settings.RepackAgeMs == 0 {
+		settings.RepackAgeMs = defaults.RepackAgeMs
+	}
+	if version >= release.MetadataRecovery && settings.CheckpointPeriodMs == 0 {
+		settings.CheckpointPeriodMs = defaults.CheckpointPeriodMs
+	}
+	if version >= release.ErasurePeriod && settings.ErasurePeriodMs == 0 {
+		settings.ErasurePeriodMs = max(defaults.ErasurePeriodMs, MinQuarantinesPerErasurePeriod*settings.QuarantinePeriodMs)
 	}
 }
 

@@ -41,15 +41,7 @@ func (l *leader) runMembership(ctx context.Context) {
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
-		if release.Version(header.ClusterVersion) >= release.Repacking && header.Settings.RepackAgeMs == 0 {
-			header.Settings.RepackAgeMs = cluster.DefaultSettings().RepackAgeMs
-		}
-		if release.Version(header.ClusterVersion) >= release.MetadataRecovery && header.Settings.CheckpointPeriodMs == 0 {
-			header.Settings.CheckpointPeriodMs = cluster.DefaultSettings().CheckpointPeriodMs
-		}
-		if release.Version(header.ClusterVersion) >= release.ErasurePeriod && header.Settings.ErasurePeriodMs == 0 {
-			header.Settings.ErasurePeriodMs = max(cluster.DefaultSettings().ErasurePeriodMs, cluster.MinQuarantinesPerErasurePeriod*header.Settings.QuarantinePeriodMs)
-		}
+		cluster.ApplyVersionDefaults(header.Settings, release.Version(header.ClusterVersion))
 		if !header.EqualVT(current) {
 			change.Header = header
 		}

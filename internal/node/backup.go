@@ -7,10 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup"
-	"github.com/tristore/tristore/internal/recovery"
-	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/worker"
 )
 
 // changeBufferDivisor gives each store's unlogged changes one part in this many of the node's memory limit.
@@ -43,29 +39,4 @@ func (n *Node) newBackupServices() (err error) {
 
 func (n *Node) measureRecoveryLag() time.Duration {
 	return max(n.indexBackup.MeasureLag(), n.controlBackup.MeasureLag())
-}
-
-// serveRecovery registers the methods of `tristore admin recover` and `tristore admin undelete`.
-func (n *Node) serveRecovery() {
-	stores := map[string]recovery.Store{}
-	if n.indexStore != nil {
-		stores[IndexStoreDirectory] = recovery.Store{Backup: n.indexBackup, Callers: rpc.IndexNodes, GetHost: makeHostGetter(n.indexStore)}
-	}
-	if n.controlStore != nil {
-		stores[ControlStoreDirectory] = recovery.Store{Backup: n.controlBackup, Callers: rpc.ControlNodes, GetHost: makeHostGetter(n.controlStore)}
-	}
-	recovery.Serve(recovery.Config{
-		Transport: n.Transport, Source: n.Control, Identity: n.identity, FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, Stores: stores,
-		RootKey: n.buildRootKey(), Cipher: n.secretCipher, Objects: n.Store, Logger: n.logger,
-	})
-}
-
-func makeHostGetter[Server storeServer](supervisor *worker.Supervisor[openStore[Server]]) func() (*replication.Host, error) {
-	return func() (*replication.Host, error) {
-		store, failure := supervisor.Load()
-		if store.registry == nil {
-			return nil, failure
-		}
-		return store.server.Host(), nil
-	}
 }

@@ -1,0 +1,31 @@
+package schedule
+
+// reservationPeriodMs covers the time until the reports of drives show an output of the repacker.
+const reservationPeriodMs = 5000
+
+// reservation is the space of a recently allocated output.
+type reservation struct {
+	groupID     uint32
+	outputBytes uint64
+	startMs     int64
+}
+
+func (a *Allocator) addReservation(added reservation) {
+	group, ageMs := a.byID[added.groupID], a.nowMs-added.startMs
+	if group == nil || added.outputBytes == 0 || ageMs < 0 || ageMs > reservationPeriodMs {
+		return
+	}
+	a.reservations = append(a.reservations, added)
+	for _, load := range group.drives {
+		load.spareBytes -= group.computeSlotBytes(float64(added.outputBytes))
+	}
+}
+
+// InheritReservations accounts for the recent choices of previous, which may be nil.
+func (a *Allocator) InheritReservations(previous *Allocator) {
+	if previous != nil {
+		for _, inherited := range previous.reservations {
+			a.addReservation(inherited)
+		}
+	}
+}

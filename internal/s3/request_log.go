@@ -1,0 +1,66 @@
+package s3
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/tristore/tristore/internal/trace/tracepb"
+)
+
+// record updates the metrics and the trace, and logs the request: server faults as warnings, all others at debug level.
+func (r *request) record(err error, isAborted bool, duration time.Duration) {
+	r.metrics.observeRequest(r, isAborted, duration)
+	if r.recorder.IsActive() {
+		r.addTraceRecords(err, duration)
+	}
+	level := slog.LevelDebug
+	if r.status == http.StatusInternalServerError || isAborted && !errors.Is(err, errClientWrite) {
+		level = slog.LevelWarn
+	}
+	if r.logger.Enabled(r.ctx, level) {
+		r.logger.Log(r.ctx, level, "S3 request", "request_id", r.id, "operation", r.operation.name,
+			"bucket", r.bucketName, "key", r.key, "access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr,
+			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
+	}
+}
+
+// addTraceRecords traces the request, and DeleteObjects once for each of its keys.
+func (r *request) addTraceRecords(err error, duration time.Duration) {
+	if r.deleteEntries == nil {
+		r.recorder.Add(r.buildTraceRecord(r.key, err, duration))
+	}
+	for index := range r.deleteEntries {
+		entry := &r.deleteEntries[index]
+		record := r.buildTraceRecord(entry.key, entry.err, duration)
+		record.ReceivedBytes /= int64(len(r.deleteEntries))
+		record.SentBytes /= int64(len(r.deleteEntries))
+		r.recorder.Add(record)
+	}
+}
+
+func (r *request) buildTraceRecord(key string, err error, duration time.Duration) *tracepb.Record {
+	record := &tracepb.Record{
+		EndTimeNs: r.now().UnixNano(), DurationNs: int64(duration), RequestId: r.id, Operation: r.operation.name,
+		Bucket: r.bucketName, Key: key, AccessKeyId: r.authorization.AccessKeyID, Client: r.http.RemoteAddr,
+		Status: uint32(r.status), ReceivedBytes: r.payload.readBytes, SentBytes: r.sentBytes,
+	}
+	if err != nil {
+		record.Error = err.Error()
+	}
+	return record
+}
+
+// logDeletion logs the deletion of key, or of the bucket if key is empty, unless err shows that it had no effect.
+func (r *request) logDeletion(key string, err error, attributes ...any) {
+	outcome := "deleted"
+	if err != nil {
+		if translateError(err).status != http.StatusInternalServerError {
+			return
+		}
+		outcome = "unknown"
+	}
+	r.logger.Info("S3 deletion", append([]any{"request_id", r.id, "operation", r.operation.name, "bucket", r.bucketName, "key", key,
+		"access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr, "outcome", outcome}, attributes...)...)
+}
