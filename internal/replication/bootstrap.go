@@ -92,7 +92,7 @@ func (h *Host) handleBootstrapRequest(ctx context.Context, request *pb.Bootstrap
 		return nil, err
 	}
 	return callOnLoop(h, func() (*pb.BootstrapResponse, error) {
-		// Recording the caller's incarnation rejects the snapshots that its earlier runs have in flight.
+		// Recording the caller's run ID rejects the snapshots that its earlier runs have in flight.
 		h.observePeer(rpc.PeerFromContext(ctx), request.Sender)
 		return &pb.BootstrapResponse{Sender: h.identity, HasHeldGroup: h.hasHeldGroup()}, nil
 	})

@@ -57,7 +57,7 @@ func (c *localChecksum) makeResult() *pb.Message {
 // differs from a majority of the voters. It must be called on the leader. It fails with the errors
 // of Propose, or if no majority agrees before ctx ends.
 func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (ConsistencyReport, error) {
-	r := h.directory.find(groupID)
+	r := h.replicaTable.find(groupID)
 	status, found := r.getStatus()
 	if !found {
 		return ConsistencyReport{}, ErrGroupNotFound
@@ -91,7 +91,7 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 }
 
 // replicaRun is a replica within one run of its store.
-type replicaRun struct{ replicaID, incarnation uint64 }
+type replicaRun struct{ replicaID, runID uint64 }
 
 // listLiveRuns runs outside the event loop, and returns nil if the host is closed.
 func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
@@ -100,9 +100,9 @@ func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
 			switch {
 			case !h.isMemberLive(member):
 			case member.NodeId == h.nodeID:
-				runs = append(runs, replicaRun{member.ReplicaId, h.identity.Incarnation})
+				runs = append(runs, replicaRun{member.ReplicaId, h.identity.RunId})
 			default:
-				runs = append(runs, replicaRun{member.ReplicaId, h.peers[member.NodeId].incarnation})
+				runs = append(runs, replicaRun{member.ReplicaId, h.peers[member.NodeId].runID})
 			}
 		}
 		return runs, nil
@@ -225,8 +225,8 @@ func (r *replica) applyVerdict(checksum *localChecksum) {
 	if checksum.isRunning() || checksum.majorityDigest == nil {
 		return
 	}
-	position, _ := r.host.directory.search(r.startKey)
-	for _, owner := range r.host.directory.ordered[position:] {
+	position, _ := r.host.replicaTable.search(r.startKey)
+	for _, owner := range r.host.replicaTable.ordered[position:] {
 		switch {
 		case !checksum.descriptor.ContainsKey(owner.startKey):
 			return

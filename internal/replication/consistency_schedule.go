@@ -61,7 +61,7 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 	failStoreOnError(scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
 		groupID := binary.BigEndian.Uint64(key[len(prefix):])
 		comparisonTimes[groupID] = time.Unix(0, int64(binary.BigEndian.Uint64(value)))
-		if h.directory.find(groupID) == nil {
+		if h.replicaTable.find(groupID) == nil {
 			batch.Delete(key)
 			delete(recordedChecks, groupID)
 		}
@@ -70,7 +70,7 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 	for _, status := range h.ListReplicas() {
 		groupID := status.Descriptor.GroupId
 		checkID := recordedChecks[groupID]
-		if checksum := h.directory.find(groupID).checksum; checksum != nil && !checksum.isRunning() {
+		if checksum := h.replicaTable.find(groupID).checksum; checksum != nil && !checksum.isRunning() {
 			checkID = checksum.checkID
 		}
 		comparisonTime, isRecorded := comparisonTimes[groupID]

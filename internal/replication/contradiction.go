@@ -31,7 +31,7 @@ func (r *replica) isContradicted() bool { return r.contradiction != "" }
 func (r *replica) hasProtectedLog() bool { return r.protectedIndex > r.hardState.commit }
 
 func (h *Host) protectLogs() {
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		rolledBackCount := 0
 		for _, member := range r.descriptor.Replicas {
 			if p := h.peers[member.NodeId]; p != nil && p.storeID == member.StoreId && p.hasServedAfterRollback {

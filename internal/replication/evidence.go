@@ -94,7 +94,7 @@ func (h *Host) startRun() error {
 }
 
 func (h *Host) hasAnyReplicaState() bool {
-	return len(h.directory.ordered) > 0 || len(h.tombstones) > 0
+	return len(h.replicaTable.ordered) > 0 || len(h.tombstones) > 0
 }
 
 func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
@@ -109,7 +109,7 @@ func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) erro
 // makeSyncCounter returns the store's durable counter. It may be called from any goroutine.
 func (h *Host) makeSyncCounter() *pb.SyncCounter {
 	return &pb.SyncCounter{
-		StoreId: h.store.id, RunNumber: h.evidence.runNumber, Incarnation: h.identity.Incarnation, SyncCount: h.evidence.syncCount.Load(),
+		StoreId: h.store.id, RunNumber: h.evidence.runNumber, RunId: h.identity.RunId, SyncCount: h.evidence.syncCount.Load(),
 	}
 }
 
@@ -128,11 +128,11 @@ func (h *Host) commitWithCounter(batch *Batch) error {
 // compareCounter checks the counter that witnessName remembers, which may be nil, and records a rollback.
 func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
 	e := &h.evidence
-	if witnessed.GetStoreId() != h.store.id || witnessed.Incarnation == h.identity.Incarnation {
+	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId {
 		return counterAgrees
 	}
 	own := e.earlierRuns[witnessed.RunNumber]
-	isKnownRun := own.GetIncarnation() == witnessed.Incarnation
+	isKnownRun := own.GetRunId() == witnessed.RunId
 	if isKnownRun && witnessed.SyncCount <= own.GetSyncCount() {
 		return counterAgrees
 	}
@@ -175,11 +175,11 @@ func (h *Host) evaluateEvidence() {
 		h.recordConfirmations()
 		if e.state.LastServingRunNumber == e.runNumber {
 			e.pendingFailure = nil // a leader has refilled a replica, which may now hold new commits
-		} else if !slices.ContainsFunc(h.directory.ordered, (*replica).isRequiredByGroup) {
+		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
 			failStoreOnError(e.pendingFailure)
 		}
 	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
-		e.isProved.Store(slices.ContainsFunc(h.directory.ordered, (*replica).isProvedByVoters))
+		e.isProved.Store(slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByVoters))
 	}
 }
 
@@ -256,7 +256,7 @@ func (h *Host) recordConfirmations() {
 		return
 	}
 	confirmedCount := 0
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		if r.election.IsConfirmed() {
 			confirmedCount++
 		}
@@ -264,7 +264,7 @@ func (h *Host) recordConfirmations() {
 	if confirmedCount == 0 {
 		return
 	}
-	e.isFullyConfirmed = confirmedCount == len(h.directory.ordered)
+	e.isFullyConfirmed = confirmedCount == len(h.replicaTable.ordered)
 	isRolledBack := e.state.IsRolledBack && !e.isFullyConfirmed
 	if e.state.LastServingRunNumber != e.runNumber || e.state.IsRolledBack != isRolledBack {
 		e.state.LastServingRunNumber = e.runNumber
@@ -290,7 +290,7 @@ func (h *Host) AcceptDataLoss() error {
 		h.evidence.state.MaskedRollbackRunNumber = 0
 		h.evidence.pendingFailure = nil
 		h.evidence.needsSync = true
-		for _, r := range h.directory.ordered {
+		for _, r := range h.replicaTable.ordered {
 			if r.isContradicted() {
 				r.clearContradiction()
 			}

@@ -147,15 +147,15 @@ func TestWitnessKeepsCounterUntilItIsReleased(t *testing.T) {
 			}
 		})
 		time.Sleep(500 * time.Millisecond)
-		sender := &pb.Sender{ProtocolVersion: 1, ClusterId: peers.descriptor.ClusterId, StoreId: peers.descriptor.FindReplica(1).StoreId, Incarnation: 1}
+		sender := &pb.Sender{ProtocolVersion: 1, ClusterId: peers.descriptor.ClusterId, StoreId: peers.descriptor.FindReplica(1).StoreId, RunId: 1}
 		for _, isReleased := range []bool{false, true} {
 			envelope := &pb.Envelope{Sender: sender, Liveness: &pb.Liveness{Evidence: &pb.Evidence{
-				Counter:              &pb.SyncCounter{StoreId: sender.StoreId, RunNumber: 2, Incarnation: sender.Incarnation, SyncCount: 1000},
-				RecipientIncarnation: witnessed.Load().Counter.Incarnation, ReleasesCounter: isReleased,
+				Counter:        &pb.SyncCounter{StoreId: sender.StoreId, RunNumber: 2, RunId: sender.RunId, SyncCount: 1000},
+				RecipientRunId: witnessed.Load().Counter.RunId, ReleasesCounter: isReleased,
 			}}}
 			requireNoError(t, envelopeMethod.Send(peers.transports[1], subjectNodeID, rpc.LaneRaft, envelope, rpc.Payload{}))
 			time.Sleep(500 * time.Millisecond)
-			requireEqual(t, "the counter is replaced", witnessed.Load().WitnessedCounter.Incarnation == sender.Incarnation, isReleased)
+			requireEqual(t, "the counter is replaced", witnessed.Load().WitnessedCounter.RunId == sender.RunId, isReleased)
 		}
 	})
 }

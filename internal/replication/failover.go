@@ -177,7 +177,7 @@ func (h *Host) checkResponsiveness(p *peer) {
 
 // visitActiveFollowers visits the replicas that leader's store leads, and that are active or doubt it.
 func (h *Host) visitActiveFollowers(leader *peer, visit func(*replica)) {
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		if r.leaderNodeID == leader.nodeID && (r.isActive() || r.suspicionTicks > 0) {
 			visit(r)
 		}

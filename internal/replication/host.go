@@ -55,7 +55,7 @@ type Host struct {
 	inbox                  inbox
 	logQueue               *workQueue[logWrite]
 	applyQueues            []*workQueue[*applyTask]
-	directory              replicaDirectory
+	replicaTable           replicaTable
 	peerStatuses           atomic.Pointer[[]PeerStatus]
 	livenessPayload        atomic.Pointer[[]byte]
 	evidence               evidence
@@ -76,14 +76,14 @@ func Open(config Config) (*Host, error) {
 		stopped:       make(chan struct{}),
 		inbox:         inbox{wakeup: make(chan struct{}, 1)},
 		logQueue:      newWorkQueue[logWrite](),
-		directory:     replicaDirectory{byGroupID: map[uint64]*replica{}},
+		replicaTable:  replicaTable{byGroupID: map[uint64]*replica{}},
 		loopState:     newLoopState(),
 	}
 	var err error
 	if h.store, err = openStore(&h.config); err != nil {
 		return nil, err
 	}
-	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, Incarnation: newRandomID(), ClusterId: config.Owner.ClusterID}
+	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
 	if err = h.loadReplicas(); err == nil {
 		err = h.startRun()
 	}
@@ -139,7 +139,7 @@ func (h *Host) shutDown() {
 	h.methods.snapshotChunk.Unregister(transport)
 
 	failRequests(h.inbox.close(), ErrClosed)
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		r.abandonRequests(ErrClosed)
 	}
 	h.logQueue.close()

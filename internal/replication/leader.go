@@ -220,7 +220,7 @@ func (r *replica) startTransfer(successor *pb.Replica) {
 // for the transfer.
 func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 	h.inbox.postTask(func() {
-		r := h.directory.byGroupID[groupID]
+		r := h.replicaTable.byGroupID[groupID]
 		if r == nil || r.leader == nil {
 			return
 		}
@@ -267,7 +267,7 @@ func (h *Host) HandOffLeadership(ctx context.Context) error {
 
 // drainLeaderships starts transfers, and returns the number of led groups with a possible successor.
 func (h *Host) drainLeaderships() (remainingCount int) {
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		if r.leader == nil {
 			continue
 		}

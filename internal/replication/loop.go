@@ -193,7 +193,7 @@ func (h *Host) handleTick() {
 // their peers' liveness, compares the voters with the desired ones and updates the gauges.
 func (h *Host) sweepReplicas() {
 	var leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		if h.tickCount%subscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
 		}
@@ -210,7 +210,7 @@ func (h *Host) sweepReplicas() {
 			unverifiedCount++
 		}
 	}
-	h.metrics.replicas.Set(float64(len(h.directory.ordered)))
+	h.metrics.replicas.Set(float64(len(h.replicaTable.ordered)))
 	h.metrics.leaders.Set(float64(leaderCount))
 	h.metrics.awakeReplicas.Set(float64(len(h.awakeReplicas)))
 	h.metrics.leaderlessReplicas.Set(float64(leaderlessCount))

@@ -96,7 +96,7 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 		h.handleSuccessorResponse(nodeID, message)
 		return
 	}
-	r := h.directory.byGroupID[message.GroupId]
+	r := h.replicaTable.byGroupID[message.GroupId]
 	isMember := r != nil && r.retirement == nil
 	if isMember && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
 		if !r.isFrozen {
@@ -115,7 +115,7 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 	switch {
 	case descriptor != nil && (descriptor.HasRemoved(message.FromReplicaId) || descriptor.HasRemoved(message.ToReplicaId)):
 		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor})
-	case r != nil || len(h.directory.ordered) == 0:
+	case r != nil || len(h.replicaTable.ordered) == 0:
 		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
 	case h.earlyBytes < maxEarlyMessageBytes:
 		h.earlyMessages = append(h.earlyMessages, earlyMessage{nodeID, message, h.tickCount + earlyMessageTicks})
@@ -137,13 +137,13 @@ func (h *Host) takeEarlyMessages(matches func(earlyMessage) bool) (taken []early
 }
 
 func (h *Host) deliverEarlyMessages() {
-	deliverable := h.takeEarlyMessages(func(early earlyMessage) bool { return h.directory.byGroupID[early.message.GroupId] != nil })
+	deliverable := h.takeEarlyMessages(func(early earlyMessage) bool { return h.replicaTable.byGroupID[early.message.GroupId] != nil })
 	for _, early := range deliverable {
 		h.routeMessage(early.nodeID, early.message)
 	}
 	// They do not prove that their sender still leads: a later resignation was not kept.
 	for _, early := range deliverable {
-		h.directory.byGroupID[early.message.GroupId].suspectLeader()
+		h.replicaTable.byGroupID[early.message.GroupId].suspectLeader()
 	}
 }
 

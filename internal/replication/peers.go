@@ -44,11 +44,11 @@ func (h *Host) SetLivenessPayload(payload []byte) { h.livenessPayload.Store(&pay
 
 // peer is another node's store.
 type peer struct {
-	nodeID      uint32
-	storeID     uint64
-	incarnation uint64
-	isLive      bool
-	payload     []byte
+	nodeID  uint32
+	storeID uint64
+	runID   uint64
+	isLive  bool
+	payload []byte
 	peerLatency
 	peerEvidence
 	peerResponsiveness
@@ -116,18 +116,18 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 	p := h.findOrAddPeer(nodeID)
 	p.lastHeardTick = h.tickCount
 	p.recordResponse()
-	if p.isLive && p.incarnation != sender.Incarnation {
+	if p.isLive && p.runID != sender.RunId {
 		h.markPeerDead(p)
 	}
 	if !p.isLive {
-		if p.incarnation != 0 {
+		if p.runID != 0 {
 			p.returnEndTick = h.tickCount + returnTicks
 		}
-		p.isLive, p.storeID, p.incarnation = true, sender.StoreId, sender.Incarnation
+		p.isLive, p.storeID, p.runID = true, sender.StoreId, sender.RunId
 		p.declinesLeadership, p.peerLatency = false, peerLatency{}
 		p.peerEvidence = peerEvidence{witnessedTick: h.tickCount}
 		h.queueLivenessHeartbeat(p)
-		for _, r := range h.directory.ordered {
+		for _, r := range h.replicaTable.ordered {
 			r.handlePeerReturn(nodeID)
 		}
 	}
@@ -137,7 +137,7 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 func (h *Host) markPeerDead(p *peer) {
 	p.isLive = false
 	h.abandonSnapshots(p.nodeID)
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		r.handlePeerLoss(p.nodeID)
 	}
 }
@@ -221,7 +221,7 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if envelope.Sequence != p.lastSequence+1 {
 		// A leader repeats what a member needs, but nobody repeats the news that a quiescent replica
 		// was removed or that its leader has stepped down.
-		for _, r := range h.directory.ordered {
+		for _, r := range h.replicaTable.ordered {
 			if r.leaderNodeID == nodeID {
 				r.suspectLeader()
 			}

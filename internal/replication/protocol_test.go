@@ -46,7 +46,7 @@ func newScriptedPeers(c *testCluster) *scriptedPeers {
 }
 
 func (s *scriptedPeers) sendEnvelope(nodeID uint32, messages ...*pb.Message) {
-	sender := &pb.Sender{ProtocolVersion: 1, StoreId: s.descriptor.FindReplica(uint64(nodeID)).StoreId, Incarnation: 1}
+	sender := &pb.Sender{ProtocolVersion: 1, StoreId: s.descriptor.FindReplica(uint64(nodeID)).StoreId, RunId: 1}
 	s.sequences[nodeID]++
 	envelope := &pb.Envelope{Sender: sender, Messages: messages, Sequence: s.sequences[nodeID]}
 	_ = envelopeMethod.Send(s.transports[nodeID], subjectNodeID, rpc.LaneRaft, envelope, rpc.Payload{})

@@ -40,7 +40,7 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 
 // truncateLogs returns a channel that is closed once the store has the truncations.
 func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		commitIndex, hasLeader := commitIndexes[r.groupID]
 		switch reason := r.findUnreadyReason(); {
 		case r.retirement != nil:
@@ -55,7 +55,7 @@ func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, e
 			return nil, fmt.Errorf("the recipient of a snapshot of group %016x needs its log", r.groupID)
 		}
 	}
-	for _, r := range h.directory.ordered {
+	for _, r := range h.replicaTable.ordered {
 		if index := commitIndexes[r.groupID]; index > r.log.truncated.index {
 			r.truncateLog(index)
 		}

@@ -43,7 +43,7 @@ func (h *Host) ReadIndexAsync(groupID uint64, done func(err error)) {
 // ReadLocal returns a view of the local replica, leader or not, which may be stale. It fails with
 // *NotLeaderError while the replica is unverified.
 func (h *Host) ReadLocal(groupID uint64) (*View, error) {
-	r := h.directory.find(groupID)
+	r := h.replicaTable.find(groupID)
 	if r == nil {
 		return nil, ErrGroupNotFound
 	}

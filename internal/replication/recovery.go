@@ -136,7 +136,7 @@ func (h *Host) AttestStore() (int, error) {
 		if err := h.attestEvidence(); err != nil {
 			return 0, err
 		}
-		for _, r := range h.directory.ordered {
+		for _, r := range h.replicaTable.ordered {
 			if r.election.IsConfirmed() || r.isFrozen {
 				continue
 			}

@@ -37,13 +37,13 @@ func (h *Host) loadReplicas() error {
 		case suffixDescriptor:
 			return h.loadReplica(groupID)
 		case suffixDiverged: // sorts after the descriptor
-			h.directory.byGroupID[groupID].isDiverged = true
+			h.replicaTable.byGroupID[groupID].isDiverged = true
 		case suffixTermHistory:
 			history := &pb.TermHistory{}
-			h.directory.byGroupID[groupID].log.termHistory = history
+			h.replicaTable.byGroupID[groupID].log.termHistory = history
 			return history.UnmarshalVT(value)
 		case suffixContradiction:
-			h.directory.byGroupID[groupID].freezeAsContradicted(string(value))
+			h.replicaTable.byGroupID[groupID].freezeAsContradicted(string(value))
 		}
 		return nil
 	})
@@ -81,7 +81,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 	}
 	h.config.Observer.ObserveReset(descriptor, applied.Index)
 	r.startHistoryPoll()
-	h.directory.add(r)
+	h.replicaTable.add(r)
 	r.publishStatus()
 	r.wake()
 	return nil

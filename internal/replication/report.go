@@ -23,8 +23,8 @@ type replicaEvidence struct {
 // Report describes what the store holds, aggregated by replica set. It wakes no replica.
 func (h *Host) Report(request *pb.ReportRequest) (*pb.StoreReport, error) {
 	replicas, err := callOnLoop(h, func() ([]replicaEvidence, error) {
-		replicas := make([]replicaEvidence, len(h.directory.ordered))
-		for index, r := range h.directory.ordered {
+		replicas := make([]replicaEvidence, len(h.replicaTable.ordered))
+		for index, r := range h.replicaTable.ordered {
 			replicas[index] = r.collectEvidence()
 		}
 		return replicas, nil

@@ -100,7 +100,7 @@ func (h *Host) admitRequests() bool {
 	requests := h.requestBatch
 	h.requestBatch = requests[:0]
 	for _, request := range requests {
-		switch r := h.directory.byGroupID[request.groupID]; {
+		switch r := h.replicaTable.byGroupID[request.groupID]; {
 		case r == nil:
 			request.fail(ErrGroupNotFound)
 		case len(r.queuedRequests) >= maxQueuedRequests:

@@ -48,8 +48,8 @@ func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
 // the proof that lets them delete their rows. It does not block.
 func (h *Host) RetireSuperseded(successor *Descriptor) {
 	h.inbox.postTask(func() {
-		position, _ := h.directory.search(successor.StartKey)
-		for _, r := range h.directory.ordered[max(position-1, 0):] {
+		position, _ := h.replicaTable.search(successor.StartKey)
+		for _, r := range h.replicaTable.ordered[max(position-1, 0):] {
 			if r.descriptor.Overlaps(successor) {
 				r.retireIfSuperseded(successor)
 			} else if bytes.Compare(r.startKey, successor.StartKey) > 0 {
@@ -106,7 +106,7 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 
 func (h *Host) reserveSpan(session *snapshotSession) error {
 	descriptor := session.offer.GroupDescriptor
-	if other := cmp.Or(h.directory.byGroupID[descriptor.GroupId], h.directory.findOverlapping(descriptor)); other != nil {
+	if other := cmp.Or(h.replicaTable.byGroupID[descriptor.GroupId], h.replicaTable.findOverlapping(descriptor)); other != nil {
 		return fmt.Errorf("recovered group %d overlaps the replica of group %d", descriptor.GroupId, other.groupID)
 	}
 	return h.addSnapshotSession(session)
@@ -133,7 +133,7 @@ func (h *Host) ingestRows(sessionID uint64, spec RestoreSpec) error {
 // has lost its quorum. It refuses one that is known to differ from the other replicas.
 func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 	descriptor, err := callOnLoop(h, func() (*Descriptor, error) {
-		switch r := h.directory.byGroupID[groupID]; {
+		switch r := h.replicaTable.byGroupID[groupID]; {
 		case r == nil:
 			return nil, ErrGroupNotFound
 		case r.isDiverged || r.isContradicted():

@@ -88,7 +88,7 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 	isHolder := status.IsVerified && !status.IsContradicted
 	response := &pb.Message{Kind: pb.MessageKind_KIND_SUCCESSOR_RESPONSE, GroupDescriptor: descriptor, Reject: !isHolder}
 	if found && descriptor.GroupId == request.GroupId {
-		r := h.directory.byGroupID[request.GroupId]
+		r := h.replicaTable.byGroupID[request.GroupId]
 		response.TermHistory = r.log.extendTermHistory(r.hardState.commit)
 	}
 	h.reply(nodeID, request, response)
@@ -111,7 +111,7 @@ func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) boo
 }
 
 func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
-	r, descriptor := h.directory.byGroupID[response.GroupId], response.GroupDescriptor
+	r, descriptor := h.replicaTable.byGroupID[response.GroupId], response.GroupDescriptor
 	if r == nil || r.retirement == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
 		return
 	}
@@ -156,7 +156,7 @@ func (r *replica) deleteRows() {
 	}
 	batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), h.tombstones[r.groupID])
 	failStoreOnError(h.store.commit(batch, pebble.NoSync))
-	h.directory.remove(r)
+	h.replicaTable.remove(r)
 	r.retirement = nil
 	r.getLogger().Info("deleted the rows of a removed replica")
 }

@@ -109,7 +109,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	if err := h.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
 		return err
 	}
-	if p := h.peers[session.nodeID]; p == nil || p.incarnation != offer.Sender.GetIncarnation() {
+	if p := h.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
 		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
 	}
 	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.id {
@@ -118,7 +118,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	if tombstone := h.tombstones[descriptor.GroupId]; tombstone != nil && tombstone.HasRemoved(offer.ToReplicaId) {
 		return fmt.Errorf("replica %d has been removed", offer.ToReplicaId)
 	}
-	if other := h.directory.findOverlapping(descriptor); other != nil {
+	if other := h.replicaTable.findOverlapping(descriptor); other != nil {
 		// It is a parent that has yet to apply a split, or that was removed and has not been told.
 		other.suspectLeader()
 		other.retireIfSuperseded(descriptor)
@@ -127,7 +127,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 		}
 		return fmt.Errorf("snapshot overlaps the replica of group %d", other.groupID)
 	}
-	switch r := h.directory.byGroupID[descriptor.GroupId]; {
+	switch r := h.replicaTable.byGroupID[descriptor.GroupId]; {
 	case r == nil:
 	case r.id != offer.ToReplicaId:
 		r.learnDescriptor(descriptor)
@@ -269,14 +269,14 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		return
 	}
 	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
-	r := h.directory.byGroupID[descriptor.GroupId]
+	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	isNew := r == nil
 	if isNew {
 		// It starts as a recovering replica: the store may have held it before a rollback.
 		var err error
 		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
-		h.directory.add(r)
+		h.replicaTable.add(r)
 	}
 	r.drainReady()
 	r.freeze(func() {

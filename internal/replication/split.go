@@ -42,7 +42,7 @@ func (h *Host) Split(ctx context.Context, descriptor *Descriptor, children []Spl
 }
 
 func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Split, error) {
-	r := h.directory.byGroupID[descriptor.GroupId]
+	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	switch {
 	case r == nil:
 		return nil, ErrGroupNotFound
@@ -58,7 +58,7 @@ func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Spl
 		if bytes.Compare(child.StartKey, previousKey) <= 0 || !r.descriptor.ContainsKey(child.StartKey) {
 			return nil, fmt.Errorf("split key %q of group %d is not in (%q, %q)", child.StartKey, r.groupID, previousKey, r.descriptor.EndKey)
 		}
-		if child.GroupID == 0 || h.directory.byGroupID[child.GroupID] != nil || h.tombstones[child.GroupID] != nil ||
+		if child.GroupID == 0 || h.replicaTable.byGroupID[child.GroupID] != nil || h.tombstones[child.GroupID] != nil ||
 			slices.ContainsFunc(children[:i], func(other SplitChild) bool { return other.GroupID == child.GroupID }) {
 			return nil, fmt.Errorf("child group ID %d of group %d is zero or in use", child.GroupID, r.groupID)
 		}
@@ -132,7 +132,7 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 		r.election.Confirm()
 	}
 	r.storeStatus()
-	r.host.directory.add(r)
+	r.host.replicaTable.add(r)
 	r.subscribeToMembers()
 	switch {
 	case !isFirstRun:

@@ -29,12 +29,12 @@ type ReplicaStatus struct {
 // Status returns the state of the local replica of groupID. A replica is not found while it is
 // installing a snapshot.
 func (h *Host) Status(groupID uint64) (status ReplicaStatus, found bool) {
-	return h.directory.find(groupID).getStatus()
+	return h.replicaTable.find(groupID).getStatus()
 }
 
 // Lookup returns the state of the local replica that owns key.
 func (h *Host) Lookup(key []byte) (status ReplicaStatus, found bool) {
-	status, found = h.directory.findPreceding(key).getStatus()
+	status, found = h.replicaTable.findPreceding(key).getStatus()
 	if !found || !status.Descriptor.ContainsKey(key) {
 		return ReplicaStatus{}, false
 	}
@@ -46,10 +46,10 @@ func (h *Host) ListReplicas() []ReplicaStatus { return h.ListReplicasFrom(nil, m
 
 // ListReplicasFrom is ListReplicas for the first maxCount replicas that start at or after key.
 func (h *Host) ListReplicasFrom(key []byte, maxCount int) []ReplicaStatus {
-	h.directory.mutex.RLock()
-	defer h.directory.mutex.RUnlock()
-	position, _ := h.directory.search(key)
-	replicas := h.directory.ordered[position:]
+	h.replicaTable.mutex.RLock()
+	defer h.replicaTable.mutex.RUnlock()
+	position, _ := h.replicaTable.search(key)
+	replicas := h.replicaTable.ordered[position:]
 	replicas = replicas[:min(len(replicas), maxCount)]
 	statuses := make([]ReplicaStatus, 0, len(replicas))
 	for _, r := range replicas {
@@ -95,22 +95,22 @@ func (r *replica) publishStatus() {
 	}
 }
 
-// replicaDirectory indexes the local replicas. Only the event loop changes it, and the loop reads
+// replicaTable indexes the local replicas. Only the event loop changes it, and the loop reads
 // it without the mutex. A group's start key never changes.
-type replicaDirectory struct {
+type replicaTable struct {
 	mutex     sync.RWMutex
 	byGroupID map[uint64]*replica
 	ordered   []*replica
 }
 
-func (d *replicaDirectory) find(groupID uint64) *replica {
+func (d *replicaTable) find(groupID uint64) *replica {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.byGroupID[groupID]
 }
 
 // findPreceding returns the last replica that starts at or before key, or nil.
-func (d *replicaDirectory) findPreceding(key []byte) *replica {
+func (d *replicaTable) findPreceding(key []byte) *replica {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	switch position, found := d.search(key); {
@@ -123,7 +123,7 @@ func (d *replicaDirectory) findPreceding(key []byte) *replica {
 }
 
 // findOverlapping returns a replica of another group that overlaps descriptor, or nil.
-func (d *replicaDirectory) findOverlapping(descriptor *Descriptor) *replica {
+func (d *replicaTable) findOverlapping(descriptor *Descriptor) *replica {
 	position, _ := d.search(descriptor.StartKey)
 	// Spans are disjoint, so only the predecessor and the first other successor need a check.
 	for _, r := range d.ordered[max(position-1, 0):min(position+2, len(d.ordered))] {
@@ -134,11 +134,11 @@ func (d *replicaDirectory) findOverlapping(descriptor *Descriptor) *replica {
 	return nil
 }
 
-func (d *replicaDirectory) search(key []byte) (position int, found bool) {
+func (d *replicaTable) search(key []byte) (position int, found bool) {
 	return slices.BinarySearchFunc(d.ordered, key, func(r *replica, key []byte) int { return bytes.Compare(r.startKey, key) })
 }
 
-func (d *replicaDirectory) add(r *replica) {
+func (d *replicaTable) add(r *replica) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	position, _ := d.search(r.startKey)
@@ -146,7 +146,7 @@ func (d *replicaDirectory) add(r *replica) {
 	d.byGroupID[r.groupID] = r
 }
 
-func (d *replicaDirectory) remove(r *replica) {
+func (d *replicaTable) remove(r *replica) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	position, _ := d.search(r.startKey)

@@ -70,7 +70,7 @@ func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
 	e := &h.evidence
 	comparison := e.comparisons[p.storeID]
 	return &pb.Evidence{
-		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientIncarnation: p.incarnation,
+		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
 		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
 		HasServedAfterRollback: comparison == counterContradictsAfterService,
 		IsCurrent:              e.isCurrent(),
@@ -81,7 +81,7 @@ func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
 func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 	e := &h.evidence
 	p.isCurrent = message.GetIsCurrent()
-	if message.GetRecipientIncarnation() != h.identity.Incarnation {
+	if message.GetRecipientRunId() != h.identity.RunId {
 		return // the peer may have yet to receive the last counter of this store's previous run
 	}
 	p.isIntact = message.IsIntact
@@ -95,7 +95,7 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 		e.comparisons[p.storeID] = h.compareCounter(witnessed, fmt.Sprintf("node %d", p.nodeID))
 		h.evaluateEvidence()
 		h.queueLivenessHeartbeat(p)
-	case comparison == counterContradictsAfterService && witnessed.GetIncarnation() == h.identity.Incarnation:
+	case comparison == counterContradictsAfterService && witnessed.GetRunId() == h.identity.RunId:
 		e.comparisons[p.storeID] = counterContradicts // the peer has checked its logs
 	}
 
@@ -105,8 +105,8 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 		h.protectLogs()
 	}
 	// While a log is protected the counter stays, so that a restart of this store protects the log again.
-	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.directory.ordered, (*replica).hasProtectedLog)
-	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetIncarnation() != p.incarnation {
+	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasProtectedLog)
+	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetRunId() != p.runID {
 		h.rememberCounter(message.Counter)
 		e.needsSync = true
 	}
@@ -114,8 +114,8 @@ func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
 
 // observeSyncCount follows the count that each envelope carries, within the run that the store remembers.
 func (h *Host) observeSyncCount(p *peer, syncCount uint64) {
-	if known := h.evidence.peerCounters[p.storeID]; known.GetIncarnation() == p.incarnation && syncCount > known.GetSyncCount() {
-		h.rememberCounter(&pb.SyncCounter{StoreId: p.storeID, RunNumber: known.GetRunNumber(), Incarnation: p.incarnation, SyncCount: syncCount})
+	if known := h.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
+		h.rememberCounter(&pb.SyncCounter{StoreId: p.storeID, RunNumber: known.GetRunNumber(), RunId: p.runID, SyncCount: syncCount})
 	}
 }
 
@@ -142,7 +142,7 @@ func (h *Host) recordAbsentPeers() {
 			returnedNodeIDs = append(returnedNodeIDs, nodeID)
 		}
 	}
-	if len(lostNodeIDs)+len(returnedNodeIDs) == 0 || !slices.ContainsFunc(h.directory.ordered, (*replica).hasWitnessedQuorum) {
+	if len(lostNodeIDs)+len(returnedNodeIDs) == 0 || !slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasWitnessedQuorum) {
 		return
 	}
 	e.state.AbsentNodeIds = slices.DeleteFunc(e.state.AbsentNodeIds, func(nodeID uint32) bool { return slices.Contains(returnedNodeIDs, nodeID) })

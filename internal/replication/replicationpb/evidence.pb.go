@@ -25,9 +25,9 @@ const (
 type SyncCounter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Runs are numbered from 1. A restored store repeats a number, but not an incarnation.
-	RunNumber   uint64 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
-	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Runs are numbered from 1. A restored store repeats a number, but not a run ID.
+	RunNumber uint64 `protobuf:"varint,2,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"`
+	RunId     uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The number of syncs in the run.
 	SyncCount     uint64 `protobuf:"varint,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -78,9 +78,9 @@ func (x *SyncCounter) GetRunNumber() uint64 {
 	return 0
 }
 
-func (x *SyncCounter) GetIncarnation() uint64 {
+func (x *SyncCounter) GetRunId() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.RunId
 	}
 	return 0
 }
@@ -173,7 +173,7 @@ type Evidence struct {
 	// The recipient's counter as the sender remembers it; absent if it remembers none.
 	WitnessedCounter *SyncCounter `protobuf:"bytes,2,opt,name=witnessed_counter,json=witnessedCounter,proto3" json:"witnessed_counter,omitempty"`
 	// The run of the recipient that the fields 2, 4 and 5 are for.
-	RecipientIncarnation uint64 `protobuf:"fixed64,3,opt,name=recipient_incarnation,json=recipientIncarnation,proto3" json:"recipient_incarnation,omitempty"`
+	RecipientRunId uint64 `protobuf:"fixed64,3,opt,name=recipient_run_id,json=recipientRunId,proto3" json:"recipient_run_id,omitempty"`
 	// The sender has checked the counter that the recipient remembers, which may now be replaced.
 	ReleasesCounter bool `protobuf:"varint,4,opt,name=releases_counter,json=releasesCounter,proto3" json:"releases_counter,omitempty"`
 	// That counter contradicts the sender, which has served since it was rolled back.
@@ -230,9 +230,9 @@ func (x *Evidence) GetWitnessedCounter() *SyncCounter {
 	return nil
 }
 
-func (x *Evidence) GetRecipientIncarnation() uint64 {
+func (x *Evidence) GetRecipientRunId() uint64 {
 	if x != nil {
-		return x.RecipientIncarnation
+		return x.RecipientRunId
 	}
 	return 0
 }
@@ -269,23 +269,23 @@ var File_internal_replication_replicationpb_evidence_proto protoreflect.FileDesc
 
 const file_internal_replication_replicationpb_evidence_proto_rawDesc = "" +
 	"\n" +
-	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"\x88\x01\n" +
+	"1internal/replication/replicationpb/evidence.proto\x12\x14tristore.replication\"}\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"run_number\x18\x02 \x01(\x04R\trunNumber\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"run_number\x18\x02 \x01(\x04R\trunNumber\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\x04R\tsyncCount\"\xd1\x01\n" +
 	"\rEvidenceState\x12&\n" +
 	"\x0fabsent_node_ids\x18\x01 \x03(\rR\rabsentNodeIds\x12$\n" +
 	"\x0eis_rolled_back\x18\x02 \x01(\bR\fisRolledBack\x125\n" +
 	"\x17last_serving_run_number\x18\x03 \x01(\x04R\x14lastServingRunNumber\x12;\n" +
-	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\xee\x02\n" +
+	"\x1amasked_rollback_run_number\x18\x04 \x01(\x04R\x17maskedRollbackRunNumber\"\xe3\x02\n" +
 	"\bEvidence\x12;\n" +
 	"\acounter\x18\x01 \x01(\v2!.tristore.replication.SyncCounterR\acounter\x12N\n" +
-	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x123\n" +
-	"\x15recipient_incarnation\x18\x03 \x01(\x06R\x14recipientIncarnation\x12)\n" +
+	"\x11witnessed_counter\x18\x02 \x01(\v2!.tristore.replication.SyncCounterR\x10witnessedCounter\x12(\n" +
+	"\x10recipient_run_id\x18\x03 \x01(\x06R\x0erecipientRunId\x12)\n" +
 	"\x10releases_counter\x18\x04 \x01(\bR\x0freleasesCounter\x129\n" +
 	"\x19has_served_after_rollback\x18\x05 \x01(\bR\x16hasServedAfterRollback\x12\x1d\n" +
 	"\n" +

@@ -27,7 +27,7 @@ func (m *SyncCounter) CloneVT() *SyncCounter {
 	r := new(SyncCounter)
 	r.StoreId = m.StoreId
 	r.RunNumber = m.RunNumber
-	r.Incarnation = m.Incarnation
+	r.RunId = m.RunId
 	r.SyncCount = m.SyncCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -71,7 +71,7 @@ func (m *Evidence) CloneVT() *Evidence {
 	r := new(Evidence)
 	r.Counter = m.Counter.CloneVT()
 	r.WitnessedCounter = m.WitnessedCounter.CloneVT()
-	r.RecipientIncarnation = m.RecipientIncarnation
+	r.RecipientRunId = m.RecipientRunId
 	r.ReleasesCounter = m.ReleasesCounter
 	r.HasServedAfterRollback = m.HasServedAfterRollback
 	r.IsCurrent = m.IsCurrent
@@ -99,7 +99,7 @@ func (this *SyncCounter) EqualVT(that *SyncCounter) bool {
 	if this.RunNumber != that.RunNumber {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.RunId != that.RunId {
 		return false
 	}
 	if this.SyncCount != that.SyncCount {
@@ -161,7 +161,7 @@ func (this *Evidence) EqualVT(that *Evidence) bool {
 	if !this.WitnessedCounter.EqualVT(that.WitnessedCounter) {
 		return false
 	}
-	if this.RecipientIncarnation != that.RecipientIncarnation {
+	if this.RecipientRunId != that.RecipientRunId {
 		return false
 	}
 	if this.ReleasesCounter != that.ReleasesCounter {
@@ -221,9 +221,9 @@ func (m *SyncCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Incarnation != 0 {
+	if m.RunId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -384,9 +384,9 @@ func (m *Evidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.RecipientIncarnation != 0 {
+	if m.RecipientRunId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecipientIncarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecipientRunId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -425,7 +425,7 @@ func (m *SyncCounter) SizeVT() (n int) {
 	if m.RunNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunNumber))
 	}
-	if m.Incarnation != 0 {
+	if m.RunId != 0 {
 		n += 9
 	}
 	if m.SyncCount != 0 {
@@ -475,7 +475,7 @@ func (m *Evidence) SizeVT() (n int) {
 		l = m.WitnessedCounter.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RecipientIncarnation != 0 {
+	if m.RecipientRunId != 0 {
 		n += 9
 	}
 	if m.ReleasesCounter {
@@ -554,13 +554,13 @@ func (m *SyncCounter) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
 			}
-			m.Incarnation = 0
+			m.RunId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -891,13 +891,13 @@ func (m *Evidence) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecipientIncarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipientRunId", wireType)
 			}
-			m.RecipientIncarnation = 0
+			m.RecipientRunId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RecipientIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RecipientRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {

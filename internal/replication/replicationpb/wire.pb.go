@@ -204,7 +204,7 @@ type Sender struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	StoreId         uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// Random at every Open.
-	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RunId uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// A recipient ignores everything from another cluster.
 	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -255,9 +255,9 @@ func (x *Sender) GetStoreId() uint64 {
 	return 0
 }
 
-func (x *Sender) GetIncarnation() uint64 {
+func (x *Sender) GetRunId() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.RunId
 	}
 	return 0
 }
@@ -946,11 +946,11 @@ var File_internal_replication_replicationpb_wire_proto protoreflect.FileDescript
 
 const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\x1a,internal/replication/replicationpb/log.proto\"\x8f\x01\n" +
+	"-internal/replication/replicationpb/wire.proto\x12\x14tristore.replication\x1a3internal/replication/replicationpb/descriptor.proto\x1a1internal/replication/replicationpb/evidence.proto\x1a,internal/replication/replicationpb/log.proto\"\x84\x01\n" +
 	"\x06Sender\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\"\x8b\x02\n" +
 	"\bEnvelope\x124\n" +

@@ -27,7 +27,7 @@ func (m *Sender) CloneVT() *Sender {
 	r := new(Sender)
 	r.ProtocolVersion = m.ProtocolVersion
 	r.StoreId = m.StoreId
-	r.Incarnation = m.Incarnation
+	r.RunId = m.RunId
 	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -246,7 +246,7 @@ func (this *Sender) EqualVT(that *Sender) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
-	if this.Incarnation != that.Incarnation {
+	if this.RunId != that.RunId {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
@@ -592,9 +592,9 @@ func (m *Sender) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.Incarnation != 0 {
+	if m.RunId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -1244,7 +1244,7 @@ func (m *Sender) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
-	if m.Incarnation != 0 {
+	if m.RunId != 0 {
 		n += 9
 	}
 	if m.ClusterId != 0 {
@@ -1552,13 +1552,13 @@ func (m *Sender) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
 			}
-			m.Incarnation = 0
+			m.RunId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Incarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 1 {
