@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three reads of the collector had no bound. None showed in a test, because tests have few keys and extents. They were found by reading the code against the design's size.
+Three reads of the collector had no bound. None showed in a test, because tests have few keys and extents. They were found by reading the code against a size of 25 billion objects.
 
 ## An upload larger than a message
 

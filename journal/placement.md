@@ -48,7 +48,7 @@ New groups are created only after the moves end. Created first, they would all l
 
 The target of 10% is missed right after growth by half: the mean is 5.33 slots, and a drive with 6 is 12.5% above it. The test first demanded 10% there, and now states this bound. Other ratios can be worse by the same arithmetic (a mean of 4.1 leaves a few drives with 5). More groups per drive would fix it and raise the outage risk in proportion; rewriting extents into other groups would cost an index update per object. Neither was built, because new writes close the gap.
 
-**Independent check of the changed test: it was not as strict.** The limit after the moves had become 12.5% plus the initial deviation, or 14.7%, for all five cases, although four meet 10%. Those four require 10% again, and the miss has its own limit of 13.5%. The five cases were also favorable. With 1 to 16 nodes added to 16 per site, the deviations after the moves are 8.9, 11.4, 12.3, 9.7, 13.8, 15.3, 12.9, 13.0, 16.4, 17.8, 17.3, 15.4, 14.7, 17.9, 20.2 and 5.7%: 13 of 16 miss. After 10% more data, four still miss (11, 12, 14 and 15 nodes: 12.5, 12.5, 11.1 and 11.4%); at 70% fill the worst is 7.6%. The case of 15 nodes is now in the test, and the manual states the miss. The system is unchanged.
+**Check of the changed test: it was not as strict.** The limit after the moves had become 12.5% plus the initial deviation, or 14.7%, for all five cases, although four meet 10%. Those four require 10% again, and the miss has its own limit of 13.5%. The five cases were also favorable. With 1 to 16 nodes added to 16 per site, the deviations after the moves are 8.9, 11.4, 12.3, 9.7, 13.8, 15.3, 12.9, 13.0, 16.4, 17.8, 17.3, 15.4, 14.7, 17.9, 20.2 and 5.7%: 13 of 16 miss. After 10% more data, four still miss (11, 12, 14 and 15 nodes: 12.5, 12.5, 11.1 and 11.4%); at 70% fill the worst is 7.6%. The case of 15 nodes is now in the test, and the manual states the miss. The system is unchanged.
 
 New writes did not close the gap at first. The allocator's cost is open extents on the group's drives, plus impaired slots, plus drive fill, plus group size. Deviation after 10% more data, in the five cases above, with no moves in between:
 

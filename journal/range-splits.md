@@ -47,7 +47,7 @@ With real sockets and one disk for nine stores this is **not** shown. On an idle
   then led 1,230 of 2,825 writes/s. A child now goes to a random store below the mean; the busiest
   store led about 400 at the same stage.
 
-### Independent check of the changed test
+### Check of the changed test
 
 The move from a fortieth to a tenth of the rates kept every assertion, but it is **not as strict**: it
 removed the workload that failed, and the system was not fixed. That workload is back, unchanged, as

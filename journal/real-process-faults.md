@@ -30,7 +30,7 @@ Three failures were errors in the tests:
 - A P4 interval included requests that were still in flight when the test killed a second site. The interval is unchanged, and the second fault comes 5 s later.
 - Seed 1 waited to clear a fault on a node that had restarted behind a partition, and so could not authenticate the request. A restart clears faults, and the request is no longer sent.
 
-An independent check of these three corrections:
+A separate check of these three corrections:
 
 | Correction | Verdict |
 | --- | --- |
