@@ -62,14 +62,7 @@ func (s *Service) pingNodes(ctx context.Context) health.PingResults {
 	results := callNodes(ctx, nodes, func(ctx context.Context, nodeID uint32) (*adminpb.PingResponse, error) {
 		return pingMethod.Call(ctx, s.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
 	})
-	pings := health.PingResults{Unreachable: map[uint32]bool{}, WorkingDrives: map[uint64]bool{}}
-	for index, result := range results {
-		pings.Unreachable[nodes[index].Id] = result.err != nil
-		for _, driveID := range result.response.GetWorkingDriveIds() {
-			pings.WorkingDrives[driveID] = true
-		}
-	}
-	return pings
+	return buildPingResults(nodes, s.Control.Map().Drives, results)
 }
 
 func (s *Service) addControlStatus(ctx context.Context, evidence *health.Evidence) {

@@ -53,7 +53,7 @@ func (s *Service) handlePing(ctx context.Context, _ *rpc.Empty) (*adminpb.PingRe
 	// One drive that hangs must not make the whole node count as unreachable.
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout/2)
 	defer cancel()
-	return &adminpb.PingResponse{WorkingDriveIds: s.LocalDrives.ProbeDrives(ctx)}, nil
+	return &adminpb.PingResponse{WorkingDriveIds: s.LocalDrives.ProbeDrives(ctx), DrivesExamined: true}, nil
 }
 
 // findControlHost returns nil if the node has no open control store.

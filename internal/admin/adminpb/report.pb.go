@@ -149,8 +149,10 @@ type PingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The drives whose directories the node has examined since it received the ping.
 	WorkingDriveIds []uint64 `protobuf:"fixed64,1,rep,packed,name=working_drive_ids,json=workingDriveIds,proto3" json:"working_drive_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// False from a node without drives, and from a binary of cluster version 3, whose response is empty.
+	DrivesExamined bool `protobuf:"varint,2,opt,name=drives_examined,json=drivesExamined,proto3" json:"drives_examined,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PingResponse) Reset() {
@@ -190,6 +192,13 @@ func (x *PingResponse) GetWorkingDriveIds() []uint64 {
 	return nil
 }
 
+func (x *PingResponse) GetDrivesExamined() bool {
+	if x != nil {
+		return x.DrivesExamined
+	}
+	return false
+}
+
 var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
@@ -208,9 +217,10 @@ const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\x15split_blocked_reasons\x18\x03 \x03(\v23.tristore.admin.IndexUsage.SplitBlockedReasonsEntryR\x13splitBlockedReasons\x1aF\n" +
 	"\x18SplitBlockedReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"c\n" +
 	"\fPingResponse\x12*\n" +
-	"\x11working_drive_ids\x18\x01 \x03(\x06R\x0fworkingDriveIdsB5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
+	"\x11working_drive_ids\x18\x01 \x03(\x06R\x0fworkingDriveIds\x12'\n" +
+	"\x0fdrives_examined\x18\x02 \x01(\bR\x0edrivesExaminedB5Z3github.com/tristore/tristore/internal/admin/adminpbb\x06proto3"
 
 var (
 	file_internal_admin_adminpb_report_proto_rawDescOnce sync.Once

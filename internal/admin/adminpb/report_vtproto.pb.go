@@ -79,6 +79,7 @@ func (m *PingResponse) CloneVT() *PingResponse {
 		return (*PingResponse)(nil)
 	}
 	r := new(PingResponse)
+	r.DrivesExamined = m.DrivesExamined
 	if rhs := m.WorkingDriveIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -174,6 +175,9 @@ func (this *PingResponse) EqualVT(that *PingResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DrivesExamined != that.DrivesExamined {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -352,6 +356,16 @@ func (m *PingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrivesExamined {
+		i--
+		if m.DrivesExamined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.WorkingDriveIds) > 0 {
 		for iNdEx := len(m.WorkingDriveIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -423,6 +437,9 @@ func (m *PingResponse) SizeVT() (n int) {
 	_ = l
 	if len(m.WorkingDriveIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WorkingDriveIds)*8)) + len(m.WorkingDriveIds)*8
+	}
+	if m.DrivesExamined {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -845,6 +862,26 @@ func (m *PingResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WorkingDriveIds", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrivesExamined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DrivesExamined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
