@@ -228,6 +228,10 @@ func (s *schedule) addWrongDirectories(indexes []int, description string, buildI
 		}
 	}
 	s.add(offset, func() {
+		// Crash does not end a graceful shutdown, and a copy from during one would be a rollback.
+		for slices.ContainsFunc(indexes, func(index int) bool { return s.cluster.StoppingNode(index) != nil }) {
+			time.Sleep(restartPollInterval)
+		}
 		s.injector.stopNodes(s.cluster.Crash, downtime, indexes...)
 		wrongDisks := make(map[int]testcluster.Disks)
 		for _, index := range indexes {
