@@ -65,7 +65,7 @@ func (r *Runner) NewCounter(name, help string) prometheus.Counter {
 
 // Schedule runs job once per collection interval, but never before the cluster time is known.
 func (r *Runner) Schedule(task string, job func(context.Context) error) {
-	r.workers.Repeat(r.waitForInterval, func(ctx context.Context) {
+	RepeatEachInterval(r.workers, r.Source, func(ctx context.Context) {
 		if !r.Clock.IsTimeKnown() {
 			return
 		}
@@ -77,10 +77,10 @@ func (r *Runner) Schedule(task string, job func(context.Context) error) {
 	})
 }
 
-func (r *Runner) waitForInterval(ctx context.Context) bool {
-	return worker.WaitForInterval(ctx, r.Source.MapChanged, func() time.Duration {
-		return cluster.Duration(r.Source.Map().Settings().CollectionIntervalMs)
-	})
+// RepeatEachInterval runs job in workers once per collection interval of the map of source.
+func RepeatEachInterval(workers *worker.Group, source cluster.Source, job func(context.Context)) {
+	getInterval := func() time.Duration { return cluster.Duration(source.Map().Settings().CollectionIntervalMs) }
+	workers.Repeat(func(ctx context.Context) bool { return worker.WaitForInterval(ctx, source.MapChanged, getInterval) }, job)
 }
 
 // CallWithTimeout runs call under CallTimeout.

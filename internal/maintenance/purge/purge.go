@@ -51,11 +51,7 @@ type purger struct{ Config }
 // Start runs the job once per collection interval, until the result is closed.
 func Start(config Config) *worker.Group {
 	workers := worker.NewGroup()
-	getInterval := func() time.Duration { return cluster.Duration(config.Source.Map().Settings().CollectionIntervalMs) }
-	waitForInterval := func(ctx context.Context) bool {
-		return worker.WaitForInterval(ctx, config.Source.MapChanged, getInterval)
-	}
-	workers.Repeat(waitForInterval, purger{config}.runRound)
+	maintenance.RepeatEachInterval(workers, config.Source, purger{config}.runRound)
 	return workers
 }
 
