@@ -80,12 +80,46 @@ The detector compared adjacent windows of 100 ms, which look alike when delays r
 earlier window, which 2% of other keys prevent. It now compares with the first window of its sample, and asks whether an earlier split would divide
 the present load. Reordering by 0.8 s still splits such keys: one real run, whose starved processes took 1.5 s per PUT, split once.
 
+## On an idle machine
+
+The [first runs](performance-0.2.0.md#overload) had a busy machine. These are medians of three alternating runs, unless they list each run.
+
+| Operations/s | 0.2.0 | With flow control |
+| --- | --- | --- |
+| Photo PUT, 2,048 connections | 7,113 (6,229–7,720) | 6,723 (6,425–7,436) |
+| Photo PUT, 4,096 connections | 6,681 (5,345–6,688) | 5,728 (5,473–5,809) |
+| One PUT at a time | 225 | 225 |
+| LIST | 6,694 | 6,700 |
+| PUT 4 KiB; DELETE | 63,287; 42,001 | 80,067; 55,854 |
+| GET 4 KiB; GET 160 KB; HEAD | 66,823; 29,563; 88,653 | 68,335; 32,758; 119,944 |
+| PUT 4 MiB; 1 GiB | 207; 0.70 | 220; 0.71 |
+| GET 4 MiB; 1 GiB | 1,665; 5.22 | 1,839; 5.80 |
+
+In the last four rows, 0.2.0's virtual CPUs waited three times as long for the host, so they prove no gain. LIST first seemed to cost 34% more CPU.
+Its profile was flat, and on a new cluster both versions were equal.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A margin at the onset: refusals of 2,048 connections in 2 s | 0, 0, 658 | 0, 0, 0 |
+| The same with 4,096 connections, of which 0.2.0 refuses none | 5,931, 2,190, 4,665 | 6,905, 6,914, 1,485; up to 74,537 on a slower disk |
+| Increasing keys are reported after 0.5 s: refusals after the shard writes | 2,033, 1,547 (busy machine) | 120, 289, 131 (4,410 on a starved machine) |
+| Every read is hedged after 1 s, in place of up to 3 s: slowest request on slow drives, s | 20.7, 3.1, 6.9, 16.6, 17.6, 26.0 | 4.7, 5.2, 4.9, 4.4, 5.0, 5.3 |
+
+The margin did less than I expected: 4,096 connections queue for a second at times, and their immediate retries then prolong the overload.
+Only the hedging pair alternated. That change also deletes two constants.
+
+| Window of large records that have waited 1 s | Slowest large PUT on slow drives, s | Slowest request on a slow link, s |
+| --- | --- | --- |
+| 4 MiB (busy machine) | 3.0, 6.4, 7.7 | 2.0, 4.3 |
+| 32 MiB | 2.5 to 6.1; over 5 in 2 of 12 runs | 4.8, 3.6, 10.1, 4.7, 4.3, 5.3 |
+| **11 MiB** | 5.7, 2.4, 3.8 | 4.7, 3.5, 4.4 |
+
+With 32 MiB, goodput was 88% in one of six processor runs, and 83% in a link run whose measured peak rate was half the usual one.
+
 ## Open
 
-`docs/performance.md` has the final runs. The first of each pair predates the final pacer and the memory pools for slow clients.
-
-- One of two runs on slow drives had a large upload of 6.4 s, against a bound of 5 s.
-- At 6,000 PUT/s against a limit of 4,000, the verdict on increasing keys takes a second, so 2,033 of 56,264 refusals came after the shard writes and after more than 1 s.
+- Large uploads exceeded 5 s in two of the twelve final runs.
+- On a slow link, GET p50 is 647 ms with either larger window, against 283 ms in the tuning runs. The cause was not isolated.
 - Reads alone at twice the drives' capacity: no error, but p99 was 8 to 9 s and large GETs took 24 s. My guess is that the gateway's one backlog hides the few hottest drives.
 - A closed loop whose delay exceeds the target is refused and retries at once: 320 connections to a gateway on one shared core lost up to 42% of their PUTs in some runs.
 - Gateways share a resource only by each holding its own delay. Nothing equalizes their rates.

@@ -71,8 +71,17 @@ runs of 2 s, at a load average near 100:
 | Main job | 1,815, 1,775, 1,771 | 1,809, 1,617, 1,531 |
 | Phones, 160 KB at 400 KB/s | 2,505, 2,325, 2,912 | 2,708, 2,701, 2,692 |
 
-The medians differ by 9% for `http1` on the main job, and by 7% for `net/http` with phones; the ranges overlap in both. Speed therefore
-does not justify `http1`, pending a run on a quiet machine. It stays because `net/http` answers an unknown `Expect` and a malformed request
+The medians differ by 9% for `http1` on the main job, and by 7% for `net/http` with phones; the ranges overlap in both. On an idle machine:
+
+| Clients | `net/http` | `http1` |
+| --- | --- | --- |
+| Main job, µs | 1,767, 1,690, 1,776 | 2,166, 1,565, 1,662 |
+| Phones, 160 KB at 200 KB/s, µs | 3,668, 3,321, 3,377 | 3,509, 3,342, 3,421 |
+| 4,000 phones with 3 MB: peak RSS, MiB | 894, 892, 888 | 829, 840, 854 |
+| The same: p99 of fast PUTs, ms | 3,833, 178, 149 | 130, 125, 128 |
+
+The first `net/http` run refused 498 requests for memory, but its virtual CPUs also waited longest for the host.
+A gain of 6% on the main job does not justify `http1`. It stays because `net/http` answers an unknown `Expect` and a malformed request
 before any handler runs, and has no hook for either.
 
 ## Listing pages
