@@ -48,15 +48,18 @@ func (s *scenario) measureMetrics(ctx context.Context, action func() error) (map
 func (s *scenario) logSpace(ctx context.Context) error {
 	const statBlockSize = 512
 	var objectBytes, driveBytes int64
+	bytesByKind := map[string]int64{}
 	for _, size := range s.objectSizes {
 		objectBytes += size
 	}
 	status, err := s.Control.GetStatus(ctx)
 	for _, member := range s.nodes {
 		for _, directory := range member.Drives {
-			err = errors.Join(err, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+			err = errors.Join(err, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 				if err == nil { // A file may be deleted meanwhile.
-					driveBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
+					fileBytes := info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
+					driveBytes += fileBytes
+					bytesByKind[classifyFile(path)] += fileBytes
 				}
 				return nil
 			}))
@@ -64,7 +67,21 @@ func (s *scenario) logSpace(ctx context.Context) error {
 	}
 	log.Printf("%d objects of %.0f MB take %.3f bytes per byte in %d extents", len(s.objectSizes), float64(objectBytes)/1e6,
 		float64(driveBytes)/float64(objectBytes), harness.CountExtents(status.GetGroups(), cluster.IsSealedData))
+	log.Printf("bytes on the drives for %d object bytes: %v", objectBytes, bytesByKind)
 	return err
+}
+
+// classifyFile names the kind of a file on a data drive.
+func classifyFile(path string) string {
+	var extentID uint64
+	var slot int
+	if _, err := fmt.Sscanf(filepath.Base(path), "%x.%d", &extentID, &slot); err != nil {
+		return "other files"
+	}
+	if cluster.IsRecoveryExtent(extentID) {
+		return "recovery extents"
+	}
+	return "object extents"
 }
 
 // measureReads reads objects for their first time at hard-disk speed: a few at once, and then enough to saturate the drives.
