@@ -100,9 +100,12 @@ func (c *Cluster) StopNode(name string, signal syscall.Signal) error {
 		return err
 	}
 	_ = c.SignalNode(name, syscall.SIGCONT) // fails if the process has already exited
-	<-c.findProcess(name).exited
+	c.WaitForExit(name)
 	return nil
 }
+
+// WaitForExit returns when the process of a node that was started has exited.
+func (c *Cluster) WaitForExit(name string) { <-c.findProcess(name).exited }
 
 // checkRunning returns an error with the end of the log if the process of a node has exited.
 func (c *Cluster) checkRunning(name string) error {

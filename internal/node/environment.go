@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,11 +46,14 @@ type Environment struct {
 	Now    func() time.Time
 	Hook   fault.Hook
 	Logger *slog.Logger
+	// KillProcess ends the process with no cleanup, and does not return. It is nil if nodes share a process.
+	KillProcess func()
 }
 
 // LoadEnvironment returns the operating system's environment for a node of cluster.
 func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Logger) (environment Environment, err error) {
 	environment = Environment{Dial: tcp.Dial, IndexFS: newIndexFS(), Now: time.Now, Logger: logger}
+	environment.KillProcess = func() { _ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL) } // A process may always signal itself.
 	environment.Listen = func(address string) (net.Listener, error) {
 		if cluster.ListenHost != "" {
 			_, port, _ := net.SplitHostPort(address) // validated with the cluster file

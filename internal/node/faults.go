@@ -9,6 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -23,6 +24,8 @@ type Faults struct {
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
 	// LeadershipTarget names a node to which this one offers each of its current leaderships, once.
 	LeadershipTarget string `json:"leadership_target,omitempty"`
+	// CrashPoint is the fault point at which the node kills its process.
+	CrashPoint fault.Point `json:"crash_point,omitempty"`
 }
 
 // DriveFault slows or fills one drive.
@@ -66,9 +69,10 @@ type faultInjector struct {
 	links       map[uint32]*rpc.Link
 	drives      map[string]*drivefs.Throttled
 	clockOffset atomic.Int64
+	crash       crashTrigger
 }
 
-// newFaultInjector replaces the drives and the clock of environment with adjustable ones.
+// newFaultInjector replaces the drives, the clock and the hook of environment with adjustable ones.
 func newFaultInjector(cluster *config.Cluster, self *config.Node, environment *Environment) *faultInjector {
 	injector := &faultInjector{cluster: cluster, links: make(map[uint32]*rpc.Link), drives: make(map[string]*drivefs.Throttled)}
 	var uplink *rpc.Uplink
@@ -89,6 +93,11 @@ func newFaultInjector(cluster *config.Cluster, self *config.Node, environment *E
 	}
 	now := environment.Now
 	environment.Now = func() time.Time { return now().Add(time.Duration(injector.clockOffset.Load())) }
+	if environment.KillProcess != nil {
+		injector.crash.killProcess = environment.KillProcess
+		injector.crash.logger = environment.Logger
+		environment.Hook = injector.crash.reachPoint
+	}
 	return injector
 }
 
@@ -109,6 +118,9 @@ func (f *faultInjector) apply(faults Faults) error {
 		if fault.SeekTimeMs < 0 || fault.BytesPerSecond < 0 {
 			return fmt.Errorf("drives: %q has a negative seek_time_ms or bytes_per_second", path)
 		}
+	}
+	if err := f.crash.setPoint(faults.CrashPoint); err != nil {
+		return err
 	}
 	for peer, link := range f.links {
 		link.SetBlocked(blockedPeers[peer])

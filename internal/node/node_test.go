@@ -70,6 +70,8 @@ func TestAdminListenerGuardsProfilesAndFaults(t *testing.T) {
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"blocked_peer": []}`, 400, "blocked_peer"},
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"blocked_peers": ["absent"]}`, 400, `no node named "absent"`},
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"drives": {"/absent": {}}}`, 400, `no drive "/absent"`},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"crash_point": "absent"}`, 400, "repack.after_seal"},
+			exchange{c.RootKey, "PUT", node.FaultsPath, `{"crash_point": "repack.after_seal"}`, 400, "its own process"},
 			exchange{c.RootKey, "PUT", node.FaultsPath, `{"clock_offset_ms": 3600000}`, 200, ""},
 		)
 		if response := c.NewS3Client(0).Head("key"); response.Status != http.StatusNotFound {
