@@ -49,7 +49,7 @@ type testCluster struct {
 	directory string
 	members   []*member
 	target    bench.Target
-	// expectedExits holds the names of the nodes that the test is stopping.
+	// expectedExits holds the members that the test is stopping or has given a crash point, by name.
 	expectedExits sync.Map
 
 	histories     []history.History
@@ -80,7 +80,10 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 		DataDirectory: c.directory,
 		Executable:    executable,
 		OnNodeExit: func(name string, state *os.ProcessState) {
-			if _, expected := c.expectedExits.LoadAndDelete(name); !expected {
+			m, isExpected := c.expectedExits.LoadAndDelete(name)
+			if isExpected {
+				m.(*member).isSilent.Store(true)
+			} else {
 				t.Errorf("%s: node %s exited by itself with %v", c.formatTime(), name, state)
 			}
 		},
@@ -179,12 +182,11 @@ func (c *testCluster) stopNodes(signal syscall.Signal, members ...*member) {
 	var group sync.WaitGroup
 	for _, m := range members {
 		m.running, m.faults = false, node.Faults{}
-		c.expectedExits.Store(m.Name, true)
+		c.expectedExits.Store(m.Name, m)
 		group.Go(func() {
 			if err := c.StopNode(m.Name, signal); err != nil {
 				c.t.Error(err)
 			}
-			m.isSilent.Store(true)
 		})
 	}
 	group.Wait()

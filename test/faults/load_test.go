@@ -39,6 +39,8 @@ type load struct {
 	cluster *testCluster
 	cancel  context.CancelFunc
 	done    sync.WaitGroup
+	// stopModelWorkload ends only the requests of package apimodel, and waits for them.
+	stopModelWorkload func()
 
 	measurements *result.Result
 	histories    []history.History
@@ -71,7 +73,16 @@ func (c *testCluster) startLoad(specification workload.Specification, putRate fl
 	})
 	client := c.newS3Client()
 	started.done.Go(func() { started.listings = listWithDelimiter(ctx, client, c.target.Endpoints) })
-	started.done.Go(func() { c.modelWorkload.Run(ctx) })
+	modelCtx, cancelModel := context.WithCancel(ctx)
+	modelDone := make(chan struct{})
+	started.done.Go(func() {
+		defer close(modelDone)
+		c.modelWorkload.Run(modelCtx)
+	})
+	started.stopModelWorkload = func() {
+		cancelModel()
+		<-modelDone
+	}
 	c.t.Cleanup(started.done.Wait)
 	return started
 }

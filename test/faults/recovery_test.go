@@ -2,11 +2,19 @@ package faults
 
 import (
 	"context"
+	"net/http"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/history"
 )
+
+// recoveryLossWindow is the time before a loss of the metadata whose writes a recovery may lose.
+const recoveryLossWindow = 10 * time.Second
 
 // The index directories of two sites are destroyed while the third is down. It returns with its old replicas.
 func TestMetadataRecoveryWithASiteDown(t *testing.T) {
@@ -15,7 +23,7 @@ func TestMetadataRecoveryWithASiteDown(t *testing.T) {
 	running := c.startLoad(newScheduleWorkload(), schedulePutRate)
 	time.Sleep(25 * time.Second)
 	running.stop()
-	time.Sleep(10 * time.Second) // A recovery may lose the writes of this time.
+	time.Sleep(recoveryLossWindow)
 
 	c.stopNodes(syscall.SIGKILL, c.members...)
 	wiped := c.selectOthers(c.selectSite(2))
@@ -31,6 +39,86 @@ func TestMetadataRecoveryWithASiteDown(t *testing.T) {
 	c.runRecoverCommand("--release")
 	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
+}
+
+// Clients, splits, repacking and collection run when every index directory is destroyed, and the clients continue during the recovery.
+func TestMetadataRecoveryUnderLoad(t *testing.T) {
+	skipUnlessFullSize(t)
+	c := startCluster(t, newScheduleSettings())
+	specification := newScheduleWorkload()
+	specification.DateChangeInterval = 7 * time.Second
+	running := c.startLoad(specification, schedulePutRate)
+	time.Sleep(35 * time.Second)
+	running.stopModelWorkload() // Its checker allows no lost write.
+	time.Sleep(recoveryLossWindow)
+
+	lossTime := time.Now()
+	c.stopNodes(syscall.SIGKILL, c.members...)
+	for _, m := range c.members {
+		c.emptyDirectory(m.IndexDirectory)
+	}
+	restartTime := time.Now()
+	c.logEvent("destroyed every index directory")
+	c.startNodes(c.members...)
+	c.runRecoverCommand("--confirm")
+	if audit := callAdmin(c, adminapi.Audit, adminapi.Empty{}); audit.DanglingCount > 0 || audit.KeyCount == 0 {
+		t.Fatalf("audit of the recovered index: %+v, expected keys and no dangling entry", audit)
+	}
+	running.stop()
+	if c.countOperations(lossTime.Add(-time.Second), lossTime, isAcknowledgedMutation) == 0 {
+		t.Error("no write was acknowledged in the last second before the loss")
+	}
+	c.allowLostWrites(lossTime.Add(-recoveryLossWindow), restartTime)
+	c.verifyHistory()
+	c.logLostObjects(lossTime)
+
+	running = c.startLoad(newScheduleWorkload(), schedulePutRate)
+	c.runRecoverCommand("--release")
+	time.Sleep(5 * time.Second)
+	c.verifyRecovery(running)
+}
+
+// allowLostWrites changes the record of the operations that overlap [start, end): an acknowledged mutation
+// gets an unknown outcome, and a read, which may have seen such a mutation, is removed unless it was corrupt.
+func (c *testCluster) allowLostWrites(start, end time.Time) {
+	overlaps := func(operation history.Operation) bool {
+		return operation.End >= start.UnixNano() && operation.Start < end.UnixNano()
+	}
+	for historyIndex, recorded := range c.histories {
+		for index, operation := range recorded.Operations {
+			if overlaps(operation) && isAcknowledgedMutation(&operation) {
+				recorded.Operations[index].Outcome = history.Unknown
+			}
+		}
+		c.histories[historyIndex].Operations = slices.DeleteFunc(recorded.Operations, func(operation history.Operation) bool {
+			return overlaps(operation) && !operation.Kind.IsMutation() && operation.Outcome != history.Corrupt
+		})
+	}
+}
+
+// logLostObjects reports the PUTs with status 200 whose key was never deleted, and is absent from the read-back.
+func (c *testCluster) logLostObjects(lossTime time.Time) {
+	isAbsent := map[string]bool{}
+	isDeleted := map[string]bool{}
+	var puts []history.Operation
+	for _, recorded := range c.histories {
+		for _, operation := range recorded.Operations {
+			switch {
+			case operation.ReadBack && operation.Outcome == history.NotFound:
+				isAbsent[operation.Key] = true
+			case operation.Kind == history.Delete:
+				isDeleted[operation.Key] = true
+			case operation.Kind == history.Put && operation.Status == http.StatusOK:
+				puts = append(puts, operation)
+			}
+		}
+	}
+	lost := slices.DeleteFunc(puts, func(put history.Operation) bool { return !isAbsent[put.Key] || isDeleted[put.Key] })
+	var maxAge time.Duration
+	for _, put := range lost {
+		maxAge = max(maxAge, lossTime.Sub(time.Unix(0, put.End)))
+	}
+	c.logEvent("%d acknowledged PUTs were lost, the oldest from %s before the loss", len(lost), maxAge)
 }
 
 func (c *testCluster) runRecoverCommand(option string) {

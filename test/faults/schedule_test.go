@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	episodeCount    = 14
-	schedulePutRate = 300
+	episodeCount      = 14
+	crashEpisodeCount = 4
+	schedulePutRate   = 300
 	// collectionDuration exceeds three epochs, the shortest quarantine of 10 s, and a collection on either side of it.
 	collectionDuration = 24 * time.Second
 )
@@ -82,6 +83,9 @@ func runSchedule(t *testing.T, seed uint64) {
 	for range episodeCount {
 		s.runEpisode()
 	}
+	for range crashEpisodeCount {
+		s.runEpisode(s.newCrashAtPoint())
+	}
 	s.logEvent("faults ended after %.0f s", time.Since(start).Seconds())
 	running.stop()
 	s.verifyHistory()
@@ -102,10 +106,10 @@ func (s *schedule) chooseDrive(members []*member) dataDrive {
 	return dataDrive{owner, chooseOne(s.random, owner.Drives)}
 }
 
-// runEpisode injects one to three overlapping faults, ends them, and waits until every node is ready.
+// runEpisode injects one to three overlapping faults, including required, ends them, and waits until every node is ready.
 // A single fault that the cluster must mask is checked against P4.
-func (s *schedule) runEpisode() {
-	faults := s.chooseFaults([]int{1, 1, 2, 3}[s.random.IntN(4)])
+func (s *schedule) runEpisode(required ...fault) {
+	faults := s.chooseFaults(required, []int{1, 1, 2, 3}[s.random.IntN(4)])
 	endOutage := func() {}
 	for _, injected := range faults {
 		s.logEvent("inject: %s", injected.description)
@@ -128,12 +132,14 @@ func (s *schedule) runEpisode() {
 	time.Sleep(s.chooseDuration(2*time.Second, 4*time.Second))
 }
 
-// chooseFaults returns up to count faults in the order of injection. Those that stop or pause nodes come last and
+// chooseFaults extends faults to at most count, in the order of injection. Those that stop or pause nodes come last and
 // share no node, so that every other fault finds all nodes running when it starts and when it ends.
-func (s *schedule) chooseFaults(count int) []fault {
-	var faults []fault
+func (s *schedule) chooseFaults(faults []fault, count int) []fault {
 	var stopped []*member
-	for range count {
+	for _, required := range faults {
+		stopped = append(stopped, required.stoppedNodes...)
+	}
+	for range count - len(faults) {
 		chosen := chooseOne(s.random, s.listFaultConstructors())()
 		if !slices.ContainsFunc(chosen.stoppedNodes, func(m *member) bool { return slices.Contains(stopped, m) }) {
 			faults, stopped = append(faults, chosen), append(stopped, chosen.stoppedNodes...)
