@@ -134,7 +134,7 @@ func (n *Node) startStorage() {
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(runner.Close)
-	rewriter := repack.NewRewriter(runner, repackReader, n.packer, n.environment.Hook)
+	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
 	gc.Start(runner, gc.Config{
 		Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook,
 		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,

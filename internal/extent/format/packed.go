@@ -16,13 +16,14 @@ const (
 )
 
 // ComputePackedPayloadLimit returns the payload bytes that a repacked stripe holds at most.
-func ComputePackedPayloadLimit(geometry erasure.Geometry) int {
-	return min(max(geometry.DataShards()*packedUnitSize, minPackedPayload), maxPackedPayload)
+// memoryPayloadBytes is the payload for which the repacker has memory.
+func ComputePackedPayloadLimit(geometry erasure.Geometry, memoryPayloadBytes int) int {
+	return max(min(geometry.DataShards()*packedUnitSize, memoryPayloadBytes, maxPackedPayload), minPackedPayload)
 }
 
 // EstimatePackedSize returns the stripes, and the blocks per slot, that repacking makes of payloadBytes, which is positive.
-func EstimatePackedSize(geometry erasure.Geometry, payloadBytes uint64) (stripeCount, blockCount uint64) {
-	limit := uint64(ComputePackedPayloadLimit(geometry))
+func EstimatePackedSize(geometry erasure.Geometry, payloadBytes uint64, memoryPayloadBytes int) (stripeCount, blockCount uint64) {
+	limit := uint64(ComputePackedPayloadLimit(geometry, memoryPayloadBytes))
 	stripeCount = (payloadBytes + limit - 1) / limit
 	layout := newStripeLayout(geometry, 0, directoryPrefixSize+int(payloadBytes/stripeCount))
 	return stripeCount, stripeCount * uint64(layout.Blocks.Count())
@@ -76,7 +77,7 @@ func EstimateExpansion(geometry erasure.Geometry, objectSize uint64) (packed, al
 	recordSize := int(min(objectSize, MaxRecordSize))
 	share := fixedEntrySize + keySize + computeStoredSize(recordSize)
 	bytesPerBlock := float64(drive.BlockSize*geometry.Width()) / float64(recordSize)
-	_, extentBlocks := EstimatePackedSize(geometry, extentBytes)
+	_, extentBlocks := EstimatePackedSize(geometry, extentBytes, maxPackedPayload)
 	// Sizes vary, so the last block of a unit is half empty on average.
 	unitBlocks := max(1, float64(computeHeaderSize(geometry)+share/geometry.DataShards())/drive.BlockPayloadSize+0.5)
 	return bytesPerBlock * float64(extentBlocks) * float64(share) / extentBytes, bytesPerBlock * unitBlocks

@@ -53,7 +53,7 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 			current.ErasedBeforeMs = measured.startedMs
 		}
 		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable && clusterMap.Supports(release.Repacking) {
-			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents)
+			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents, c.config.Rewriter.Limits)
 		}
 		current.GarbageBytes = min(current.GarbageBytes+newHintBytes, measured.RecordBytes)
 		if measured.referencedBytes == 0 {

@@ -96,7 +96,7 @@ func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readEr
 		_, scanErr := r.measureLiveBytes(ctx, row, func(_ context.Context, entries []format.DirectoryEntry) error {
 			for index := 0; index < len(entries) && err == nil; index++ {
 				plan.AddRecord(entries[index])
-				if plan.IsFull(r.outputLimit) {
+				if plan.IsFull(r.outputLimit, r.config.Rewriter.Limits) {
 					executePlan()
 				}
 			}

@@ -18,9 +18,7 @@ import (
 )
 
 const (
-	// maxPlanBytes bounds the memory that describes the records of one output: about 110,000 of them.
-	maxPlanBytes = 48 << 20
-	// planBytesPerRecord is that memory for one record, apart from its key.
+	// planBytesPerRecord is the memory that describes one record, apart from its key.
 	planBytesPerRecord = 400
 	// concurrentRowReads bounds the object rows that are in memory.
 	concurrentRowReads = 16
@@ -63,8 +61,8 @@ func (p *Plan) AddRecord(entry format.DirectoryEntry) {
 
 // IsFull reports whether the plan must be executed before it takes another record. It allows a
 // batch to exceed outputBytes, because an input that is divided leaves a small second output.
-func (p *Plan) IsFull(outputBytes uint64) bool {
-	return p.recordBytes >= 2*outputBytes || p.planBytes >= maxPlanBytes
+func (p *Plan) IsFull(outputBytes uint64, limits Limits) bool {
+	return p.recordBytes >= 2*outputBytes || p.planBytes >= limits.planBytes
 }
 
 // mergeRecords joins the records that are consecutive in an object, such as those of a slow upload. Only
@@ -123,9 +121,9 @@ func mergeConsecutive(records []*outputRecord, locators []*clusterpb.Locator) {
 
 // divideIntoStripes keeps the order of the inputs between stripes, so that each input is read once and
 // sequentially. Within a stripe, it orders the records by key.
-func (p *Plan) divideIntoStripes(geometry erasure.Geometry) (stripes [][]*outputRecord) {
+func (p *Plan) divideIntoStripes(geometry erasure.Geometry, limits Limits) (stripes [][]*outputRecord) {
 	for records := p.records; len(records) > 0; {
-		count := chooseStripeLength(records, geometry)
+		count := chooseStripeLength(records, geometry, limits)
 		slices.SortStableFunc(records[:count], compareKeys)
 		stripes = append(stripes, records[:count])
 		records = records[count:]
@@ -135,8 +133,8 @@ func (p *Plan) divideIntoStripes(geometry erasure.Geometry) (stripes [][]*output
 
 // chooseStripeLength returns how many of records form the next stripe. Every unit is padded to a whole
 // block, so among the nearly full stripes it takes the one with the least padding.
-func chooseStripeLength(records []*outputRecord, geometry erasure.Geometry) (bestCount int) {
-	limit := format.ComputePackedPayloadLimit(geometry)
+func chooseStripeLength(records []*outputRecord, geometry erasure.Geometry, limits Limits) (bestCount int) {
+	limit := format.ComputePackedPayloadLimit(geometry, limits.payloadBytes)
 	shareBytes, leastPadding := 0, math.MaxInt
 	for index, record := range records {
 		shareBytes += format.DirectoryEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()

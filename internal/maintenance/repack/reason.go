@@ -8,8 +8,8 @@
 //  2. A row changes only by a compare-and-swap of its locators, under the output's epoch (I4).
 //  3. Nothing here deletes or quarantines. After any failure, each record is referenced in its input or
 //     in its output, and the other copy is ordinary garbage (I5).
-//  4. ChooseReason gives an output without garbage no reason but MERGE or NONE, and a merge grows each of its
-//     inputs by half or more. Repacking therefore ends.
+//  4. ChooseReason gives an output without garbage no reason but MERGE or NONE, except with higher Limits than
+//     those that wrote it, and a merge grows each of its inputs by half or more. Repacking therefore ends.
 package repack
 
 import (
@@ -56,7 +56,7 @@ func (c *Contents) AddRecord(entry format.DirectoryEntry) {
 }
 
 // ChooseReason returns why the extent of row, whose garbage was just measured, should be rewritten.
-func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Contents) clusterpb.RepackReason {
+func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Contents, limits Limits) clusterpb.RepackReason {
 	settings := clusterMap.Settings()
 	switch {
 	case IsSparse(row, settings):
@@ -65,17 +65,17 @@ func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Conte
 		return clusterpb.RepackReason_REENCODE
 	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.JudgedMs):
 		return clusterpb.RepackReason_ERASE
-	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth())):
+	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth()), limits):
 		return clusterpb.RepackReason_PACK
-	case row.RecordBytes < settings.ExtentMaxBytes/2 && contents.planBytes < maxPlanBytes/2:
+	case row.RecordBytes < settings.ExtentMaxBytes/2 && contents.planBytes < limits.planBytes/2:
 		return clusterpb.RepackReason_MERGE
 	default:
 		return clusterpb.RepackReason_NONE
 	}
 }
 
-func (c Contents) gainsFromPacking(row *clusterpb.Extent, target erasure.Geometry) bool {
-	stripeCount, blockCount := format.EstimatePackedSize(target, c.payloadBytes)
+func (c Contents) gainsFromPacking(row *clusterpb.Extent, target erasure.Geometry, limits Limits) bool {
+	stripeCount, blockCount := format.EstimatePackedSize(target, c.payloadBytes, limits.payloadBytes)
 	currentBlocks := uint64(row.BlockCount) * uint64(erasure.Geometry(row.Geometry).Slots().Count())
 	// Each stripe after the first can round up to one block more than the estimate.
 	packedBlocks := (blockCount + stripeCount - 1) * uint64(target.Width())

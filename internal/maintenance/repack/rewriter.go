@@ -38,6 +38,7 @@ var ErrOutdatedPlan = errors.New("the plan predates an erasure request")
 // Rewriter executes plans. It holds one stripe in memory at a time.
 type Rewriter struct {
 	maintenance.Dependencies
+	Limits Limits
 	reader *reader.Reader
 	packer *packer.Packer
 	hook   fault.Hook
@@ -46,9 +47,9 @@ type Rewriter struct {
 }
 
 // NewRewriter returns a Rewriter. inputs uses drive.ClassRepack.
-func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *packer.Packer, hook fault.Hook) *Rewriter {
+func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *packer.Packer, limits Limits, hook fault.Hook) *Rewriter {
 	return &Rewriter{
-		Dependencies: runner.Dependencies, reader: inputs, packer: outputs, hook: hook,
+		Dependencies: runner.Dependencies, Limits: limits, reader: inputs, packer: outputs, hook: hook,
 		rewrittenBytes:  runner.NewCounter("rewritten_bytes_total", "Object bytes moved by repacking, compaction and re-encoding."),
 		rejectedOutputs: runner.NewCounter("unverified_outputs_total", "Repacked extents that were abandoned because reading them back failed."),
 	}
@@ -100,7 +101,7 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 	}
 
 	var written []*outputRecord
-	for _, stripe := range plan.divideIntoStripes(output.Geometry()) {
+	for _, stripe := range plan.divideIntoStripes(output.Geometry(), r.Limits) {
 		readable, records, err := r.readStripe(ctx, stripe)
 		readErr = selectReadError(readErr, err)
 		if len(records) == 0 {
