@@ -25,6 +25,8 @@ const (
 	salvageMargin = time.Minute
 	// sealTimeout bounds the wait for the seals of the extents that were open at the recovery.
 	sealTimeout = time.Minute
+	// concurrentRowReads bounds the object rows that the scan of one extent holds.
+	concurrentRowReads = 32
 )
 
 // UnindexedObject is the stored records of one upload to which no index row refers.
@@ -105,7 +107,35 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 			unindexed = append(unindexed, entries[position])
 		}
 	}
-	return unindexed, err
+	if err != nil {
+		return nil, err
+	}
+	return c.removeRepackedCopies(ctx, unindexed), nil
+}
+
+// removeRepackedCopies omits the entries whose bytes the key's current object has in another extent: the emptied
+// inputs of the repacker, and its outputs whose relocations are lost. An entry remains if its row cannot be read.
+func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.DirectoryEntry) (remaining []format.DirectoryEntry) {
+	isCopy := make([]bool, len(entries))
+	var reads errgroup.Group
+	reads.SetLimit(concurrentRowReads)
+	for position, entry := range entries {
+		reads.Go(func() error {
+			row, err := c.index.Get(ctx, index.Key{BucketID: entry.BucketID, Name: entry.Key})
+			// The parts of a multipart object have version IDs of their own. A copy keeps its random checksum seed, unless it was merged.
+			isCopy[position] = err == nil && (row.VersionId == entry.VersionID || slices.ContainsFunc(row.Locators, func(locator *clusterpb.Locator) bool {
+				return locator.ChecksumSeed == entry.Locator.ChecksumSeed && locator.Length == entry.Locator.Length
+			}))
+			return nil
+		})
+	}
+	_ = reads.Wait() // No read returns an error.
+	for position, entry := range entries {
+		if !isCopy[position] {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining
 }
 
 func groupByOwner(clusterMap *cluster.Map, entries []format.DirectoryEntry) []*UnindexedObject {

@@ -302,6 +302,41 @@ func TestRecoveryFencesAndListsLostWrites(t *testing.T) {
 	})
 }
 
+func TestRecoveryDoesNotListRepackedObjectsAsUnindexed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 6, Settings: map[string]string{
+			"extent_max_age": "10s", "epoch_interval": "2s", "collection_interval": "1s", "repack_age": "1s",
+		}})
+		keys := f.putObjects(0, "a", 8)
+		readExtentID := func() uint64 {
+			row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[0]})
+			requireNoError(t, err)
+			return row.Locators[0].ExtentId
+		}
+		inputID := readExtentID()
+		f.WaitUntil(func() error {
+			time.Sleep(time.Second)
+			if readExtentID() == inputID {
+				return fmt.Errorf("extent %#x is not repacked", inputID)
+			}
+			return nil
+		})
+		deleted := f.deleteKeys(keys[:1])
+		time.Sleep(maxLostWrites)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		report, err := client.Recover(t.Context())
+		requireNoError(t, err)
+		unindexed, _, err := client.ListUnindexed(t.Context(), report.Index.Point)
+		if err != nil || len(unindexed) != 1 || unindexed[0].Key != deleted[0] {
+			t.Fatalf("listed %d objects with error %v, expected only %v", len(unindexed), err, deleted)
+		}
+	})
+}
+
 // waitForLogWrite returns just after the stores have written their logs, which they do at the same times.
 func (f *fixture) waitForLogWrite() {
 	time.Sleep(time.Until(time.Now().Truncate(backup.LogInterval).Add(backup.LogInterval + backup.LogInterval/4)))
