@@ -46,7 +46,7 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	skipUnlessFullSize(t)
 	c := startCluster(t, newScheduleSettings())
 	specification := newScheduleWorkload()
-	specification.DateChangeInterval = 7 * time.Second
+	specification.DateChangeInterval = 40 * time.Second // The ranges of a new date split just before the loss.
 	running := c.startLoad(specification, schedulePutRate)
 	time.Sleep(35 * time.Second)
 	running.stopModelWorkload() // Its checker allows no lost write.
@@ -61,10 +61,10 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	c.logEvent("destroyed every index directory")
 	c.startNodes(c.members...)
 	c.runRecoverCommand("--confirm")
+	running.stop()
 	if audit := callAdmin(c, adminapi.Audit, adminapi.Empty{}); audit.DanglingCount > 0 || audit.KeyCount == 0 {
 		t.Fatalf("audit of the recovered index: %+v, expected keys and no dangling entry", audit)
 	}
-	running.stop()
 	if c.countOperations(lossTime.Add(-time.Second), lossTime, isAcknowledgedMutation) == 0 {
 		t.Error("no write was acknowledged in the last second before the loss")
 	}
