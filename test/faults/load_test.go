@@ -41,6 +41,8 @@ type load struct {
 	done    sync.WaitGroup
 	// stopModelWorkload ends only the requests of package apimodel, and waits for them.
 	stopModelWorkload func()
+	// mayLoseWrites leaves the answers to the history check. The load's own check allows no lost write.
+	mayLoseWrites bool
 
 	measurements *result.Result
 	histories    []history.History
@@ -117,7 +119,7 @@ func (l *load) stop() result.StepSummary {
 	var text strings.Builder
 	summary.WriteText(&text)
 	c.logEvent("load ended: %s", &text)
-	if summary.WrongAnswerCount > 0 {
+	if summary.WrongAnswerCount > 0 && !l.mayLoseWrites {
 		c.t.Errorf("the load received %d wrong answers", summary.WrongAnswerCount)
 	}
 	if len(summary.Steps) == 0 || summary.Steps[0].PutsPerSecond == 0 {

@@ -48,6 +48,7 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	specification := newScheduleWorkload()
 	specification.DateChangeInterval = 40 * time.Second // The ranges of a new date split just before the loss.
 	running := c.startLoad(specification, schedulePutRate)
+	running.mayLoseWrites = true
 	time.Sleep(35 * time.Second)
 	running.stopModelWorkload() // Its checker allows no lost write.
 	time.Sleep(recoveryLossWindow)
