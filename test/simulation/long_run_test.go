@@ -18,7 +18,6 @@ import (
 var (
 	isLong          = flag.Bool("long", false, "run TestLongRun")
 	workerCount     = flag.Int("workers", runtime.NumCPU(), "schedules that TestLongRun runs at a time")
-	scheduleTimeout = flag.Duration("schedule-timeout", 2*time.Minute, "real time after which TestLongRun fails a schedule, with its goroutines' stacks")
 	outputDirectory = flag.String("output-directory", os.TempDir(), "directory in which TestLongRun writes the logs of schedules that failed or reported an unrecoverable stripe")
 )
 
@@ -39,7 +38,7 @@ func TestLongRun(t *testing.T) {
 	workers.SetLimit(*workerCount)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", fmt.Sprint("-test.timeout=", *scheduleTimeout),
+			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", "-test.timeout=10m", "-stall-timeout=30s",
 				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug))
 			// One thread is cheapest. Every fourth schedule has two, for other interleavings.
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=400")

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/history"
@@ -49,7 +48,7 @@ func TestSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed) })
+			runWithWatchdog(t, func(t *testing.T) { runSchedule(t, seed) })
 		})
 	}
 }
