@@ -69,7 +69,7 @@ func TestDownloadEndsBeforeAnUnrecoverableChunk(t *testing.T) {
 		record.Data.Bytes[wrongOffset] ^= 1
 		locator, err := f.startWriter(writerConfig{}).NewUpload().Append(record).Wait(t.Context())
 		extenttest.RequireNoError(t, err)
-		actual, err := f.download(f.startReader(readerConfig{}), storedRecord{DirectoryEntry: format.DirectoryEntry{Locator: locator}}, 0, len(expected), reader.CacheNever)
+		actual, err := f.download(f.startReader(readerConfig{}), storedRecord{RecordEntry: format.RecordEntry{Locator: locator}}, 0, len(expected), reader.CacheNever)
 		extenttest.RequireError(t, err, format.ErrCorrupt)
 		extenttest.RequireEqual(t, "only verified bytes were written", len(actual) > 0 && len(actual) <= wrongOffset && bytes.HasPrefix(expected, actual), true)
 	})

@@ -42,7 +42,7 @@ type fixture struct {
 
 // storedRecord is an acknowledged record and its expected bytes.
 type storedRecord struct {
-	format.DirectoryEntry
+	format.RecordEntry
 	data []byte
 }
 
@@ -123,7 +123,7 @@ func (f *fixture) startWrite(upload *writer.Upload, size int) func() (storedReco
 	expected, pending := bytes.Clone(record.Data.Bytes), upload.Append(record)
 	return func() (storedRecord, error) {
 		locator, err := pending.Wait(f.t.Context())
-		return storedRecord{format.DirectoryEntry{Owner: record.Owner, Locator: locator}, expected}, err
+		return storedRecord{format.RecordEntry{Owner: record.Owner, Locator: locator}, expected}, err
 	}
 }
 
@@ -277,17 +277,17 @@ func (f *fixture) replaceSlot(groupID uint32, slot int) {
 	f.table.ReplaceSlot(groupID, slot, f.AddNode(f.t).Address().DriveID)
 }
 
-func (f *fixture) scanExtent(reader *reader.Reader, extentID uint64) ([]format.DirectoryEntry, error) {
-	var entries []format.DirectoryEntry
-	err := reader.ScanExtent(f.t.Context(), f.getRow(extentID), func(entry format.DirectoryEntry) error {
+func (f *fixture) scanExtent(reader *reader.Reader, extentID uint64) ([]format.RecordEntry, error) {
+	var entries []format.RecordEntry
+	err := reader.ScanExtent(f.t.Context(), f.getRow(extentID), func(entry format.RecordEntry) error {
 		entries = append(entries, entry)
 		return nil
 	})
 	return entries, err
 }
 
-func containsEntry(entries []format.DirectoryEntry, expected format.DirectoryEntry) bool {
-	return slices.ContainsFunc(entries, func(entry format.DirectoryEntry) bool {
+func containsEntry(entries []format.RecordEntry, expected format.RecordEntry) bool {
+	return slices.ContainsFunc(entries, func(entry format.RecordEntry) bool {
 		return entry.Owner == expected.Owner && entry.Locator.EqualVT(expected.Locator)
 	})
 }

@@ -62,7 +62,7 @@ func TestDegradedScanReadsTwoSlots(t *testing.T) {
 		counts := f.countDriveReads()
 		entries, err := f.scanExtent(f.startReader(readerConfig{Background: true}), record.Locator.ExtentId)
 		extenttest.RequireNoError(t, err)
-		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.RecordEntry), true)
 		extenttest.RequireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(1, 2))
 	})
 }

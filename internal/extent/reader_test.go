@@ -162,7 +162,7 @@ func TestWrongBytesUnderValidTrailersAreDecodedAndReported(t *testing.T) {
 		extenttest.RequireEqual(t, "missing slots", f.getRow(record.Locator.ExtentId).MissingSlots(), erasure.SlotSetOf(0, 1, 6))
 		entries, err := f.scanExtent(reader, record.Locator.ExtentId)
 		extenttest.RequireNoError(t, err)
-		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.RecordEntry), true)
 	})
 }
 
@@ -306,7 +306,7 @@ func TestReadOfDeletedExtentFails(t *testing.T) {
 		extenttest.RequireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
 		_, err = reader.Read(t.Context(), record.Locator, 0, 100)
 		extenttest.RequireError(t, err, extent.ErrExtentDeleted)
-		extenttest.RequireError(t, reader.ScanExtent(t.Context(), row, func(format.DirectoryEntry) error { return nil }), extent.ErrExtentDeleted)
+		extenttest.RequireError(t, reader.ScanExtent(t.Context(), row, func(format.RecordEntry) error { return nil }), extent.ErrExtentDeleted)
 	})
 }
 
@@ -355,10 +355,10 @@ func TestCacheKeepsRecentRecordsWithinItsCapacity(t *testing.T) {
 func TestScanListsEveryRecordOrFails(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		writer := f.startWriter(writerConfig{})
-		var expected []format.DirectoryEntry
+		var expected []format.RecordEntry
 		for _, sizes := range [][]int{{1}, slices.Repeat([]int{3}, 500), slices.Repeat([]int{minBulkRecordSize - 1}, 4), {9000}, {50_000, 50_000}} {
 			for _, record := range f.writeRecords(writer, sizes...) {
-				expected = append(expected, record.DirectoryEntry)
+				expected = append(expected, record.RecordEntry)
 			}
 		}
 		extentID, reader := expected[0].Locator.ExtentId, f.startReader(readerConfig{Background: true})
@@ -370,7 +370,7 @@ func TestScanListsEveryRecordOrFails(t *testing.T) {
 			t.Helper()
 			entries, err := f.scanExtent(reader, extentID)
 			extenttest.RequireNoError(t, err)
-			extenttest.RequireEqual(t, "entries equal the written records", slices.EqualFunc(entries, expected, func(a, b format.DirectoryEntry) bool { return containsEntry([]format.DirectoryEntry{a}, b) }), true)
+			extenttest.RequireEqual(t, "entries equal the written records", slices.EqualFunc(entries, expected, func(a, b format.RecordEntry) bool { return containsEntry([]format.RecordEntry{a}, b) }), true)
 		}
 		requireCompleteScan()
 		f.Network.Isolate(append(f.listSiteNodes(0), f.Nodes[1].ID)...)
@@ -407,7 +407,7 @@ func TestScanFailsIfStripesDoNotEndAtSealedLength(t *testing.T) {
 		row, reader := f.getRow(f.writeSealedRecords(100_000)[0].Locator.ExtentId), f.startReader(readerConfig{})
 		for _, blockCount := range []uint32{row.BlockCount - 1, row.BlockCount + 1} {
 			changed := &clusterpb.Extent{Id: row.Id, State: row.State, Geometry: row.Geometry, BlockCount: blockCount}
-			extenttest.RequireError(t, reader.ScanExtent(t.Context(), changed, func(format.DirectoryEntry) error { return nil }), format.ErrCorrupt)
+			extenttest.RequireError(t, reader.ScanExtent(t.Context(), changed, func(format.RecordEntry) error { return nil }), format.ErrCorrupt)
 		}
 	})
 }

@@ -32,7 +32,7 @@ func (f *fixture) abandonExtent(geometry erasure.Geometry, stripeSlots ...erasur
 	var header format.UnitHeader
 	for _, slots := range stripeSlots {
 		records := []format.Record{f.makeRecord(60_000)}
-		var entries []format.DirectoryEntry
+		var entries []format.RecordEntry
 		header, entries = format.PlanStripe(rows[0].Id, geometry, header.StripeBlock+header.BlockCount, records)
 		units := format.EncodeStripe(encoder, header, entries, records)
 		for slot := range slots.All() {
@@ -273,7 +273,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	time.Sleep(20 * time.Second)
 
 	reader := f.startReader(readerConfig{})
-	var entries []format.DirectoryEntry
+	var entries []format.RecordEntry
 	for _, row := range f.listRows() {
 		_, err := sealer.Seal(t.Context(), row.Id)
 		extenttest.RequireNoError(t, err)
@@ -293,7 +293,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 			extenttest.RequireNoError(t, err)
 			entries, scanned[row.Id] = append(entries, extentEntries...), true
 		}
-		extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+		extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.RecordEntry), true)
 		f.requireReadable(reader, record)
 	}
 	if acknowledgedCount < len(waits)/2 {

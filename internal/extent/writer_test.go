@@ -448,7 +448,7 @@ func TestWritesContinueThroughControlElection(t *testing.T) {
 		for _, record := range records {
 			entries, err := f.scanExtent(reader, record.Locator.ExtentId)
 			extenttest.RequireNoError(t, err)
-			extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.DirectoryEntry), true)
+			extenttest.RequireEqual(t, "record is inside the seal", containsEntry(entries, record.RecordEntry), true)
 		}
 	})
 }

@@ -32,7 +32,7 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 	upload := s.config.Writer.NewUpload()
 	defer upload.Release()
 	for position, locator := range row.Locators {
-		record, err := s.config.Reader.ReadRecord(ctx, format.DirectoryEntry{Owner: owner, Locator: locator})
+		record, err := s.config.Reader.ReadRecord(ctx, format.RecordEntry{Owner: owner, Locator: locator})
 		if err != nil {
 			return false, err
 		}

@@ -49,7 +49,7 @@ func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []
 	}
 	extentReader := reader.New(reader.Config{Dependencies: extent.Dependencies{Source: c.control, Table: c.control, Drives: c.drives}, Background: true})
 	defer extentReader.Close()
-	entriesByExtent := make([][]format.DirectoryEntry, len(rows))
+	entriesByExtent := make([][]format.RecordEntry, len(rows))
 	var skippedCount atomic.Int64
 	var scans errgroup.Group
 	scans.SetLimit(maxConcurrentExtents)
@@ -90,10 +90,10 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 	return rows, err
 }
 
-func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.DirectoryEntry, err error) {
-	var entries []format.DirectoryEntry
+func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.RecordEntry, err error) {
+	var entries []format.RecordEntry
 	var keys []index.Key
-	err = extentReader.ScanExtent(ctx, row, func(entry format.DirectoryEntry) error {
+	err = extentReader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
 		entries = append(entries, entry)
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})
 		return nil
@@ -115,7 +115,7 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 
 // removeRepackedCopies omits the entries whose bytes the key's current object has in another extent: the emptied
 // inputs of the repacker, and its outputs whose relocations are lost. An entry remains if its row cannot be read.
-func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.DirectoryEntry) (remaining []format.DirectoryEntry) {
+func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.RecordEntry) (remaining []format.RecordEntry) {
 	isCopy := make([]bool, len(entries))
 	var reads errgroup.Group
 	reads.SetLimit(concurrentRowReads)
@@ -138,7 +138,7 @@ func (c *Client) removeRepackedCopies(ctx context.Context, entries []format.Dire
 	return remaining
 }
 
-func groupByOwner(clusterMap *cluster.Map, entries []format.DirectoryEntry) []*UnindexedObject {
+func groupByOwner(clusterMap *cluster.Map, entries []format.RecordEntry) []*UnindexedObject {
 	objects := map[format.Owner]*UnindexedObject{}
 	for _, entry := range entries {
 		if objects[entry.Owner] == nil {

@@ -184,7 +184,7 @@ func (r *extentReader) readRecord(ctx context.Context) (format.Record, error) {
 	for slot, unit := range units {
 		windows[slot] = format.BlockWindow{Start: header.StripeBlock, Bytes: unit}
 	}
-	entries, err := format.ReadDirectory(header, windows)
+	entries, err := format.ReadRecordTable(header, windows)
 	if err != nil || len(entries) != 1 {
 		return format.Record{}, cmp.Or(err, fmt.Errorf("%w: the stripe has %d records, expected 1", format.ErrCorrupt, len(entries)))
 	}

@@ -15,24 +15,24 @@ func ComputePayloadShare(record Record) int {
 }
 
 // PlanStripe lays out records in a stripe at block start. The header still lacks its unit checksums.
-func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, records []Record) (UnitHeader, []DirectoryEntry) {
-	directorySize, payloadSize := directoryPrefixSize, directoryPrefixSize
+func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, records []Record) (UnitHeader, []RecordEntry) {
+	recordTableSize, payloadSize := recordTablePrefixSize, recordTablePrefixSize
 	for _, record := range records {
-		directorySize += computeEntrySize(record.Owner)
+		recordTableSize += computeEntrySize(record.Owner)
 		payloadSize += ComputePayloadShare(record)
 	}
 	header := UnitHeader{
-		Geometry:        geometry,
-		ExtentID:        extentID,
-		StripeBlock:     start,
-		BlockCount:      newStripeLayout(geometry, start, payloadSize).Blocks.Count(),
-		PayloadLength:   uint32(payloadSize),
-		DirectoryLength: uint32(directorySize),
+		Geometry:          geometry,
+		ExtentID:          extentID,
+		StripeBlock:       start,
+		BlockCount:        newStripeLayout(geometry, start, payloadSize).Blocks.Count(),
+		PayloadLength:     uint32(payloadSize),
+		RecordTableLength: uint32(recordTableSize),
 	}
-	entries := make([]DirectoryEntry, len(records))
-	offset := directorySize
+	entries := make([]RecordEntry, len(records))
+	offset := recordTableSize
 	for index, record := range records {
-		entries[index] = DirectoryEntry{record.Owner, header.newLocator(offset, len(record.Data.Bytes), record.Checksums.Seed)}
+		entries[index] = RecordEntry{record.Owner, header.newLocator(offset, len(record.Data.Bytes), record.Checksums.Seed)}
 		offset += computeStoredSize(len(record.Data.Bytes))
 	}
 	return header, entries
@@ -40,7 +40,7 @@ func PlanStripe(extentID uint64, geometry erasure.Geometry, start uint32, record
 
 // EncodeStripe returns the disk bytes of a planned stripe: one buffer for each slot of the geometry.
 // It copies each record byte once, and passes over each unit byte once for parity and once for checksums.
-func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []DirectoryEntry, records []Record) []*buffer.Buffer {
+func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []RecordEntry, records []Record) []*buffer.Buffer {
 	width := header.Geometry.Width()
 	units, shards, windows := make([]*buffer.Buffer, width), make([][]byte, width), make([]BlockWindow, width)
 	for slot := range header.Geometry.Slots().All() {
@@ -50,7 +50,7 @@ func EncodeStripe(encoder *erasure.Encoder, header UnitHeader, entries []Directo
 	}
 
 	cursor := PayloadCursor{Layout: header.Layout(), Windows: windows}
-	cursor.write(encodeDirectory(entries, int(header.DirectoryLength)))
+	cursor.write(encodeRecordTable(entries, int(header.RecordTableLength)))
 	var encodedChecksum [checksumSize]byte
 	for _, record := range records {
 		for index, checksum := range record.Checksums.Chunks {

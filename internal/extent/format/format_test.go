@@ -36,8 +36,8 @@ func makeSampleRecords(sizes ...int) []Record {
 	return records
 }
 
-// encodeSampleStripe returns the units of a stripe by slot, with its header and directory.
-func encodeSampleStripe(t testing.TB, geometry erasure.Geometry, sizes ...int) ([][]byte, UnitHeader, []DirectoryEntry) {
+// encodeSampleStripe returns the units of a stripe by slot, with its header and record table.
+func encodeSampleStripe(t testing.TB, geometry erasure.Geometry, sizes ...int) ([][]byte, UnitHeader, []RecordEntry) {
 	encoder, err := erasure.NewEncoder(geometry)
 	extenttest.RequireNoError(t, err)
 	records := makeSampleRecords(sizes...)
@@ -96,14 +96,14 @@ func TestUnitHeaderOfAnotherPositionOrVersionIsRejected(t *testing.T) {
 	extenttest.RequireError(t, err, ErrCorrupt)
 }
 
-func TestDirectoryThatOmitsRecordIsRejected(t *testing.T) {
+func TestRecordTableThatOmitsRecordIsRejected(t *testing.T) {
 	_, header, entries := encodeSampleStripe(t, erasure.DefaultGeometry(12), 10, 20, 30)
-	_, err := ParseDirectory(encodeDirectory(entries[:2], 0), header)
+	_, err := ParseRecordTable(encodeRecordTable(entries[:2], 0), header)
 	extenttest.RequireError(t, err, ErrCorrupt)
 }
 
 func TestLargestStripeFitsUnitLimit(t *testing.T) {
-	layout := newStripeLayout(erasure.DefaultGeometry(3), 0, MaxStripePayload+directoryPrefixSize)
+	layout := newStripeLayout(erasure.DefaultGeometry(3), 0, MaxStripePayload+recordTablePrefixSize)
 	extenttest.RequireNoError(t, layout.validate())
 	extenttest.RequireEqual(t, "the largest record fits a stripe", fixedEntrySize+MaxKeySize+computeStoredSize(MaxRecordSize) <= MaxStripePayload, true)
 	extenttest.RequireEqual(t, "a unit fits a drive request", MaxUnitBlockCount <= drive.MaxRequestBlocks, true)
@@ -125,17 +125,17 @@ func FuzzParseUnitHeader(f *testing.F) {
 	})
 }
 
-func FuzzParseDirectory(f *testing.F) {
+func FuzzParseRecordTable(f *testing.F) {
 	_, header, entries := encodeSampleStripe(f, erasure.DefaultGeometry(12), 1, 100_000, 5)
-	f.Add(encodeDirectory(entries, 0)[directoryPrefixSize:])
+	f.Add(encodeRecordTable(entries, 0)[recordTablePrefixSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		directory := append(binary.LittleEndian.AppendUint32(nil, crc32.Checksum(body, castagnoli)), body...)
-		parsed, err := ParseDirectory(directory, header)
+		recordTable := append(binary.LittleEndian.AppendUint32(nil, crc32.Checksum(body, castagnoli)), body...)
+		parsed, err := ParseRecordTable(recordTable, header)
 		if err != nil {
 			extenttest.RequireError(t, err, ErrCorrupt)
 			return
 		}
-		extenttest.RequireEqual(t, "the entries encode to their input", bytes.Equal(encodeDirectory(parsed, 0), directory), true)
+		extenttest.RequireEqual(t, "the entries encode to their input", bytes.Equal(encodeRecordTable(parsed, 0), recordTable), true)
 		for _, entry := range parsed {
 			_, err := ParseLocator(entry.Locator)
 			extenttest.RequireNoError(t, err)

@@ -25,18 +25,18 @@ func ComputePackedPayloadLimit(geometry erasure.Geometry, memoryPayloadBytes int
 func EstimatePackedSize(geometry erasure.Geometry, payloadBytes uint64, memoryPayloadBytes int) (stripeCount, blockCount uint64) {
 	limit := uint64(ComputePackedPayloadLimit(geometry, memoryPayloadBytes))
 	stripeCount = (payloadBytes + limit - 1) / limit
-	layout := newStripeLayout(geometry, 0, directoryPrefixSize+int(payloadBytes/stripeCount))
+	layout := newStripeLayout(geometry, 0, recordTablePrefixSize+int(payloadBytes/stripeCount))
 	return stripeCount, stripeCount * uint64(layout.Blocks.Count())
 }
 
 // ComputePadding returns the unused payload bytes of a stripe whose records have shareBytes of payload shares.
 func ComputePadding(geometry erasure.Geometry, shareBytes int) int {
-	payloadBytes := directoryPrefixSize + shareBytes
+	payloadBytes := recordTablePrefixSize + shareBytes
 	return newStripeLayout(geometry, 0, payloadBytes).capacity() - payloadBytes
 }
 
 // PayloadShare is ComputePayloadShare of the entry's record.
-func (e DirectoryEntry) PayloadShare() int {
+func (e RecordEntry) PayloadShare() int {
 	return computeEntrySize(e.Owner) + computeStoredSize(int(e.Locator.Length))
 }
 
@@ -46,7 +46,7 @@ func LocateRecord(locator *clusterpb.Locator) (payloadOffset, payloadLength int)
 }
 
 // CopyRecord returns the verified record of entry, whose blocks are in windows. The caller releases Record.Data.
-func CopyRecord(layout StripeLayout, windows []BlockWindow, entry DirectoryEntry) (Record, error) {
+func CopyRecord(layout StripeLayout, windows []BlockWindow, entry RecordEntry) (Record, error) {
 	locator := entry.Locator
 	data, chunks := buffer.Get(int(locator.Length)), make([]uint32, CountChunks(int(locator.Length)))
 	cursor := &PayloadCursor{Layout: layout, Windows: windows, Offset: int(locator.Offset)}

@@ -10,7 +10,7 @@ import (
 const (
 	// MaxRecordSize is the largest number of object bytes in one record.
 	MaxRecordSize = 4 << 20
-	// MaxStripePayload adds room for directory entries and checksums.
+	// MaxStripePayload adds room for record table entries and checksums.
 	MaxStripePayload = MaxRecordSize + 16<<10
 	// ChunkSize is the number of object bytes that one checksum covers.
 	ChunkSize = 64 << 10

@@ -27,9 +27,9 @@ type UnitHeader struct {
 	StripeBlock uint32
 	// BlockCount is the length of each unit.
 	BlockCount uint32
-	// PayloadLength includes the record directory, which occupies the first DirectoryLength bytes.
-	PayloadLength   uint32
-	DirectoryLength uint32
+	// PayloadLength includes the record table, which occupies the first RecordTableLength bytes.
+	PayloadLength     uint32
+	RecordTableLength uint32
 	// UnitChecksums is indexed by slot. The entries of an excluded site are zero.
 	UnitChecksums []uint32
 }
@@ -59,19 +59,19 @@ func decodeUnitHeader(unit []byte) (UnitHeader, error) {
 		return UnitHeader{}, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
 	}
 	header := UnitHeader{
-		Geometry:        erasure.Geometry(binary.LittleEndian.Uint32(unit[4:])),
-		ExtentID:        binary.LittleEndian.Uint64(unit[8:]),
-		StripeBlock:     binary.LittleEndian.Uint32(unit[16:]),
-		BlockCount:      binary.LittleEndian.Uint32(unit[20:]),
-		PayloadLength:   binary.LittleEndian.Uint32(unit[24:]),
-		DirectoryLength: binary.LittleEndian.Uint32(unit[28:]),
+		Geometry:          erasure.Geometry(binary.LittleEndian.Uint32(unit[4:])),
+		ExtentID:          binary.LittleEndian.Uint64(unit[8:]),
+		StripeBlock:       binary.LittleEndian.Uint32(unit[16:]),
+		BlockCount:        binary.LittleEndian.Uint32(unit[20:]),
+		PayloadLength:     binary.LittleEndian.Uint32(unit[24:]),
+		RecordTableLength: binary.LittleEndian.Uint32(unit[28:]),
 	}
 	layout := header.Layout()
 	if err := layout.validate(); err != nil {
 		return UnitHeader{}, err
 	}
-	if header.DirectoryLength < directoryPrefixSize || header.DirectoryLength > header.PayloadLength || int(header.PayloadLength) > layout.capacity() {
-		return UnitHeader{}, fmt.Errorf("directory length %d and payload length %d do not fit capacity %d", header.DirectoryLength, header.PayloadLength, layout.capacity())
+	if header.RecordTableLength < recordTablePrefixSize || header.RecordTableLength > header.PayloadLength || int(header.PayloadLength) > layout.capacity() {
+		return UnitHeader{}, fmt.Errorf("record table length %d and payload length %d do not fit capacity %d", header.RecordTableLength, header.PayloadLength, layout.capacity())
 	}
 	if size := computeHeaderSize(header.Geometry); len(unit) < size {
 		return UnitHeader{}, fmt.Errorf("it has %d bytes, expected %d", len(unit), size)
@@ -100,7 +100,7 @@ func (h UnitHeader) Encode() []byte {
 	encoded = append(encoded, formatVersion)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(h.Geometry))
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.ExtentID)
-	for _, field := range [...]uint32{h.StripeBlock, h.BlockCount, h.PayloadLength, h.DirectoryLength} {
+	for _, field := range [...]uint32{h.StripeBlock, h.BlockCount, h.PayloadLength, h.RecordTableLength} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
 	}
 	for _, checksum := range h.UnitChecksums {

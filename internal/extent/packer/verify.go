@@ -15,7 +15,7 @@ import (
 // Verify reads every block of every slot from the medium, and decodes none. It calls visit, in order, with
 // the entry and the verified bytes of each stored record; the bytes are valid during the call. It then has
 // two sites confirm that the extent is still complete, and that deletions are not suspended.
-func (e *Extent) Verify(ctx context.Context, visit func(format.DirectoryEntry, []byte) error) error {
+func (e *Extent) Verify(ctx context.Context, visit func(format.RecordEntry, []byte) error) error {
 	for _, header := range e.headers {
 		if err := e.verifyStripe(ctx, header, visit); err != nil {
 			return fmt.Errorf("verify the stripe at block %d of extent %#x: %w", header.StripeBlock, e.row.Id, err)
@@ -32,7 +32,7 @@ func (e *Extent) Verify(ctx context.Context, visit func(format.DirectoryEntry, [
 
 // verifyStripe transfers the data units. The drives of the parity units check their blocks, and send only
 // the XOR of them, which must form a code word with that of the data units.
-func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, visit func(format.DirectoryEntry, []byte) error) error {
+func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, visit func(format.RecordEntry, []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, driveTimeout)
 	defer cancel()
 	width, dataSlots := e.geometry.Width(), e.geometry.DataSlots()
@@ -68,8 +68,8 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 	return visitRecords(header, windows, visit)
 }
 
-func visitRecords(header format.UnitHeader, windows []format.BlockWindow, visit func(format.DirectoryEntry, []byte) error) error {
-	entries, err := format.ReadDirectory(header, windows)
+func visitRecords(header format.UnitHeader, windows []format.BlockWindow, visit func(format.RecordEntry, []byte) error) error {
+	entries, err := format.ReadRecordTable(header, windows)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // ReadRecord returns a whole record with its stored checksums. The caller releases Record.Data.
-func (r *Reader) ReadRecord(ctx context.Context, entry format.DirectoryEntry) (record format.Record, err error) {
+func (r *Reader) ReadRecord(ctx context.Context, entry format.RecordEntry) (record format.Record, err error) {
 	layout, err := format.ParseLocator(entry.Locator)
 	if err != nil {
 		return format.Record{}, err
@@ -59,7 +59,7 @@ func (r *recordRun) tryAdd(index int, segments []format.Segment) bool {
 
 // ReadRecords is ReadRecord for each of entries. Records that are close to each other share drive reads.
 // After an error other than format.ErrCorrupt, the remaining records of that extent fail with it too.
-func (r *Reader) ReadRecords(ctx context.Context, entries []format.DirectoryEntry) ([]format.Record, []error) {
+func (r *Reader) ReadRecords(ctx context.Context, entries []format.RecordEntry) ([]format.Record, []error) {
 	records, failures := make([]format.Record, len(entries)), make([]error, len(entries))
 	extentFailures := map[uint64]error{}
 	for _, run := range planRuns(entries) {
@@ -84,7 +84,7 @@ func (r *Reader) ReadRecords(ctx context.Context, entries []format.DirectoryEntr
 }
 
 // planRuns divides entries into runs, in the order of their positions on the drives.
-func planRuns(entries []format.DirectoryEntry) []*recordRun {
+func planRuns(entries []format.RecordEntry) []*recordRun {
 	order := make([]int, len(entries))
 	for index := range order {
 		order[index] = index
@@ -109,7 +109,7 @@ func planRuns(entries []format.DirectoryEntry) []*recordRun {
 }
 
 // readRun sets those records of run that it can read and verify. ReadRecord finds the error of each other one.
-func (r *Reader) readRun(ctx context.Context, run *recordRun, entries []format.DirectoryEntry, records []format.Record) {
+func (r *Reader) readRun(ctx context.Context, run *recordRun, entries []format.RecordEntry, records []format.Record) {
 	var segments []format.Segment
 	for slot, blocks := range run.blocks {
 		if blocks.Count() > 0 {

@@ -87,8 +87,8 @@ type Inspection struct {
 	// InconsistentStripeCount counts the stripes whose parity was computed wrongly by their writer.
 	InconsistentStripeCount int
 	// LostRecords cannot be read in full, although their drives answer.
-	LostRecords []format.DirectoryEntry
-	// UnnamedBlockCount is the length of the stripes whose header or record directory is lost, so that
+	LostRecords []format.RecordEntry
+	// UnnamedBlockCount is the length of the stripes whose header or record table is lost, so that
 	// only the index knows the keys of their records.
 	UnnamedBlockCount uint32
 }
@@ -113,7 +113,7 @@ func (r *Reader) InspectExtent(ctx context.Context, row *clusterpb.Extent) (Insp
 	return inspection, nil
 }
 
-// inspectStripe returns ErrCorrupt if the stripe's record directory is lost.
+// inspectStripe returns ErrCorrupt if the stripe's record table is lost.
 func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, header format.UnitHeader, contents *slotContents, inspection *Inspection) error {
 	classes := contents.classifyUnits()
 	inspection.DamagedSlots = inspection.DamagedSlots.Union(classes.wrong.Union(classes.incomplete))
@@ -124,7 +124,7 @@ func (r *Reader) inspectStripe(ctx context.Context, row *clusterpb.Extent, heade
 	}
 
 	contents.release()
-	entries, err := (&stripeScanner{reader: r, row: row}).readDirectory(ctx, header)
+	entries, err := (&stripeScanner{reader: r, row: row}).readRecordTable(ctx, header)
 	for index := 0; err == nil && index < len(entries); index++ {
 		var record format.Record
 		if record, err = r.ReadRecord(ctx, entries[index]); errors.Is(err, format.ErrCorrupt) {

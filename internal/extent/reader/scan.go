@@ -13,7 +13,7 @@ const (
 	// Reading through units below smallUnitBlocks is cheaper than a seek and a round trip for each.
 	smallUnitBlocks       = 64
 	sequentialReadBlocks  = 256
-	headerReadAheadBlocks = 2 // The directory of about 80 records.
+	headerReadAheadBlocks = 2 // The record table of about 80 records.
 )
 
 // ComputeReadAhead returns how many blocks to read at a unit header, given the length of the previous unit.
@@ -27,13 +27,13 @@ func ComputeReadAhead(unitBlocks uint32) uint32 {
 // ScanExtent calls visit for every record of a sealed extent, in order. It returns nil only if the
 // scan was complete: the stripes cover the sealed length exactly, and their records cover each payload.
 // It normally reads only from the first data slot.
-func (r *Reader) ScanExtent(ctx context.Context, row *clusterpb.Extent, visit func(format.DirectoryEntry) error) error {
+func (r *Reader) ScanExtent(ctx context.Context, row *clusterpb.Extent, visit func(format.RecordEntry) error) error {
 	if row.State == clusterpb.Extent_OPEN {
 		return fmt.Errorf("scan extent %#x: it is not sealed", row.Id)
 	}
 	scanner := &stripeScanner{reader: r, row: row}
 	return scanner.visitStripes(ctx, func(header format.UnitHeader) error {
-		entries, err := scanner.readDirectory(ctx, header)
+		entries, err := scanner.readRecordTable(ctx, header)
 		for index := 0; err == nil && index < len(entries); index++ {
 			err = visit(entries[index])
 		}
@@ -92,19 +92,19 @@ func (s *stripeScanner) readHeader(ctx context.Context, block, readAhead uint32)
 	return contents.electHeader(block)
 }
 
-func (s *stripeScanner) readDirectory(ctx context.Context, header format.UnitHeader) (entries []format.DirectoryEntry, err error) {
+func (s *stripeScanner) readRecordTable(ctx context.Context, header format.UnitHeader) (entries []format.RecordEntry, err error) {
 	layout := header.Layout()
 	parse := func(cursor *format.PayloadCursor) (err error) {
-		entries, err = format.ReadDirectory(header, cursor.Windows)
+		entries, err = format.ReadRecordTable(header, cursor.Windows)
 		return err
 	}
-	if segments := layout.FindSegments(0, int(header.DirectoryLength)); len(segments) == 1 && s.window.Blocks().Contains(segments[0].Blocks) {
+	if segments := layout.FindSegments(0, int(header.RecordTableLength)); len(segments) == 1 && s.window.Blocks().Contains(segments[0].Blocks) {
 		windows := make([]format.BlockWindow, header.Geometry.Width())
 		windows[segments[0].Slot] = s.window
 		if parse(&format.PayloadCursor{Layout: layout, Windows: windows}) == nil {
 			return entries, nil
 		}
 	}
-	err = s.reader.readPayload(ctx, s.row.Id, layout, 0, int(header.DirectoryLength), parse)
+	err = s.reader.readPayload(ctx, s.row.Id, layout, 0, int(header.RecordTableLength), parse)
 	return entries, err
 }

@@ -32,16 +32,16 @@ type stripe struct {
 	extent       *openExtent
 	blocks       format.BlockRange
 	payloadBytes int
-	objectBytes  int // The payload without directory and checksums.
+	objectBytes  int // The payload without record table and checksums.
 	closeTime    time.Time
 	// The units are spread over sendDuration from closeTime.
 	sendDuration time.Duration
 
 	state   stripeState
 	synced  erasure.SlotSet
-	pending erasure.SlotSet         // Sent, or about to be, and not yet answered.
-	records []*PendingRecord        // While in flight.
-	entries []format.DirectoryEntry // While in flight.
+	pending erasure.SlotSet      // Sent, or about to be, and not yet answered.
+	records []*PendingRecord     // While in flight.
+	entries []format.RecordEntry // While in flight.
 }
 
 func (s *stripe) unitBytes() int { return int(s.blocks.Count()) * drive.BlockSize }
@@ -76,7 +76,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })
 }
 
-func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entries []format.DirectoryEntry, records []format.Record, targets erasure.SlotSet) {
+func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entries []format.RecordEntry, records []format.Record, targets erasure.SlotSet) {
 	e, w := s.extent, s.extent.writer
 	units := format.EncodeStripe(encoder, header, entries, records)
 	for _, record := range records {

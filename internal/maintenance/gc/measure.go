@@ -67,9 +67,9 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 
 // measureLiveBytes scans a sealed extent completely, or fails. If visitReferenced is not nil, it
 // receives the referenced records in batches.
-func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.DirectoryEntry) error) (usage, error) {
+func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.RecordEntry) error) (usage, error) {
 	measured := usage{startedMs: c.Clock.Now().UnixMilli()}
-	var batch []format.DirectoryEntry
+	var batch []format.RecordEntry
 	measureBatch := func() error {
 		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
 		if err != nil {
@@ -84,7 +84,7 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 		}
 		return visitReferenced(ctx, referenced)
 	}
-	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.DirectoryEntry) error {
+	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
 		measured.AddRecord(entry)
 		batch = append(batch, entry)
 		if len(batch) < lookupBatchSize {
@@ -100,7 +100,7 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 
 // selectReferenced returns those of one extent's entries, of which there is at least one, that are not
 // proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
-func (c *collector) selectReferenced(ctx context.Context, entries []format.DirectoryEntry, epoch uint64) ([]format.DirectoryEntry, error) {
+func (c *collector) selectReferenced(ctx context.Context, entries []format.RecordEntry, epoch uint64) ([]format.RecordEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
@@ -120,7 +120,7 @@ func (c *collector) selectReferenced(ctx context.Context, entries []format.Direc
 }
 
 // classifyEntries reads the index once. An entry in neither result is proved unreferenced.
-func (c *collector) classifyEntries(ctx context.Context, entries []format.DirectoryEntry, epoch uint64) (referenced, undecided []format.DirectoryEntry, err error) {
+func (c *collector) classifyEntries(ctx context.Context, entries []format.RecordEntry, epoch uint64) (referenced, undecided []format.RecordEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
 	// Without the filter, the parts of an upload can exceed a message.
 	references, err := c.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
@@ -140,7 +140,7 @@ func (c *collector) classifyEntries(ctx context.Context, entries []format.Direct
 }
 
 // collectKeys returns the distinct keys of entries, and for each entry the index of its key.
-func collectKeys(entries []format.DirectoryEntry) (keys []index.Key, keyIndexes []int) {
+func collectKeys(entries []format.RecordEntry) (keys []index.Key, keyIndexes []int) {
 	known := make(map[index.Key]int, len(entries))
 	for _, entry := range entries {
 		key := index.Key{BucketID: entry.BucketID, Name: entry.Key}

@@ -93,7 +93,7 @@ func (r *repacker) rewriteBatch(ctx context.Context, batch repack.Batch) (readEr
 		readErr = cmp.Or(readErr, recordErr)
 	}
 	for _, row := range batch.Inputs {
-		_, scanErr := r.measureLiveBytes(ctx, row, func(_ context.Context, entries []format.DirectoryEntry) error {
+		_, scanErr := r.measureLiveBytes(ctx, row, func(_ context.Context, entries []format.RecordEntry) error {
 			for index := 0; index < len(entries) && err == nil; index++ {
 				plan.AddRecord(entries[index])
 				if plan.IsFull(r.outputLimit, r.config.Rewriter.Limits) {

@@ -28,7 +28,7 @@ const (
 	maxFoundRecords = 16384
 )
 
-// collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose directory therefore
+// collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose record table therefore
 // cannot name its keys. Faults within P1 produce one: recovery keeps a stripe that was never
 // acknowledged because it is decodable, and a site is lost before repair completes it. The proof then
 // needs a scan of the whole index, so one node makes one scan for all such extents of the cluster.
@@ -92,7 +92,7 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 	c.config.Hook.Reach(PointBeforeSearch)
 	startedMs := c.Clock.Now().UnixMilli()
 	remainingBytes, failures := map[uint64]uint64{}, map[uint64]error{}
-	found, foundCount := map[uint64][]format.DirectoryEntry{}, 0
+	found, foundCount := map[uint64][]format.RecordEntry{}, 0
 	evacuateFound := func() {
 		for extentID, entries := range found {
 			byteCount, err := c.evacuateRecords(ctx, entries, rows[extentID], startedMs)
@@ -101,7 +101,7 @@ func (c *collector) reclaimUnrecoverable(ctx context.Context, rows map[uint64]*c
 		}
 		clear(found)
 	}
-	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.DirectoryEntry) {
+	err := c.searchIndex(ctx, slices.Sorted(maps.Keys(rows)), func(entry format.RecordEntry) {
 		found[entry.Locator.ExtentId] = append(found[entry.Locator.ExtentId], entry)
 		foundCount++
 		if foundCount%maxFoundRecords == 0 {
@@ -132,7 +132,7 @@ func (c *collector) applySearchResult(ctx context.Context, row *clusterpb.Extent
 
 // evacuateRecords rewrites those records of row that are readable, and returns the bytes that are still
 // referenced. The records of a quarantined extent stay, so that it is restored.
-func (c *collector) evacuateRecords(ctx context.Context, entries []format.DirectoryEntry, row *clusterpb.Extent, startedMs int64) (byteCount uint64, err error) {
+func (c *collector) evacuateRecords(ctx context.Context, entries []format.RecordEntry, row *clusterpb.Extent, startedMs int64) (byteCount uint64, err error) {
 	if row.State != clusterpb.Extent_QUARANTINED {
 		plan := repack.Plan{StartedMs: startedMs}
 		for _, entry := range entries {
@@ -154,7 +154,7 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Direct
 
 // searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.
 // Only a page has a timeout, because the whole scan can take hours.
-func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.DirectoryEntry)) error {
+func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.RecordEntry)) error {
 	for cursor := []byte(nil); ; {
 		pageContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 		keys, nextCursor, err := c.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
@@ -164,7 +164,7 @@ func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit f
 		}
 		for _, key := range keys {
 			for _, locator := range key.Locators {
-				visit(format.DirectoryEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
+				visit(format.RecordEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
 			}
 		}
 		if cursor = nextCursor; cursor == nil {

@@ -24,7 +24,7 @@ const (
 	concurrentRowReads = 16
 )
 
-func estimatePlanBytes(entry format.DirectoryEntry) int { return planBytesPerRecord + len(entry.Key) }
+func estimatePlanBytes(entry format.RecordEntry) int { return planBytesPerRecord + len(entry.Key) }
 
 // Plan is the records of one output. The zero value is empty.
 type Plan struct {
@@ -53,7 +53,7 @@ func (r *outputRecord) countBytes() (byteCount int) {
 }
 
 // AddRecord adds a referenced record. Records are read fastest if they are added in the order of their extents.
-func (p *Plan) AddRecord(entry format.DirectoryEntry) {
+func (p *Plan) AddRecord(entry format.RecordEntry) {
 	p.records = append(p.records, &outputRecord{Owner: entry.Owner, sources: []*clusterpb.Locator{entry.Locator}})
 	p.recordBytes += uint64(entry.Locator.Length)
 	p.planBytes += estimatePlanBytes(entry)
@@ -137,7 +137,7 @@ func chooseStripeLength(records []*outputRecord, geometry erasure.Geometry, limi
 	limit := format.ComputePackedPayloadLimit(geometry, limits.payloadBytes)
 	shareBytes, leastPadding := 0, math.MaxInt
 	for index, record := range records {
-		shareBytes += format.DirectoryEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
+		shareBytes += format.RecordEntry{Owner: record.Owner, Locator: &clusterpb.Locator{Length: uint32(record.countBytes())}}.PayloadShare()
 		switch padding := format.ComputePadding(geometry, shareBytes); {
 		case shareBytes > limit:
 			return bestCount

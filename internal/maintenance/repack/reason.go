@@ -40,7 +40,7 @@ type Contents struct {
 }
 
 // AddRecord accounts for the extent's next record.
-func (c *Contents) AddRecord(entry format.DirectoryEntry) {
+func (c *Contents) AddRecord(entry format.RecordEntry) {
 	locator := entry.Locator
 	c.RecordBytes += uint64(locator.Length)
 	c.payloadBytes += uint64(entry.PayloadShare())

@@ -50,7 +50,7 @@ func TestStripeAndPlanFitTheirSharesOfMemory(t *testing.T) {
 		for _, recordSize := range []int{1<<10 + 1, 128<<10 + 1, 2<<20 + 1, format.MaxRecordSize} {
 			var plan Plan
 			for !plan.IsFull(64<<20, limits) {
-				plan.AddRecord(format.DirectoryEntry{Locator: &clusterpb.Locator{Length: uint32(recordSize)}})
+				plan.AddRecord(format.RecordEntry{Locator: &clusterpb.Locator{Length: uint32(recordSize)}})
 			}
 			if int64(plan.planBytes) > memoryLimit/16+planBytesPerRecord {
 				t.Errorf("a plan takes %d bytes, expected at most 1/16 of %d", plan.planBytes, memoryLimit)
@@ -77,7 +77,7 @@ func TestOutputIsNeverPackedAgain(t *testing.T) {
 			maxSize := format.MaxRecordSize >> random.IntN(12)
 			minSize := 1 + random.IntN(maxSize)
 			for index := range 1 + random.IntN(1<<random.IntN(11)) {
-				plan.AddRecord(format.DirectoryEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}})
+				plan.AddRecord(format.RecordEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}})
 			}
 			for _, writerMemory := range memoryLimits {
 				row, contents := describeOutput(&plan, geometry, ComputeLimits(writerMemory))
@@ -129,7 +129,7 @@ func TestFullOutputOfPhotosHasLittlePadding(t *testing.T) {
 		for _, sizes := range workload.PhotoSizes() {
 			if random.Float64() < sizes.Share {
 				for size := sizes.Minimum + random.Int64N(sizes.Maximum-sizes.Minimum); size > 0; size -= format.MaxRecordSize {
-					plan.AddRecord(format.DirectoryEntry{Owner: format.Owner{Key: strings.Repeat("k", 64)}, Locator: &clusterpb.Locator{Length: uint32(min(size, format.MaxRecordSize))}})
+					plan.AddRecord(format.RecordEntry{Owner: format.Owner{Key: strings.Repeat("k", 64)}, Locator: &clusterpb.Locator{Length: uint32(min(size, format.MaxRecordSize))}})
 				}
 			}
 		}

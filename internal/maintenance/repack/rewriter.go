@@ -143,10 +143,10 @@ func (r *Rewriter) isOutdated(plan *Plan, clusterMap *cluster.Map) bool {
 
 // readStripe returns those of planned whose sources are all readable, their contents, and one failure.
 func (r *Rewriter) readStripe(ctx context.Context, planned []*outputRecord) (readable []*outputRecord, records []format.Record, readErr error) {
-	var entries []format.DirectoryEntry
+	var entries []format.RecordEntry
 	for _, record := range planned {
 		for _, source := range record.sources {
-			entries = append(entries, format.DirectoryEntry{Owner: record.Owner, Locator: source})
+			entries = append(entries, format.RecordEntry{Owner: record.Owner, Locator: source})
 		}
 	}
 	sources, failures := r.reader.ReadRecords(ctx, entries)
@@ -189,10 +189,10 @@ func concatenateRecords(sources []format.Record, byteCount int) format.Record {
 	return format.Record{Owner: sources[0].Owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
 }
 
-// verifyOutput compares what the drives hold with written, and takes each locator from the stored directory.
+// verifyOutput compares what the drives hold with written, and takes each locator from the stored record table.
 func verifyOutput(ctx context.Context, output *packer.Extent, written []*outputRecord) error {
 	verifiedCount := 0
-	err := output.Verify(ctx, func(entry format.DirectoryEntry, data []byte) error {
+	err := output.Verify(ctx, func(entry format.RecordEntry, data []byte) error {
 		if verifiedCount == len(written) || !written[verifiedCount].matches(entry.Owner, data) {
 			return fmt.Errorf("%w: record %d, of key %q in bucket %d, differs from its input", format.ErrCorrupt, verifiedCount, entry.Key, entry.BucketID)
 		}

@@ -166,7 +166,7 @@ func (f *fixture) packRecords(outputs *packer.Packer, width int, records []forma
 		f.requireNoError(output.AppendStripe(f.Context(), records[index:index+1]))
 	}
 	f.requireNoError(output.Seal(f.Context()))
-	f.requireNoError(output.Verify(f.Context(), func(entry format.DirectoryEntry, _ []byte) error {
+	f.requireNoError(output.Verify(f.Context(), func(entry format.RecordEntry, _ []byte) error {
 		locators = append(locators, entry.Locator)
 		return nil
 	}))

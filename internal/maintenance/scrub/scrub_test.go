@@ -289,7 +289,7 @@ func TestUnansweringDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testin
 func TestUnrecoverableRecordsAreReportedByKeyOnce(t *testing.T) {
 	runWithExtent(t, func(t *testing.T, f *fixture) {
 		for slot := range 12 {
-			f.flipBit(slot, f.locators[0].StripeBlock) // The first stripe loses its header and directory.
+			f.flipBit(slot, f.locators[0].StripeBlock) // The first stripe loses its header and record table.
 		}
 		for slot := range 7 {
 			f.flipBit(slot, f.locators[1].StripeBlock+10)
