@@ -229,3 +229,27 @@ func TestRestartsDoNotProlongTheQuarantineOfStrayFile(t *testing.T) {
 		}
 	}, "quarantine_period=30s")
 }
+
+// Requested checkpoints start 11 s after an extent is due, which is too late for this erasure_period.
+func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
+	const erasurePeriod = 30 * time.Second
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject(keptKey, generateBytes(1, 1000))
+		client := f.Node(0).Control
+		query := cluster.ExtentQuery{GroupIDs: client.Map().ListGroupIDs()}
+		var maxAge time.Duration
+		for range 2 * erasurePeriod / time.Second {
+			time.Sleep(time.Second)
+			requireError(t, cluster.VisitExtents(t.Context(), client, query, func(row *clusterpb.Extent) error {
+				if cluster.IsRecoveryExtent(row.Id) {
+					maxAge = max(maxAge, client.Now().Sub(time.UnixMilli(row.ErasedBeforeMs)))
+				}
+				return nil
+			}), nil)
+		}
+		t.Logf("the oldest recovery extent had the age %v", maxAge)
+		if maxAge == 0 || maxAge >= erasurePeriod {
+			t.Fatalf("the maximum age of a recovery extent is %v, expected between 0 and %v", maxAge, erasurePeriod)
+		}
+	}, "erasure_period="+erasurePeriod.String(), "quarantine_period=3s")
+}

@@ -53,13 +53,23 @@ func getCheckpointPeriodMs(header *clusterpb.Header) int64 {
 	return cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
 }
 
+// computeMaxCheckpointAgeMs limits checkpoint_period to a third of the erasure cycle. An extent is open for a quarter
+// of that cycle, so it normally expires before it is due for erasure, and without the delay of a request for checkpoints.
+func computeMaxCheckpointAgeMs(clusterMap *cluster.Map) int64 {
+	periodMs := getCheckpointPeriodMs(clusterMap.Header)
+	if clusterMap.HasErasurePeriod() {
+		return min(periodMs, cluster.ComputeErasureCycleMs(clusterMap.Settings())/3)
+	}
+	return periodMs
+}
+
 // isCheckpointDue reports whether g needs a checkpoint although its log has no gap.
-func (s *Service) isCheckpointDue(g *group, header *clusterpb.Header, nowMs int64) bool {
+func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64) bool {
 	// The groups spread over the last half of the period.
-	periodMs := getCheckpointPeriodMs(header)
+	periodMs := computeMaxCheckpointAgeMs(clusterMap)
 	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
 	ageMs := nowMs - g.coverage.CheckpointMs
-	requestedStartMs := header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
+	requestedStartMs := clusterMap.Header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
 	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
 	// The root key can change when the process starts.
 	mayHaveOtherKey := s.config.Cipher != nil && ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds()
@@ -71,9 +81,9 @@ func (s *Service) listDueGroups() []uint64 {
 	if groupIDs := s.selectLedGroups((*group).hasGap); len(groupIDs) > 0 {
 		return groupIDs
 	}
-	header := s.config.Source.Map().Header
+	clusterMap := s.config.Source.Map()
 	nowMs := s.config.Clock.Now().UnixMilli()
-	return s.selectLedGroups(func(g *group) bool { return s.isCheckpointDue(g, header, nowMs) })
+	return s.selectLedGroups(func(g *group) bool { return s.isCheckpointDue(g, clusterMap, nowMs) })
 }
 
 // writeCheckpoints writes at most one checkpoint of each group, one at a time.

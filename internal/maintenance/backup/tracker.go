@@ -241,7 +241,7 @@ func (g *group) getBufferStart() *backuppb.Position {
 // lacksChanges reports whether a change may be neither in the log nor in pending.
 func (g *group) lacksChanges() bool { return g.getBufferStart().IsAfter(g.coverage.Complete) }
 
-// selectLedGroups returns the IDs of the led groups that match.
+// selectLedGroups returns the IDs of the led groups that match. The oldest checkpoint, which retains the most extents, is first.
 func (t *tracker) selectLedGroups(matches func(*group) bool) (groupIDs []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -250,6 +250,9 @@ func (t *tracker) selectLedGroups(matches func(*group) bool) (groupIDs []uint64)
 			groupIDs = append(groupIDs, groupID)
 		}
 	}
+	slices.SortFunc(groupIDs, func(a, b uint64) int {
+		return cmp.Compare(t.groups[a].coverage.CheckpointMs, t.groups[b].coverage.CheckpointMs)
+	})
 	return groupIDs
 }
 
