@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
@@ -24,6 +26,8 @@ const (
 	chunkBytes = 4<<20 - 64<<10
 	// checkpointBytesPerSecond paces the rows that one store reads for checkpoints.
 	checkpointBytesPerSecond = 32 << 20
+	// maxConcurrentCheckpoints of small groups overlap their round trips, of which each needs about seven.
+	maxConcurrentCheckpoints = 16
 	// checkpointLogBytes of changes make a group's checkpoint due, which bounds what a recovery must sort.
 	checkpointLogBytes = 256 << 20
 	// maxClockError is the error of a node's cluster time that the schedule and the retention allow for.
@@ -86,7 +90,7 @@ func (s *Service) listDueGroups() []uint64 {
 	return s.selectLedGroups(func(g *group) bool { return s.isCheckpointDue(g, clusterMap, nowMs) })
 }
 
-// writeCheckpoints writes at most one checkpoint of each group, one at a time.
+// writeCheckpoints writes at most one checkpoint of each group.
 func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
 	isAttempted := map[uint64]bool{}
 	for ctx.Err() == nil {
@@ -98,19 +102,47 @@ func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) 
 		if len(groupIDs) == 0 {
 			return nil
 		}
-		groupID := groupIDs[0]
-		isAttempted[groupID] = true
+		batch := selectCheckpointBatch(host, groupIDs)
 		// Another voter may know of a newer checkpoint.
-		s.exchangeCoverage(groupIDs[:1]).Wait()
-		if !slices.Contains(s.listDueGroups(), groupID) {
-			continue
+		s.exchangeCoverage(batch).Wait()
+		dueGroupIDs := s.listDueGroups()
+		var writes errgroup.Group
+		for _, groupID := range batch {
+			isAttempted[groupID] = true
+			if !slices.Contains(dueGroupIDs, groupID) {
+				continue
+			}
+			writes.Go(func() error {
+				err := s.writeCheckpoint(ctx, host, groupID)
+				if _, hasLostLeadership := errors.AsType[*replication.NotLeaderError](err); err != nil && !hasLostLeadership {
+					return fmt.Errorf("group %d: %w", groupID, err)
+				}
+				return nil
+			})
 		}
-		err := s.writeCheckpoint(ctx, host, groupID)
-		if _, hasLostLeadership := errors.AsType[*replication.NotLeaderError](err); err != nil && !hasLostLeadership {
-			return fmt.Errorf("group %d: %w", groupID, err)
+		if err := writes.Wait(); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// selectCheckpointBatch returns the prefix of groupIDs whose checkpoints are written concurrently. It ends at the
+// group that brings its estimated size to chunkBytes, so large groups are written one at a time, at the paced rate.
+func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
+	var totalBytes uint64
+	for index, groupID := range groupIDs {
+		status, found := host.Status(groupID)
+		if !found {
+			return groupIDs[:index+1]
+		}
+		groupBytes, err := host.EstimateDiskUsage(status.Descriptor)
+		totalBytes += groupBytes
+		if err != nil || totalBytes >= chunkBytes || index+1 == maxConcurrentCheckpoints {
+			return groupIDs[:index+1]
+		}
+	}
+	return groupIDs
 }
 
 func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
@@ -178,9 +210,26 @@ func (s *Service) writeRows(ctx context.Context, view *replication.View, manifes
 	return writeChunk()
 }
 
+// sharedWriter serializes the appends of a batch of checkpoints. Extents are sealed only between batches.
+type sharedWriter struct {
+	*archive.Writer
+	// appendSemaphore is held across network calls. Unlike a mutex, a channel lets a simulated clock advance.
+	appendSemaphore chan struct{}
+}
+
+func newSharedWriter(config archive.WriterConfig, kind cluster.ExtentKind) *sharedWriter {
+	return &sharedWriter{Writer: archive.NewWriter(config, kind), appendSemaphore: make(chan struct{}, 1)}
+}
+
+func (w *sharedWriter) appendMessage(ctx context.Context, label string, message []byte) (archive.Location, error) {
+	w.appendSemaphore <- struct{}{}
+	defer func() { <-w.appendSemaphore }()
+	return w.Append(ctx, label, message)
+}
+
 // appendAndVerify stores message, and reads it back from the drives as a recovery would.
-func (s *Service) appendAndVerify(ctx context.Context, writer *archive.Writer, label string, message []byte) (archive.Location, error) {
-	location, err := writer.Append(ctx, label, message)
+func (s *Service) appendAndVerify(ctx context.Context, writer *sharedWriter, label string, message []byte) (archive.Location, error) {
+	location, err := writer.appendMessage(ctx, label, message)
 	if err != nil {
 		return location, err
 	}

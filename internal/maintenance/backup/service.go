@@ -47,9 +47,10 @@ type Config struct {
 type Service struct {
 	*tracker
 	config Config
-	// Each writer belongs to one goroutine of Run.
-	logWriter, rowWriter, manifestWriter *archive.Writer
-	startTime                            time.Time
+	// Each writer belongs to one job of Run.
+	logWriter                 *archive.Writer
+	rowWriter, manifestWriter *sharedWriter
+	startTime                 time.Time
 	// encodingBuffers holds values of type *[]byte.
 	encodingBuffers sync.Pool
 
@@ -68,8 +69,8 @@ func NewService(config Config) *Service {
 		tracker:         newTracker(config.MaxBufferedBytes),
 		config:          config,
 		logWriter:       archive.NewWriter(config.WriterConfig, config.Schema.LogKind),
-		rowWriter:       archive.NewWriter(config.WriterConfig, cluster.CheckpointExtent),
-		manifestWriter:  archive.NewWriter(config.WriterConfig, cluster.CatalogExtent),
+		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
+		manifestWriter:  newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
 		startTime:       time.Now(),
 		encodingBuffers: sync.Pool{New: func() any { return new([]byte) }},
 		logBytes:        newCounter("log_bytes_total", "Bytes written to the change log, before compression."),
