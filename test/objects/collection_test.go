@@ -324,6 +324,17 @@ func TestExtentWithUndecodableStripeIsCollectedOnlyOnceUnreferenced(t *testing.T
 	})
 }
 
+func TestExtentThatBecomesUndecodableInQuarantineIsDeleted(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("key", generateBytes(1, 1000))
+		locator := f.getFirstLocator("key")
+		f.deleteObject("key")
+		f.waitForExtent(locator.ExtentId, func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_QUARANTINED })
+		f.corruptStripe(locator)
+		f.waitUntilDeleted(locator.ExtentId)
+	})
+}
+
 func TestQuarantineStampedByClockInTheFutureEnds(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("key", generateBytes(1, 1000))

@@ -138,12 +138,13 @@ func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout for
 }
 
 // checkExtentExists returns ErrExtentDeleted if control says so, and brings the cached map up to date. If
-// control does not answer, the drives are still worth another attempt.
+// control does not answer, the drives are still worth another attempt. A quarantined extent is deleted only
+// for clients: the collector scans it again, and must distinguish corruption from an outage.
 func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) error {
 	controlContext, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
 	defer cancel()
 	row, err := r.config.Table.GetExtent(controlContext, extentID)
-	if errors.Is(err, cluster.ErrExtentNotFound) || row.GetState() == clusterpb.Extent_QUARANTINED {
+	if errors.Is(err, cluster.ErrExtentNotFound) || r.class == drive.ClassClient && row.GetState() == clusterpb.Extent_QUARANTINED {
 		return fmt.Errorf("read extent %#x: %w", extentID, extent.ErrExtentDeleted)
 	}
 	if _, err := r.config.Source.RefreshMap(controlContext); err != nil {
