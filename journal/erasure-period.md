@@ -47,9 +47,18 @@ files are now in a file on each drive of the sweeping node. Those of stray files
 The first version passed the tests of the store, and failed the search of a cluster's drives: the deleted key was back in
 the WALs. The collector had raised the range's epoch floor with a mutation that was addressed by that key. The entry now has the range's start key.
 
+## Recovery extents missed a period of 30 s
+
+In one simulation run of 4,142 schedules, 12 ended with overdue recovery extents, and 60 more ran out of real time while they waited for health.
+The first failure message began with `RANGE_CANNOT_SPLIT`, so endless splits were suspected. The splits had ended, and the check tolerates that finding.
+
+An extent is open, waits 5 s for clock errors, then for a checkpoint of every group, and then for its quarantine. There were two causes.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| Checkpoints were requested only when an extent was due, and started 11 s later. | Their period is at most a third of the erasure cycle. The default of 7 days is below that. The oldest checkpoint is replaced first. | With one range, the oldest extent lived 25 s instead of 39 s. |
+| A store wrote one checkpoint at a time. Each took 0.4 to 0.9 s with 70 ms between sites, and a store led up to 21 ranges. | Up to 16 groups with about 4 MiB in all are written concurrently. Large groups keep their pace. | Not measured alone. With both changes, seeds 11, 100259 and 101031 pass. |
+
 ## Not done
 
 Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.
-
-With a period of 30 s, simulation seeds 3, 7 and 15 passed. Seed 11, with 100 ranges and 70 ms between sites, failed: recovery extents
-were overdue when it gave up waiting for health. The likely cause is that their checkpoints start 11 s after they are due, which leaves 9 s of that period.
