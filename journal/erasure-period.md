@@ -57,7 +57,7 @@ An extent is open, waits 5 s for clock errors, then for a checkpoint of every gr
 | Cause | Change | Gain |
 | --- | --- | --- |
 | Checkpoints were requested only when an extent was due, and started 11 s later. | Their period is at most a third of the erasure cycle. The default of 7 days is below that. The oldest checkpoint is replaced first. | With one range, the oldest extent lived 25 s instead of 39 s. |
-| A store wrote one checkpoint at a time. Each took 0.4 to 0.9 s with 70 ms between sites, and a store led up to 21 ranges. | Up to 16 groups with about 4 MiB in all are written concurrently. Large groups keep their pace. | Not measured alone. With both changes, seeds 11, 100259 and 101031 pass. |
+| A store wrote one checkpoint at a time. Each took 0.4 to 0.9 s with 70 ms between sites, and a store led up to 21 ranges. | Up to 16 groups with about 4 MiB in all are written concurrently. Large groups keep their pace. | With 61 ranges offered to one store and a period of 45 s, it lived 34 s instead of 55 s. With both changes, seeds 11, 100259 and 101031 pass. |
 
 ## Not done
 

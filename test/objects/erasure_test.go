@@ -15,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance/repack"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
@@ -230,26 +231,46 @@ func TestRestartsDoNotProlongTheQuarantineOfStrayFile(t *testing.T) {
 	}, "quarantine_period=30s")
 }
 
+// requireRecoveryExtentsToExpire fails if a recovery extent reaches the age of erasure_period within duration.
+func (f *fixture) requireRecoveryExtentsToExpire(duration time.Duration) {
+	client := f.Node(0).Control
+	query := cluster.ExtentQuery{GroupIDs: client.Map().ListGroupIDs()}
+	var maxAge time.Duration
+	for range duration / time.Second {
+		time.Sleep(time.Second)
+		requireError(f.t, cluster.VisitExtents(f.t.Context(), client, query, func(row *clusterpb.Extent) error {
+			if cluster.IsRecoveryExtent(row.Id) {
+				maxAge = max(maxAge, client.Now().Sub(time.UnixMilli(row.ErasedBeforeMs)))
+			}
+			return nil
+		}), nil)
+	}
+	f.t.Logf("the maximum age of a recovery extent is %v", maxAge)
+	if erasurePeriod := cluster.Duration(client.Map().Settings().ErasurePeriodMs); maxAge == 0 || maxAge >= erasurePeriod {
+		f.t.Fatalf("expected an age between 0 and erasure_period (%v)", erasurePeriod)
+	}
+}
+
 // Requested checkpoints start 11 s after an extent is due, which is too late for this erasure_period.
 func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
-	const erasurePeriod = 30 * time.Second
-	runWithCluster(t, func(t *testing.T, f *fixture) {
+	runWithCluster(t, func(_ *testing.T, f *fixture) {
 		f.putObject(keptKey, generateBytes(1, 1000))
-		client := f.Node(0).Control
-		query := cluster.ExtentQuery{GroupIDs: client.Map().ListGroupIDs()}
-		var maxAge time.Duration
-		for range 2 * erasurePeriod / time.Second {
-			time.Sleep(time.Second)
-			requireError(t, cluster.VisitExtents(t.Context(), client, query, func(row *clusterpb.Extent) error {
-				if cluster.IsRecoveryExtent(row.Id) {
-					maxAge = max(maxAge, client.Now().Sub(time.UnixMilli(row.ErasedBeforeMs)))
-				}
-				return nil
-			}), nil)
+		f.requireRecoveryExtentsToExpire(time.Minute)
+	}, "erasure_period=30s", "quarantine_period=3s")
+}
+
+func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		var splitKeys []index.Key
+		for keyIndex := range 60 {
+			splitKeys = append(splitKeys, index.Key{BucketID: f.BucketID, Name: fmt.Sprint(keyIndex)})
 		}
-		t.Logf("the oldest recovery extent had the age %v", maxAge)
-		if maxAge == 0 || maxAge >= erasurePeriod {
-			t.Fatalf("the maximum age of a recovery extent is %v, expected between 0 and %v", maxAge, erasurePeriod)
+		requireError(t, f.Node(0).Index.Split(t.Context(), splitKeys), nil)
+		time.Sleep(2 * time.Second) // The children elect their leaders.
+		for _, nodeIndex := range f.ListNodes() {
+			requireError(t, f.Node(nodeIndex).SetFaults(node.Faults{LeadershipTarget: f.Config.Nodes[0].Name}), nil)
 		}
-	}, "erasure_period="+erasurePeriod.String(), "quarantine_period=3s")
+		f.Network.SetLatency(func(_, _ uint32) time.Duration { return 35 * time.Millisecond }, 0)
+		f.requireRecoveryExtentsToExpire(time.Minute)
+	}, "erasure_period=45s")
 }
