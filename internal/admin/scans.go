@@ -144,13 +144,16 @@ func (s *Service) countUploads(ctx context.Context, _ adminapi.Empty) (usage adm
 			break
 		}
 		uploads, isTruncated, err := s.Index.ListUploads(ctx, index.ListQuery{BucketID: bucket.Id, Limit: maxCountedUploads - usage.UploadCount}, nil)
+		if errors.Is(err, index.ErrBucketDeleted) {
+			continue
+		}
 		if err != nil {
 			return usage, fmt.Errorf("list the uploads of bucket %q: %w", bucket.Name, err)
 		}
 		usage.Truncated = usage.Truncated || isTruncated
 		for _, upload := range uploads {
 			_, parts, err := s.Index.GetUpload(ctx, index.Key{BucketID: bucket.Id, Name: upload.Key}, upload.Upload.GetUploadId(), 0, maxPartsPerUpload)
-			if err != nil && !errors.Is(err, index.ErrNoSuchUpload) {
+			if err != nil && !errors.Is(err, index.ErrNoSuchUpload) && !errors.Is(err, index.ErrBucketDeleted) {
 				return usage, fmt.Errorf("list the parts of %q in bucket %q: %w", upload.Key, bucket.Name, err)
 			}
 			usage.UploadCount++
