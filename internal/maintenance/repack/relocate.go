@@ -23,11 +23,24 @@ const (
 	relocationPause     = 128 * time.Millisecond
 )
 
-// relocateRecords makes the index refer to verified records. It proceeds in key order, so the mutations of
-// one batch go to few ranges, where they share log entries.
+// runsPerBatch runs of consecutive keys form a batch.
+const runsPerBatch = 8
+
+// divideIntoBatches takes the runs of each batch from distant parts of sorted. The mutations of a run go to
+// one range, where they share log entries, and a range at its write limit delays only a part of the batch.
+func divideIntoBatches[Record any](sorted []Record) [][]Record {
+	batches := make([][]Record, (len(sorted)+relocationBatchSize-1)/relocationBatchSize)
+	for runIndex, run := range slices.Collect(slices.Chunk(sorted, relocationBatchSize/runsPerBatch)) {
+		batchIndex := runIndex % len(batches)
+		batches[batchIndex] = append(batches[batchIndex], run...)
+	}
+	return batches
+}
+
+// relocateRecords makes the index refer to verified records.
 func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, records []*outputRecord, plan *Plan) error {
 	slices.SortStableFunc(records, compareKeys)
-	for batch := range slices.Chunk(records, relocationBatchSize) {
+	for _, batch := range divideIntoBatches(records) {
 		r.hook.Reach(PointBeforeRelocate)
 		if r.Source.Map().Header.DeletionsSuspendedReason != "" {
 			return cluster.ErrDeletionsSuspended
