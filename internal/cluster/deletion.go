@@ -10,6 +10,10 @@ import (
 // ErrDeletionsSuspended reports that Header.DeletionsSuspendedReason is set.
 var ErrDeletionsSuspended = errors.New("deletions are suspended")
 
+// AreDeletionsSuspended reports whether Header.DeletionsSuspendedReason is set. The map may be stale,
+// so only a DeletionState can justify the deletion of a shard file.
+func (m *Map) AreDeletionsSuspended() bool { return m.Header.GetDeletionsSuspendedReason() != "" }
+
 // MaxDeletionStateExtents bounds the extents of one call of ExtentTable.ReadDeletionState.
 const MaxDeletionStateExtents = 1000
 

@@ -49,7 +49,7 @@ func (l *findingList) add(kind findingKind, format string, arguments ...any) {
 func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) []adminapi.Finding {
 	findings := findingList{}
 	findings.addIf(s.Status == nil, controlUnavailable, "%v", s.ControlErr)
-	findings.addIf(s.Header.DeletionsSuspendedReason != "", deletionsSuspended, "%s", s.Header.DeletionsSuspendedReason)
+	findings.addIf(s.AreDeletionsSuspended(), deletionsSuspended, "%s", s.Header.DeletionsSuspendedReason)
 	s.addIndexFindings(&findings)
 	for _, surveyed := range s.listTiers() {
 		s.addQuorumFindings(&findings, surveyed)

@@ -245,7 +245,7 @@ func (s *Snapshot) listQuorumLossRisks(surveyed tier, targets Targets) []string 
 	if len(surveyed.FindUnservedSpans()) > 0 {
 		risks = append(risks, fmt.Sprintf("some %s keys have no serving leader, and their quorum may need the targets", surveyed.name))
 	}
-	if s.Header.DeletionsSuspendedReason != "" {
+	if s.AreDeletionsSuspended() {
 		risks = append(risks, "a leader lacks committed writes, and the targets may hold the only copy of them")
 	}
 	return risks

@@ -46,7 +46,7 @@ func ReadExtents(reader Reader, extentIDs []uint64) ([]*clusterpb.Extent, error)
 }
 
 func (m *Machine) areDeletionsSuspended() bool {
-	return m.workingMap.Header.DeletionsSuspendedReason != ""
+	return m.workingMap.AreDeletionsSuspended()
 }
 
 func (m *Machine) rejectSuspendedDeletion(extentID uint64) *controlpb.Result {

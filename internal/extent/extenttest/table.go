@@ -259,7 +259,7 @@ func (t *Table) ReportGarbage(released []*clusterpb.ExtentBytes) {
 // ReadDeletionState implements cluster.ExtentTable.
 func (t *Table) ReadDeletionState(ctx context.Context, groupID uint32, extentIDs []uint64) (cluster.DeletionState, error) {
 	clusterMap := t.source.Map()
-	if clusterMap.Header.DeletionsSuspendedReason != "" {
+	if clusterMap.AreDeletionsSuspended() {
 		return cluster.DeletionState{}, cluster.ErrDeletionsSuspended
 	}
 	rows, err := t.GetExtents(ctx, extentIDs)

@@ -219,7 +219,7 @@ func RecordSeal(ctx context.Context, dependencies extent.Dependencies, seal clus
 		return row, nil
 	}
 	// A lower block count than that of seal rests on the control leader alone, so the scrubber confirms it.
-	if row.BlockCount < seal.BlockCount || dependencies.Source.Map().Header.GetDeletionsSuspendedReason() != "" {
+	if row.BlockCount < seal.BlockCount || dependencies.Source.Map().AreDeletionsSuspended() {
 		return row, nil
 	}
 

@@ -155,7 +155,7 @@ func (r *retention) retireExtents(ctx context.Context, rows map[uint64]*clusterp
 			if needsReplacement && requestErr == nil && clusterMap.Header.CheckpointRequestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
 				requestErr = r.config.RequestCheckpoints(ctx)
 			}
-		case clusterMap.Header.DeletionsSuspendedReason == "":
+		case !clusterMap.AreDeletionsSuspended():
 			quarantines.Go(func() error { return r.quarantineExtent(ctx, row) })
 		}
 	}

@@ -129,7 +129,7 @@ func (s *ruleScan) scanUploads(ctx context.Context, prefix string) error {
 // checkMap returns an error if the node's map shows that the scan should stop.
 func (s *ruleScan) checkMap() error {
 	clusterMap := s.Source.Map()
-	if clusterMap.Header.DeletionsSuspendedReason != "" {
+	if clusterMap.AreDeletionsSuspended() {
 		return cluster.ErrDeletionsSuspended
 	}
 	if clusterMap.Buckets[s.bucket.Id].GetConfigurationVersion() != s.bucket.ConfigurationVersion {

@@ -84,7 +84,7 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 	period := cluster.Duration(clusterMap.Settings().QuarantinePeriodMs)
 	for shard := range s.quarantines[groupID] {
 		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period) {
-			return clusterMap.Header.DeletionsSuspendedReason == ""
+			return !clusterMap.AreDeletionsSuspended()
 		}
 	}
 	return false

@@ -109,7 +109,7 @@ func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bo
 }
 
 func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *replicationpb.ErasureTimes) error {
-	if p.Source.Map().Header.DeletionsSuspendedReason != "" {
+	if p.Source.Map().AreDeletionsSuspended() {
 		return cluster.ErrDeletionsSuspended
 	}
 	start := p.Clock.Now()

@@ -42,7 +42,7 @@ func (r *Rewriter) relocateRecords(ctx context.Context, output *packer.Extent, r
 	slices.SortStableFunc(records, compareKeys)
 	for _, batch := range divideIntoBatches(records) {
 		r.hook.Reach(PointBeforeRelocate)
-		if r.Source.Map().Header.DeletionsSuspendedReason != "" {
+		if r.Source.Map().AreDeletionsSuspended() {
 			return cluster.ErrDeletionsSuspended
 		}
 		// A relocation writes its key to the log, also that of an object that was deleted meanwhile.

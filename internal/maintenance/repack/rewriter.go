@@ -69,7 +69,7 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (clu
 			request.RepackWidth = width
 		}
 	}
-	return request, request.RepackWidth > 0 && clusterMap.Supports(release.Repacking) && clusterMap.Header.DeletionsSuspendedReason == ""
+	return request, request.RepackWidth > 0 && clusterMap.Supports(release.Repacking) && !clusterMap.AreDeletionsSuspended()
 }
 
 // Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
