@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,8 @@ type fixture struct {
 	random       *rand.ChaCha8
 	registry     *prometheus.Registry
 	recordCount  int
+	// recordMutex guards the generation of records.
+	recordMutex sync.Mutex
 }
 
 // storedRecord is an acknowledged record and its expected bytes.
@@ -110,6 +113,8 @@ func (f *fixture) setDriveSpeed(speed drivefs.Speed) {
 }
 
 func (f *fixture) makeRecord(size int) format.Record {
+	f.recordMutex.Lock()
+	defer f.recordMutex.Unlock()
 	data := buffer.Get(size)
 	_, _ = f.random.Read(data.Bytes)
 	f.recordCount++
