@@ -78,6 +78,8 @@ func TestRepackingInNearlyFullClusterLeavesSpaceForClients(t *testing.T) {
 		initialBytes := f.countShardBytes()
 		capacity := initialBytes / 12 * 100 / 90
 		f.setObjectCapacity(capacity)
+		time.Sleep(2 * drive.CheckInterval) // Control has the earlier capacity until a check and a heartbeat have passed.
+		f.setObjectCapacity(capacity)
 		f.changeHeader(func(header *clusterpb.Header) { header.Settings.RepackAgeMs = 1 })
 		f.WaitUntil(func() error {
 			f.setObjectCapacity(capacity)
