@@ -29,6 +29,16 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 - **The recovered index referred to quarantined extents,** on real processes with the repacker running. Control's log had the quarantine, and
   the index's lacked the relocation. A recovery now undoes every quarantine, and none is shorter than 10 s. Making deletions wait for
   the log was rejected: a full cluster could then never free space.
+- **The salvage list named intact objects.** The repacker's other copy of a record is unreferenced too, so every recently repacked object was listed
+  as lost or deleted. The list now omits what the key's current row has elsewhere. Copies of noncurrent versions, of incomplete uploads and of merged parts remain in it.
+
+## Losing the metadata under load
+
+`TestMetadataRecoveryUnderLoad` destroys every index directory at 300 PUT/s, with repacking and collection running, and keeps the clients running during the recovery.
+In three runs, 221, 53 and 184 acknowledged PUTs were lost, the oldest from 1.8, 0.6 and 1.5 s before the loss. Everything older than 10 s was exact, and no row dangled.
+
+The test was wrong twice. It audited while a date change every 7 s kept adding ranges, 629 in the end; the audit visits ranges one by one, and at a load average of 300
+no attempt returned in five minutes. And the load's own check counted reads of the writes that may be lost as wrong answers, which failed the first of the three runs.
 
 ## Measurements
 

@@ -49,6 +49,32 @@ Rounding each unit to a block costs 0.4%. Ending a stripe at the record with the
 54+42 output from 1.7899 to 1.7849 bytes per byte (`TestFullOutputOfPhotosHasLittlePadding`). The code itself takes 1.7778. Runs of 2 GB gave 1.794 before this change and
 before recovery points existed, and 1.802 with both; their outputs are partly filled.
 
+### What the excess over 1.785 is
+
+One run of 5,848 MB on 102 nodes. Its saturating GETs were refused at a load average of 300, which ended `test/repack` before the repacking. The cluster was
+restarted with `tristore dev --set repack_age=1s`, and the files were counted by extent kind. The audit found all 36,988 keys; reads were not measured again.
+
+| MB on the drives | Before | Repacked, 12 minutes after the start | 49 s after setting `checkpoint_period` to 20 s |
+| --- | --- | --- | --- |
+| Object extents | 15,325 | 10,444 | 10,444 |
+| Recovery extents | 21.6 | 74.8: control's log and manifests 40.4, index log 33.5, checkpoints 0.9 | 15.3 |
+| Other files of 408 drives | 6.7 | 8.0 | 8.0 |
+| Bytes per byte | 2.626 | 1.8001 | 1.7900 |
+
+Two guesses were wrong. Partly filled outputs cost only 0.001. Nor is the rest a constant that more data dilutes: it is mostly change logs, and a run shorter
+than `checkpoint_period` keeps all of them. A cluster keeps only about that period's logs, so their share falls with its age.
+
+## Memory
+
+A stripe of a wide code and a full plan could take 175 MiB, whatever `memory_limit` was. They now get a quarter and a sixteenth of it. Releasing
+records during the encoding would have kept the layout, but the 144 units alone take 63 MiB, half of the lowest limit; it was not built.
+
+Below 512 MiB the stripes therefore shrink. At 128 MiB a full 54+42 output takes 1.8029 bytes per byte and 1.67 reads per photo. A node assesses
+extents by its own limits, or it would repack its own outputs forever. A node with more memory may repack them once more.
+
+Twelve nodes with all roles and 128 MiB repacked 900 MB of photos to 54+42. The largest heap after a collection, with buffer pools, fell from 100 to 85 MiB in one run.
+The largest resident size fell only from 154 and 147 MiB to 142 and 141 in two runs: the heap grows to its soft limit of 109 MiB either way, and 30 MiB are pages of the executable.
+
 ## Verification
 
 Transferring all slots would move 1.78 bytes per byte. The repacker transfers the data units, and has the parity drives check their blocks and
@@ -76,12 +102,20 @@ a drive is therefore in 2 ingest groups and not 8, down to 256 groups: 0.065%, a
 
 - **Headroom from heartbeats.** At 90% full, outputs that the drives had not reported yet made a drive full for clients. Adding what the extent table holds
   beyond a drive's report still failed 2 runs of 8, probably because open extents hide the difference. The allocator now reserves each output's size for 5 s.
+- **The test of that headroom** still failed once. It shrank the drives and enabled repacking at the same instant, while control had the old capacity.
+  A probe exceeded the headroom in 1 of 6 runs, within 0.8 s, and in none of 6 that first waited for the drives' reports. The test now waits.
 - **Hedges.** With a site down, a late local decoding falls back to 65 or more slots, and a hedge that won was free. At 816 concurrent GETs that gave 8.10 reads per
   GET. Charging ten reads per request gave 3.10 and 2.17, in runs so short that each gateway's initial budget dominates. At 4 concurrent GETs it is 1.62.
 - **Whole-stripe recovery** reads up to 55 MiB for one GET, and had no limit. It now has one.
 - **A full site.** Once writers tried two-site geometries, a refusal by drives that were all full took 1.5 s, because the rate limit of the group search outlasted
   the drives' backoff. The search now runs at once when the last writable spare is lost.
 - The first wide measurement showed 2.000 bytes per byte: it was taken while outputs were being merged.
+
+## Crash points on real processes
+
+A development node sends itself SIGKILL at one named point. Which node maintains a due extent is hard to predict, so the tests set the point on a whole site.
+`TestCrashAtEveryRepackAndCollectionPoint` caused 15 crashes at the ten points in 89 s of load, and lost nothing. Each random schedule ends with four such episodes,
+which leaves the first 14 of every seed as they were. `gc.before_search` needs an unrecoverable extent, and is not among the ten.
 
 ## An outage during a rebuild
 
