@@ -96,16 +96,26 @@ func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.
 	case isReported || areReportsPending || p.changed[drive.Id] != nil:
 	case drive.State != clusterpb.Drive_FAILED:
 		p.setState(drive, clusterpb.Drive_FAILED)
-	case p.isSuperseded(drive) && p.countSlots(drive.Id) == 0 && !p.hasUndecodableExtent():
+	case p.findSuccessor(drive) != nil && p.countSlots(drive.Id) == 0 && !p.hasUndecodableExtent():
 		p.setState(drive, clusterpb.Drive_REMOVED)
 	}
 }
 
 // isSuperseded reports whether a drive has failed and a usable one has taken its directory.
 func (o *Observation) isSuperseded(drive *clusterpb.Drive) bool {
-	return drive.State == clusterpb.Drive_FAILED && slices.ContainsFunc(o.getCurrentHeartbeat(drive.NodeId).GetDrives(), func(report *clusterpb.DriveReport) bool {
-		return report.Path == drive.Path && o.Map.IsDriveUsable(report.Id)
-	})
+	return drive.State == clusterpb.Drive_FAILED && o.Map.IsDriveUsable(o.findSuccessor(drive).GetId())
+}
+
+// findSuccessor returns the drive that has taken the directory of the failed drive, or nil. The successor has not
+// failed, but may have been drained and removed since.
+func (o *Observation) findSuccessor(drive *clusterpb.Drive) *clusterpb.Drive {
+	for _, report := range o.getCurrentHeartbeat(drive.NodeId).GetDrives() {
+		successor := o.Map.Drives[report.Id]
+		if report.Path == drive.Path && successor != nil && successor.State != clusterpb.Drive_FAILED {
+			return successor
+		}
+	}
+	return nil
 }
 
 // hasUndecodableExtent reports whether the return of a failed drive might save data. A removed

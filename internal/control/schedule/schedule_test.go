@@ -251,6 +251,18 @@ func TestDrainingFormerDriveIsKeptUntilItsSlotIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestFailedDriveIsRemovedAfterItsSuccessorWasRemoved(t *testing.T) {
+	m := newModel(t, 4, 3)
+	m.addNodes(1, 1, testDriveBytes)
+	successor := m.Map.Drives[m.Nodes[13].Heartbeat.Drives[0].Id]
+	failed := &clusterpb.Drive{Id: 1 << 40, NodeId: successor.NodeId, Path: successor.Path, State: clusterpb.Drive_FAILED}
+	m.Map.Drives[failed.Id] = failed
+	successor.State = clusterpb.Drive_REMOVED
+	if changed := PlanDrives(m.Observation); len(changed) != 1 || changed[0].Id != failed.Id || changed[0].State != clusterpb.Drive_REMOVED {
+		t.Errorf("the plan is %v, expected the removal of drive %d", changed, failed.Id)
+	}
+}
+
 // Drives that fail to mount after a restart still hold their shards.
 func TestSlotIsKeptWhileItsDriveCouldRestoreUnreadableData(t *testing.T) {
 	m := newModel(t, 12, 3)
