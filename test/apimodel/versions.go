@@ -69,7 +69,7 @@ func (w *Workload) addVersion(key *keyHistory, method string, body []byte) {
 		added.token = added.id
 	}
 	w.recordWrite(key, result, step{description: "add-version", written: added.token, transition: func(state string) (bool, string) {
-		return true, strings.TrimSpace(added.token + " " + state)
+		return key.applyAddition(state, added.token, result.isSuccess())
 	}})
 	if result.isSuccess() && added.id == "" {
 		w.recordWrongAnswer("%s: %s returned no version ID", key.name, method)
@@ -78,6 +78,49 @@ func (w *Workload) addVersion(key *keyHistory, method string, body []byte) {
 		defer w.mutex.Unlock()
 		key.versions = append(key.versions, added)
 	}
+}
+
+// applyAddition rejects at once the orders that a later listing would reject, so that the search does not
+// try every position of every unacknowledged version. It accepts the same histories as a plain insertion.
+func (k *keyHistory) applyAddition(state, token string, isAcknowledged bool) (isPossible bool, next string) {
+	present := strings.Fields(state)
+	isListed := false
+	for _, listing := range k.listings {
+		tokens := k.convertToTokens(listing)
+		// Only unacknowledgedMarker can occur twice. Its oldest occurrences are those in state.
+		olderCount := strings.Count(state, token)
+		for index, listedToken := range slices.Backward(tokens) {
+			if listedToken != token {
+				continue
+			}
+			if olderCount == 0 {
+				isListed = true
+				if slices.ContainsFunc(tokens[index+1:], func(older string) bool { return !slices.Contains(present, older) }) {
+					return false, state
+				}
+			}
+			olderCount--
+		}
+	}
+	// An unacknowledged version is never deleted, so one that no listing shows can follow all other steps.
+	if !isAcknowledged && !isListed {
+		return true, state
+	}
+	return true, strings.TrimSpace(token + " " + state)
+}
+
+func (k *keyHistory) convertToTokens(listing []listedVersion) (tokens []string) {
+	for _, entry := range listing {
+		switch {
+		case entry.ETag != "":
+			tokens = append(tokens, entry.ETag)
+		case slices.Contains(k.versions, acknowledgedVersion{entry.VersionID, entry.VersionID}):
+			tokens = append(tokens, entry.VersionID)
+		default:
+			tokens = append(tokens, unacknowledgedMarker)
+		}
+	}
+	return tokens
 }
 
 func (w *Workload) deleteVersion(key *keyHistory, deleted acknowledgedVersion) {
@@ -108,15 +151,12 @@ func (w *Workload) readVersionList(key *keyHistory) error {
 	if !result.isSuccess() {
 		return result.getError()
 	}
+	w.mutex.Lock()
+	key.listings = append(key.listings, listed)
+	w.mutex.Unlock()
 	// The transition runs during the check, when every acknowledgment has arrived.
 	w.recordStep(key, result, step{description: "list-versions", written: fmt.Sprint(listed), transition: func(state string) (bool, string) {
-		return slices.EqualFunc(listed, strings.Fields(state), func(entry listedVersion, token string) bool {
-			if entry.ETag != "" {
-				return token == entry.ETag
-			}
-			isAcknowledged := slices.Contains(key.versions, acknowledgedVersion{entry.VersionID, entry.VersionID})
-			return token == entry.VersionID || (token == unacknowledgedMarker && !isAcknowledged)
-		}), state
+		return slices.Equal(key.convertToTokens(listed), strings.Fields(state)), state
 	}})
 	return nil
 }

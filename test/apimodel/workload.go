@@ -81,8 +81,9 @@ type keyHistory struct {
 	unresolvedCount int
 	// lastETag is the last version that a response showed. Conditions name it.
 	lastETag string
-	// versions is empty unless the key is in versionedBucket.
+	// versions and listings are empty unless the key is in versionedBucket.
 	versions []acknowledgedVersion
+	listings [][]listedVersion
 }
 
 // New returns a Workload. It sends nothing.
