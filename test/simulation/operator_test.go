@@ -84,14 +84,25 @@ func (s *simulation) watchHealth(ctx context.Context) {
 }
 
 func (s *simulation) getTruth() operator.Truth {
-	indexHosts, indexErr := listHosts(s.cluster, config.RoleIndex)
-	controlHosts, controlErr := listHosts(s.cluster, config.RoleControl)
+	indexHosts, _ := listHosts(s.cluster, config.RoleIndex)
+	controlHosts, _ := listHosts(s.cluster, config.RoleControl)
 	truth := operator.Truth{IndexVoterCount: s.countFewestHolders(indexHosts), ControlVoterCount: s.countFewestHolders(controlHosts)}
 	// A node that the operator has removed is no impairment.
-	if s.plan.operator == nil && (indexErr != nil || controlErr != nil) {
-		truth.Impairment = fmt.Sprint(indexErr, controlErr)
+	if s.plan.operator == nil {
+		truth.Impairment = s.describeStoppedStore(config.RoleIndex, indexHosts) + s.describeStoppedStore(config.RoleControl, controlHosts)
 	}
 	return truth
+}
+
+// describeStoppedStore names the last store of role that hosts lacks, or returns "". It skips a node
+// in its graceful shutdown, whose stores still work.
+func (s *simulation) describeStoppedStore(role config.Role, hosts map[uint32]*replication.Host) string {
+	for index, member := range slices.Backward(s.cluster.Config.Nodes) {
+		if member.HasRole(role) && hosts[member.ID()] == nil && s.cluster.StoppingNode(index) == nil {
+			return fmt.Sprintf("the %s store of %s is stopped or has failed; ", role, member.Name)
+		}
+	}
+	return ""
 }
 
 // countFewestHolders returns the lowest number, over all keys, of running stores that hold the key
