@@ -16,9 +16,15 @@ type FileQuarantine map[drive.Shard]time.Time
 
 // Add begins the quarantine of shard, unless it has begun.
 func (q FileQuarantine) Add(shard drive.Shard, now time.Time) {
-	if start, hasBegun := q[shard]; !hasBegun || start.After(now) {
+	if !q.HasBegun(shard, now) {
 		q[shard] = now
 	}
+}
+
+// HasBegun reports whether shard is in quarantine. A start after now was written by a wrong clock, and does not count.
+func (q FileQuarantine) HasBegun(shard drive.Shard, now time.Time) bool {
+	start, hasStart := q[shard]
+	return hasStart && !start.After(now)
 }
 
 // HasEnded reports whether shard has been in quarantine for period.

@@ -124,8 +124,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
 		s.staleFiles[shard] = true
 		extentIDs = append(extentIDs, file.ExtentID)
-		_, isQuarantined := s.quarantine[shard]
-		isDue = isDue || !isQuarantined || s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
+		isDue = isDue || !s.quarantine.HasBegun(shard, now) || s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
 	}
 	if !isDue {
 		return nil
