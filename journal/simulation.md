@@ -156,3 +156,29 @@ schedules have 32 KiB memtables, because the default hardly flushes in 20 s.
 Four failures were the harness's own. A correction that a slow start had delayed never ran. The oracle took a foreign descriptor
 for the newest. A restore brought back a drive that had been removed, which needs an operator. And the model took an error in
 the body of a 200 for a successful copy, which looked like a violation of linearizability.
+
+## Release 0.3.0
+
+The last runs of release 0.2.0 were 500 schedules from seed 80000 at `c8f9abe`, and 200 from 81000 at `0120cbf`. All passed.
+
+| Commit | First seed | Schedules | Failures |
+| --- | --- | --- | --- |
+| `bcf135e` | 100000 | 4,142 of 5,040, when the run was stopped | 131 |
+| `99dc196` | 200000 | 5,040 | 9 |
+
+In the second run, seed 202099 was still running when its machine was released, and passed on another. Four schedules that passed logged an unrecoverable stripe; they were not traced.
+
+| Run | Count | Failure | Fix |
+| --- | --- | --- | --- |
+| First | 116 | The limit of 2 minutes of real time. 114 had ranges of 4 KiB, and the sampled ones were progressing; 60 were waiting for health with an `erasure_period` of 30 s. | A watchdog fails a schedule whose virtual clock stops for 30 s. No virtual timeout changed. |
+| First | 12 | `ERASURE_OVERDUE` did not end. | `fc949cc` |
+| First | 1 | A quarantined extent with unrecorded damage was never deleted (seed 104914). | `fc949cc` |
+| First | 2 | Control had no leader (seeds 100185 and 104314). In the first, the harness had copied the index directories during a graceful shutdown, and so rolled back all nine stores. | `4cd75c0` |
+| Second | 6 | The watchdog ended porcupine's search (seeds 200306, 201841, 202074, 203442, 203834, 204415). | `a125757`, below |
+| Second | 2 | A failed drive whose successor was drained first was never removed (seeds 200056, 202538). | `f07bb79` |
+| Second | 1 | The oracle counted the stores of a node in its graceful shutdown as stopped (seed 203019). | `ddb5e24` |
+
+A long search can also mean a history that is not linearizable, so the six could not be dismissed. Every order of a key's versions is another state, and
+an unacknowledged version can take any later position. The model now rejects a position at once if a listing contradicts it, and
+ignores an unacknowledged version that no listing shows. Its verdicts equal those of the plain model on 5,000 random histories. Seed 202074
+searched for over 6 minutes again without that pruning. With it, all six seeds pass. The original histories were not kept.
