@@ -171,8 +171,8 @@ In the second run, seed 202099 was still running when its machine was released, 
 | Run | Count | Failure | Fix |
 | --- | --- | --- | --- |
 | First | 116 | The limit of 2 minutes of real time. 114 had ranges of 4 KiB, and the sampled ones were progressing; 60 were waiting for health with an `erasure_period` of 30 s. | A watchdog fails a schedule whose virtual clock stops for 30 s. No virtual timeout changed. |
-| First | 12 | `ERASURE_OVERDUE` did not end. | `fc949cc` |
-| First | 1 | A quarantined extent with unrecorded damage was never deleted (seed 104914). | `fc949cc` |
+| First | 12 | `ERASURE_OVERDUE` did not end. | The commits up to `fc949cc` |
+| First | 1 | A quarantined extent with unrecorded damage was never deleted (seed 104914). | `7210920` |
 | First | 2 | Control had no leader (seeds 100185 and 104314). In the first, the harness had copied the index directories during a graceful shutdown, and so rolled back all nine stores. | `4cd75c0` |
 | Second | 6 | The watchdog ended porcupine's search (seeds 200306, 201841, 202074, 203442, 203834, 204415). | `a125757`, below |
 | Second | 2 | A failed drive whose successor was drained first was never removed (seeds 200056, 202538). | `f07bb79` |
