@@ -161,7 +161,7 @@ func (n *Node) startGateway() error {
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
 	n.Store = object.NewStore(object.Config{
-		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index,
+		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,

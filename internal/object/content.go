@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -44,6 +45,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	if err := s.admitUpload(address, content); err != nil {
 		return err
 	}
+	startTime := time.Now()
 	s.uploadCount.Add(1)
 	defer s.uploadCount.Add(-1)
 	writer := contentWriter{
@@ -64,6 +66,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	if err != nil {
 		return translateError(err)
 	}
+	defer s.metrics.recordUpload(startTime, writer.upload)
 	s.config.Hook.Reach(PointBeforeCommit)
 	return s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
 		released, err := commit(ctx, epoch, stored)

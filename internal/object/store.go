@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -59,6 +61,7 @@ type Config struct {
 	// WaitForTime returns the cluster time, and blocks while that is unknown.
 	WaitForTime func(context.Context) (time.Time, error)
 	Hook        fault.Hook
+	Registerer  prometheus.Registerer // May be nil.
 }
 
 // Store is a gateway's view of all objects. It is safe for concurrent use.
@@ -69,6 +72,7 @@ type Store struct {
 	// socketMemory bounds the large buffers of reads from and writes to clients.
 	socketMemory *flow.MemoryPool
 	md5Queue     *md5batch.Queue
+	metrics      *uploadMetrics
 	uploadCount  atomic.Int64 // Of the uploads in storeAndCommit.
 }
 
@@ -86,6 +90,7 @@ func NewStore(config Config) *Store {
 		downloadMemory: flow.NewMemory(flow.MemorySizes{Small: quarter, Lookahead: quarter, Slow: 2 * quarter}),
 		socketMemory:   flow.NewMemoryPool(quarter / 4),
 		md5Queue:       md5batch.NewQueue(),
+		metrics:        newUploadMetrics(config.Registerer),
 	}
 }
 

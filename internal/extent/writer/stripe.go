@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type stripe struct {
 	closeTime    time.Time
 	// The units are spread over sendDuration from closeTime.
 	sendDuration time.Duration
+	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
+	sentTime, acknowledgmentTime time.Time
 
 	state   stripeState
 	synced  erasure.SlotSet
@@ -102,6 +105,9 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	for _, unit := range units {
 		unit.Release()
 	}
+	w.mutex.Lock()
+	s.sentTime = cmp.Or(s.sentTime, time.Now())
+	w.mutex.Unlock()
 
 	w.metrics.stripeRecords.Observe(float64(len(records)))
 	w.metrics.payloadBytes.Add(float64(s.payloadBytes))
@@ -162,6 +168,8 @@ func (s *stripe) acknowledgeLocked() {
 		pending.upload.addStripeLocked(s)
 		pending.complete(s.entries[index].Locator, nil)
 	}
+	s.sentTime = cmp.Or(s.sentTime, now)
+	s.acknowledgmentTime = now
 	e.acknowledgedBlocks = s.blocks.End
 	e.missing = e.missing.Union(e.geometry.Slots().Subtract(s.synced.Union(s.pending)))
 	e.stream.recordAcknowledgmentLocked(s, now)

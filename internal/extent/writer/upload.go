@@ -132,6 +132,27 @@ func (u *Upload) addStripeLocked(acknowledged *stripe) {
 	u.stripes = append(u.stripes, acknowledged)
 }
 
+// RecordTimes has the times at which a record passed each step of its write, in ascending order.
+type RecordTimes struct {
+	Appended, StripeClosed, StripeSent, Acknowledged time.Time
+}
+
+// SmallRecordTimes returns the times of an upload whose only record is small and acknowledged. For any
+// other upload, and after Release, it returns false.
+func (u *Upload) SmallRecordTimes() (RecordTimes, bool) {
+	u.writer.mutex.Lock()
+	defer u.writer.mutex.Unlock()
+	if !u.hasOneSmallRecordLocked() {
+		return RecordTimes{}, false
+	}
+	stripe := u.stripes[0]
+	return RecordTimes{u.appendTime, stripe.closeTime, stripe.sentTime, stripe.acknowledgmentTime}, true
+}
+
+func (u *Upload) hasOneSmallRecordLocked() bool {
+	return !u.isBulk && len(u.stripes) == 1 && u.pendingCount == 0
+}
+
 // Release ends the lease, once the commit has an outcome or is abandoned. Records that are still
 // queued fail with ErrClosed, because the caller no longer accounts for their memory. It is idempotent.
 func (u *Upload) Release() {
@@ -141,7 +162,7 @@ func (u *Upload) Release() {
 	if u.isCounted && !u.isReleased {
 		u.writer.uploads.Remove()
 	}
-	if u.isCommitting && !u.isBulk && len(u.stripes) == 1 {
+	if u.isCommitting && u.hasOneSmallRecordLocked() {
 		u.writer.small.batcher.RecordCommit(time.Since(u.appendTime))
 	}
 	u.stripes = nil
