@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/harness"
 )
@@ -60,6 +61,8 @@ func main() {
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of each period of client load")
 	flag.Int64Var(&o.diskSlowdown, "disk-slowdown", 0, "after the preload, make every drive this many times slower than a hard disk; 0 is no limit")
 	flag.IntVar(&o.preloadGatewayCount, "preload-gateways", 24, "gateways that receive the preload; fewer write larger stripes")
+	o.NodeBandwidth = new(config.Size)
+	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the choice of drives")
 	harness.RunMain(&o.Options, func(ctx context.Context) error { return run(ctx, o) })
 }
