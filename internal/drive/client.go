@@ -68,15 +68,23 @@ func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firs
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
-	return checkReadResult(shard, blockCount, payload, err)
+	blocks, _, err := c.ReadTimed(ctx, class, shard, firstBlock, blockCount)
+	return blocks, err
+}
+
+// ReadTimed is Read that also returns, for a background class, the duration of the call without its time at the drive.
+func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, time.Duration, error) {
+	startTime := time.Now()
+	response, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	blocks, err := checkReadResult(shard, blockCount, payload, err)
+	return blocks, time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond, err
 }
 
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
 // the calling goroutine.
 func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
 	request := newShardRequest(class, shard, firstBlock, blockCount)
-	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
+	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *drivepb.ReadResponse, payload rpc.Payload, err error) {
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
 }

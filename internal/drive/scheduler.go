@@ -123,6 +123,16 @@ func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
 	return class.getWeight() * max(runningCount, 1)
 }
 
+func (s *scheduler) hasRecentClient(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasRecentClientLocked(now)
+}
+
+func (s *scheduler) hasRecentClientLocked(now time.Time) bool {
+	return now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
+}
+
 // untilRelease is the delay of an operation that can start only after another one has finished.
 const untilRelease = time.Duration(1<<63 - 1)
 
@@ -145,7 +155,7 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
 	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
-	hasRecentClient := now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
+	hasRecentClient := s.hasRecentClientLocked(now)
 	if isContended || hasRecentClient {
 		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
 	}

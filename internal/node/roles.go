@@ -148,7 +148,7 @@ func (n *Node) startStorage() {
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
-		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
+		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports, HasRecentClient: n.driveService.HasRecentClient,
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
@@ -98,7 +99,8 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 }
 
 func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks []byte) (failed erasure.SlotSet) {
-	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * maxReadInterval
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxPacingDelay)
 	defer cancel()
 	clear(blocks)
 	var mutex sync.Mutex

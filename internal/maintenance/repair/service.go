@@ -76,6 +76,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
+	// HasRecentClient reports whether the node serves clients, to which repair must leave most of its link.
+	HasRecentClient func() bool
 	// QuarantineFile keeps the quarantines of the files whose slots have moved.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
@@ -87,6 +89,7 @@ type Service struct {
 	drives                        *drive.Client
 	metrics                       *metrics
 	rebuildLimit, partialSumLimit *prioritySemaphore
+	pacer                         readPacer
 	workers                       *worker.Group
 	maintained                    atomic.Pointer[maintainedGroups]
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // target is a validated repairpb.Target.
@@ -45,19 +47,30 @@ func (t *target) locateShard(slot int) drive.Shard {
 // readSources reads the same blocks from slots in parallel. The result is indexed by slot, and is nil for
 // a drive that did not answer or has an invalid block. The latter is reported to control.
 func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) []*buffer.Buffer {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	isPaced := t.service.config.HasRecentClient()
 	buffers := make([]*buffer.Buffer, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
-		readers.Go(func() {
-			var err error
-			buffers[slot], err = t.service.drives.Read(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
-			if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
-				t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
-			}
-		})
+		if isPaced {
+			timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now()))
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		readers.Go(func() { buffers[slot] = t.readSource(ctx, slot, firstBlock, blockCount) })
 	}
 	readers.Wait()
 	return buffers
+}
+
+func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	blocks, transferDuration, err := t.service.drives.ReadTimed(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
+	if err == nil {
+		t.service.pacer.recordTransfer(time.Now(), transferDuration)
+	} else if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
+		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
+	}
+	return blocks
 }
