@@ -23,7 +23,7 @@ func (r *request) putBucketCORS() error {
 		if _, err := parseCORSRules(document); err != nil {
 			return err
 		}
-		if err := checkCORSElements(document); err != nil {
+		if _, err := parseXMLTree(document, "CORSConfiguration", corsSchema); err != nil {
 			return err
 		}
 		return r.storeCORS(document, http.StatusOK)

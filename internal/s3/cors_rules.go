@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/xml"
 	"net/http"
 	"slices"
 	"strings"
@@ -50,22 +49,11 @@ func parseCORSRules(document []byte) (rules []corsRule, err error) {
 	return rules, err
 }
 
-// checkCORSElements refuses unknown elements in a new configuration. parseCORSRules skips them, because
-// earlier releases stored such documents.
-func checkCORSElements(document []byte) error {
-	return visitXMLChildren(document, "CORSConfiguration", func(name string, decode func(any) error) error {
-		if name != "CORSRule" {
-			return newUnknownElementError(name, "CORSConfiguration")
-		}
-		var rule struct {
-			corsRule
-			Unknown *xml.Name `xml:",any"`
-		}
-		if err := decode(&rule); err != nil || rule.Unknown == nil {
-			return err
-		}
-		return newUnknownElementError(rule.Unknown.Local, name)
-	})
+// corsSchema applies to a new configuration. parseCORSRules skips unknown elements, because earlier releases
+// stored such documents.
+var corsSchema = xmlSchema{
+	"CORSConfiguration": "CORSRule*",
+	"CORSRule":          "ID? AllowedOrigin* AllowedMethod* AllowedHeader* ExposeHeader* MaxAgeSeconds?",
 }
 
 func (c *corsRule) validate() error {

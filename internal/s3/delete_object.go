@@ -58,10 +58,12 @@ func (r *request) deleteAddress(address object.Address, conditions object.Condit
 // deleteEntry is one Object element of DeleteObjects, and its outcome.
 type deleteEntry struct {
 	key      string
-	fields   xmlFields
+	fields   *xmlElement
 	markerID string
 	err      error
 }
+
+var deleteEntrySchema = xmlSchema{"Object": "Key? VersionId? ETag? Size? LastModifiedTime?"}
 
 func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, err error) {
 	err = visitXMLChildren(document, "Delete", func(name string, decode func(any) error) error {
@@ -73,8 +75,8 @@ func parseDeleteRequest(document []byte) (entries []deleteEntry, isQuiet bool, e
 		case len(entries) == maxDeleteKeys:
 			return errMalformedXML.withMessage("The request has more than %d objects.", maxDeleteKeys)
 		}
-		fields, err := decodeXMLFields(decode, "Key", "VersionId", "ETag", "Size", "LastModifiedTime")
-		entries = append(entries, deleteEntry{key: fields["Key"], fields: fields})
+		fields, err := deleteEntrySchema.decodeElement(name, decode)
+		entries = append(entries, deleteEntry{key: fields.getText("Key"), fields: fields})
 		return err
 	})
 	if err == nil && len(entries) == 0 {
@@ -89,7 +91,7 @@ func (r *request) deleteObjects() error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(entries, func(entry deleteEntry) bool { return entry.fields.has("VersionId") }) {
+		if slices.ContainsFunc(entries, func(entry deleteEntry) bool { return entry.fields.hasChild("VersionId") }) {
 			if err := r.confirmClusterVersion(); err != nil {
 				return err
 			}
@@ -126,27 +128,27 @@ func (r *request) deleteObjects() error {
 
 func estimateDeleteResponse(entries []deleteEntry) (size int) {
 	for _, entry := range entries {
-		size += listEntryBytes + estimateEscapedLength(entry.key) + estimateEscapedLength(entry.fields["VersionId"])
+		size += listEntryBytes + estimateEscapedLength(entry.key) + estimateEscapedLength(entry.fields.getText("VersionId"))
 	}
 	return size
 }
 
 func (r *request) deleteEntry(entry *deleteEntry) (err error) {
-	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields["VersionId"])); err != nil {
+	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"))); err != nil {
 		return err
 	}
-	etag := unquoteETag(entry.fields["ETag"])
+	etag := unquoteETag(entry.fields.getText("ETag"))
 	switch {
-	case entry.fields.has("Size") || entry.fields.has("LastModifiedTime"):
+	case entry.fields.hasChild("Size") || entry.fields.hasChild("LastModifiedTime"):
 		return errNotImplemented.withMessage("The conditions Size and LastModifiedTime are not supported.")
 	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite):
 		return errOutOfScope
 	case preconditions{ifMatch: etag}.revealsObject() && !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionRead):
 		return errConditionOutOfScope
-	case etag == "" && entry.fields.has("ETag"):
+	case etag == "" && entry.fields.hasChild("ETag"):
 		return errPreconditionFailed
 	}
-	address := object.Address{BucketID: r.bucket.Id, Key: entry.key, VersionID: entry.fields["VersionId"]}
+	address := object.Address{BucketID: r.bucket.Id, Key: entry.key, VersionID: entry.fields.getText("VersionId")}
 	entry.markerID, err = r.deleteAddress(address, object.Conditions{IfMatch: etag})
 	return err
 }
@@ -158,7 +160,7 @@ func (d *xmlDocument) addDeleteOutcome(entry *deleteEntry) {
 	}
 	d.open(name)
 	d.addText("Key", entry.key)
-	d.addOptionalText("VersionId", entry.fields["VersionId"])
+	d.addOptionalText("VersionId", entry.fields.getText("VersionId"))
 	if entry.markerID != "" {
 		d.addBool("DeleteMarker", true)
 		d.addText("DeleteMarkerVersionId", entry.markerID)

@@ -141,34 +141,34 @@ func (r *request) buildURL(path string) string {
 	return scheme + r.http.Host + string(sigv4.AppendEscapedPath(nil, path))
 }
 
-// partFieldNames are the children of a Part element of CompleteMultipartUpload.
-var partFieldNames = func() []string {
-	names := []string{"PartNumber", "ETag"}
+// completedPartSchema describes a Part element of CompleteMultipartUpload.
+var completedPartSchema = func() xmlSchema {
+	children := "PartNumber? ETag?"
 	for _, algorithm := range checksum.Algorithms() {
-		names = append(names, "Checksum"+algorithm.String())
+		children += " Checksum" + algorithm.String() + "?"
 	}
-	return names
+	return xmlSchema{"Part": children}
 }()
 
 func parseCompletedPart(decode func(any) error) (object.Part, error) {
-	fields, err := decodeXMLFields(decode, partFieldNames...)
+	fields, err := completedPartSchema.decodeElement("Part", decode)
 	if err != nil {
 		return object.Part{}, err
 	}
-	part := object.Part{ETag: unquoteETag(fields["ETag"])}
-	part.Number, err = strconv.Atoi(strings.TrimSpace(fields["PartNumber"]))
+	part := object.Part{ETag: unquoteETag(fields.getText("ETag"))}
+	part.Number, err = strconv.Atoi(strings.TrimSpace(fields.getText("PartNumber")))
 	if err != nil || part.Number < 1 || part.Number > object.MaxPartCount {
-		return part, errInvalidPart.withMessage("PartNumber is %.32q, expected 1 to %d.", fields["PartNumber"], object.MaxPartCount)
+		return part, errInvalidPart.withMessage("PartNumber is %.32q, expected 1 to %d.", fields.getText("PartNumber"), object.MaxPartCount)
 	}
-	for name, encoded := range fields {
-		algorithm, isChecksum := checksum.ParseAlgorithm(strings.TrimPrefix(name, "Checksum"))
-		if !isChecksum || encoded == "" {
+	for _, field := range fields.Children {
+		algorithm, isChecksum := checksum.ParseAlgorithm(strings.TrimPrefix(field.Name, "Checksum"))
+		if !isChecksum || field.Text == "" {
 			continue
 		}
 		if part.Checksum.Algorithm != checksum.None {
 			return part, errInvalidPart.withMessage("Part %d has more than one checksum.", part.Number)
 		}
-		part.Checksum, err = decodeChecksum(algorithm, encoded)
+		part.Checksum, err = decodeChecksum(algorithm, field.Text)
 		if err != nil {
 			return part, err
 		}

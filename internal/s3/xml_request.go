@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/tristore/tristore/internal/checksum"
 )
@@ -48,16 +47,34 @@ func (r *request) readCheckedXML(maxBytes int64, parse func(document []byte) err
 	return r.readXML(maxBytes, expected, parse)
 }
 
-// visitXMLChildren calls visit for each child of the root element, so that a caller can stop at
-// its limit on their number. decode reads the child's content; a child that is not decoded is skipped.
-func visitXMLChildren(document []byte, root string, visit func(name string, decode func(target any) error) error) error {
+// findXMLRoot returns a decoder that has read the start of the root element, whose name must be rootName.
+func findXMLRoot(document []byte, rootName string) (*xml.Decoder, xml.StartElement, error) {
 	decoder := xml.NewTokenDecoder(&depthLimiter{source: xml.NewDecoder(bytes.NewReader(document))})
-	isInRoot := false
 	for {
 		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			return errMalformedXML.withMessage("The body has no %s element.", root)
+		start, isStart := token.(xml.StartElement)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil, start, errMalformedXML.withMessage("The body has no %s element.", rootName)
+		case err != nil:
+			return nil, start, newMalformedXMLError(err)
+		case isStart && start.Name.Local != rootName:
+			return nil, start, errMalformedXML.withMessage("The root element is %.64q, expected %s.", start.Name.Local, rootName)
+		case isStart:
+			return decoder, start, nil
 		}
+	}
+}
+
+// visitXMLChildren calls visit for each child of the root element, so that a caller can stop at
+// its limit on their number. decode reads the child's content; a child that is not decoded is skipped.
+func visitXMLChildren(document []byte, rootName string, visit func(name string, decode func(target any) error) error) error {
+	decoder, _, err := findXMLRoot(document, rootName)
+	if err != nil {
+		return err
+	}
+	for {
+		token, err := decoder.Token()
 		if err != nil {
 			return newMalformedXMLError(err)
 		}
@@ -65,12 +82,6 @@ func visitXMLChildren(document []byte, root string, visit func(name string, deco
 		case xml.EndElement:
 			return nil
 		case xml.StartElement:
-			if !isInRoot {
-				if isInRoot = true; element.Name.Local != root {
-					return errMalformedXML.withMessage("The root element is %.64q, expected %s.", element.Name.Local, root)
-				}
-				continue
-			}
 			isDecoded := false
 			err := visit(element.Name.Local, func(target any) error {
 				isDecoded = true
@@ -84,48 +95,6 @@ func visitXMLChildren(document []byte, root string, visit func(name string, deco
 			}
 		}
 	}
-}
-
-// xmlFields holds the text of an element's children, by name.
-type xmlFields map[string]string
-
-func (f xmlFields) has(name string) bool {
-	_, isPresent := f[name]
-	return isPresent
-}
-
-// decodeXMLFields decodes an element whose children have the given names, each at most once.
-func decodeXMLFields(decode func(target any) error, names ...string) (xmlFields, error) {
-	var element struct {
-		Children fieldCollector `xml:",any"`
-	}
-	element.Children = fieldCollector{names: names, fields: xmlFields{}}
-	return element.Children.fields, decode(&element)
-}
-
-type fieldCollector struct {
-	names  []string
-	fields xmlFields
-}
-
-// UnmarshalXML implements xml.Unmarshaler for one child.
-func (c *fieldCollector) UnmarshalXML(decoder *xml.Decoder, child xml.StartElement) error {
-	name := child.Name.Local
-	if !slices.Contains(c.names, name) || c.fields.has(name) {
-		return fmt.Errorf("the element %.64q is unknown or repeated", name)
-	}
-	var content struct {
-		Text  string    `xml:",chardata"`
-		Child *xml.Name `xml:",any"`
-	}
-	if err := decoder.DecodeElement(&content, &child); err != nil {
-		return err
-	}
-	if content.Child != nil {
-		return fmt.Errorf("the element %s contains the element %.64q, expected only text", name, content.Child.Local)
-	}
-	c.fields[name] = content.Text
-	return nil
 }
 
 func newUnknownElementError(name, parent string) error {
@@ -153,8 +122,8 @@ func (l *depthLimiter) Token() (xml.Token, error) {
 }
 
 func newMalformedXMLError(cause error) error {
-	if cause == nil {
-		return nil
+	if _, isAPIError := errors.AsType[*apiError](cause); isAPIError || cause == nil {
+		return cause
 	}
 	return errMalformedXML.withMessage("The XML is not valid: %.200s.", cause.Error())
 }
