@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -51,7 +52,7 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	writer := contentWriter{
 		store:  s,
 		upload: s.config.Writer.NewUpload(),
-		owner:  format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: rand.Uint64()},
+		owner:  format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: cmp.Or(content.VersionID, rand.Uint64())},
 		md5:    md5.New(),
 	}
 	defer writer.upload.Release()

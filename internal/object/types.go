@@ -85,6 +85,8 @@ type Content struct {
 	Size int64
 	// MD5 is the expected digest, or nil.
 	MD5 []byte
+	// VersionID, unless zero, is the random ID that the object gets if its range has versioning enabled.
+	VersionID uint64
 	// isPart means that the locators will share a row with those of other parts.
 	isPart bool
 }

@@ -29,6 +29,11 @@ func (e *DeleteMarkerError) Unwrap() error { return ErrNoSuchKey }
 // IsValidVersionID reports whether text has the form of a version ID.
 func IsValidVersionID(text string) bool { return indexpb.ParseVersionID(text) != nil }
 
+// FormatVersionID returns the text form of Content.VersionID.
+func FormatVersionID(versionID uint64) string {
+	return (&indexpb.Object{VersionId: versionID, HasVersionId: true}).FormatVersionID()
+}
+
 // toSelector returns nil for the current version.
 func (a Address) toSelector() *indexpb.VersionSelector { return indexpb.ParseVersionID(a.VersionID) }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,12 +20,19 @@ import (
 const maxCopyAttempts = 3
 
 func (r *request) copyObject() error {
+	r.copyVersionID = rand.Uint64()
 	info, err := r.attemptCopy()
 	for attemptCount := 1; attemptCount < maxCopyAttempts && errors.Is(err, object.ErrConflict); attemptCount++ {
+		if r.getEarlyHeader("x-amz-copy-source-version-id") != "" {
+			break // Another attempt would copy a different version.
+		}
 		info, err = r.attemptCopy()
 	}
 	if err != nil {
 		return err
+	}
+	if sentID := r.getEarlyHeader("x-amz-version-id"); sentID != "" && sentID != info.VersionID {
+		return errInternal.withMessage("Versioning was suspended during the copy. It is stored as the null version, not as version %s.", sentID)
 	}
 	r.setCreatedVersionHeaders(&info)
 	document := newXMLDocument("CopyObjectResult", 0)
@@ -206,7 +214,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	if body.hash != nil {
 		body.source = io.TeeReader(reader, body.hash)
 	}
-	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length})
+	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length, VersionID: r.copyVersionID})
 }
 
 // copyBody is an object.Body of bytes that were verified when they were read from storage.

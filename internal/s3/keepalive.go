@@ -2,7 +2,11 @@ package s3
 
 import (
 	"net/http"
+	"strings"
 	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/object"
 )
 
 // sendKeepalive is called as a copy progresses. As in S3, a long copy sends status 200 early and
@@ -16,6 +20,7 @@ func (r *request) sendKeepalive() error {
 	if !r.hasSentKeepalive() {
 		r.setHeader("Content-Type", "application/xml")
 		r.setHeader("Transfer-Encoding", "chunked")
+		r.setPredictedVersionHeader()
 		r.writeStatus(http.StatusOK)
 		text = xmlDeclaration
 	}
@@ -25,3 +30,19 @@ func (r *request) sendKeepalive() error {
 }
 
 func (r *request) hasSentKeepalive() bool { return !r.keepaliveTime.IsZero() }
+
+// setPredictedVersionHeader names the version that CopyObject will create according to the gateway's map. The
+// range decides at the commit, so copyObject compares the header with the result.
+func (r *request) setPredictedVersionHeader() {
+	if r.copyVersionID != 0 && r.source.Map().Buckets[r.bucket.Id].GetVersioning() == clusterpb.Versioning_VERSIONING_ENABLED {
+		r.setHeader("x-amz-version-id", object.FormatVersionID(r.copyVersionID))
+	}
+}
+
+// getEarlyHeader returns the value of a response header if sendKeepalive has sent the headers, and otherwise "".
+func (r *request) getEarlyHeader(name string) string {
+	if !r.hasSentKeepalive() {
+		return ""
+	}
+	return strings.Join(r.writer.Header()[name], ",")
+}

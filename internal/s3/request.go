@@ -52,6 +52,8 @@ type request struct {
 	sentBytes int64
 	// keepaliveTime is zero until sendKeepalive has sent the status.
 	keepaliveTime time.Time
+	// copyVersionID is the object.Content.VersionID of CopyObject, whose headers can precede its commit.
+	copyVersionID uint64
 	// headerValues backs the one-element slices of the response headers.
 	headerValues     [10]string
 	headerValueCount int

@@ -1,0 +1,52 @@
+package correctness
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// A copy that takes more than 5 s sends its response headers before its commit.
+func TestLongCopyReturnsItsVersionID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isCopying, suspendsVersioning atomic.Bool
+		var f *fixture
+		f = newFixture(t, testcluster.Options{Seed: 1, Hook: func(_ context.Context, _ int, point fault.Point) {
+			if point == object.PointAfterFirstRecord && isCopying.Load() {
+				time.Sleep(6 * time.Second)
+			}
+			if point == object.PointBeforeCommit && suspendsVersioning.Load() {
+				f.sendRequest(1, http.MethodPut, "?versioning", strings.Replace(enableVersioning, "Enabled", "Suspended", 1))
+			}
+		}})
+		content := strings.Repeat("a", 1<<20+1)
+		f.requireSuccess(http.MethodPut, "source", content)
+		isCopying.Store(true)
+		copyObject := func(expectedElement string) (versionID string) {
+			t.Helper()
+			copied := f.requireSuccess(http.MethodPut, "copy", "", "X-Amz-Copy-Source", testcluster.Bucket+"/source")
+			if copied.header.Get("Content-Length") != "" || !strings.Contains(copied.body, expectedElement) {
+				t.Fatalf("the response is %+v, expected a chunked one with %s", copied, expectedElement)
+			}
+			return copied.header.Get("X-Amz-Version-Id")
+		}
+		if versionID := copyObject("<CopyObjectResult"); versionID != "" {
+			t.Errorf("the copy in an unversioned bucket has the version ID %q", versionID)
+		}
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		versionID := copyObject("<CopyObjectResult")
+		if expected := f.requireSuccess(http.MethodHead, "copy", "").header.Get("X-Amz-Version-Id"); versionID != expected {
+			t.Errorf("the copy returned the version ID %q, expected %q", versionID, expected)
+		}
+		suspendsVersioning.Store(true)
+		copyObject("<Code>InternalError")
+	})
+}
