@@ -11,7 +11,7 @@ import (
 
 func encodeFrame(t testing.TB, source frame) []byte {
 	var encoded bytes.Buffer
-	s := &stream{socket: &bufferedSocket{output: &writeBuffer{}}, records: writeBuffer{destination: &encoded, capacity: 32}}
+	s := &stream{output: &plaintextWriter{destination: &encoded}}
 	if err := s.writeFrames([]frame{source}); err != nil {
 		t.Fatal(err)
 	}
