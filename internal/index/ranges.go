@@ -65,6 +65,20 @@ func (c *Client) Locate(ctx context.Context, key Key) (*indexpb.Route, error) {
 // ListRanges returns the status of every range that a reachable store knows, in key order. It is
 // not a snapshot. A status comes from the range's leader if ReporterNodeId is the leader's.
 func (c *Client) ListRanges(ctx context.Context) ([]*indexpb.RangeStatus, error) {
+	return c.listRanges(ctx, &indexpb.ListRangesRequest{})
+}
+
+// ListRoutes returns the routes of ListRanges. The stores answer it without reading their files.
+func (c *Client) ListRoutes(ctx context.Context) ([]*indexpb.Route, error) {
+	statuses, err := c.listRanges(ctx, &indexpb.ListRangesRequest{RoutesOnly: true})
+	routes := make([]*indexpb.Route, len(statuses))
+	for i, status := range statuses {
+		routes[i] = status.Route
+	}
+	return routes, err
+}
+
+func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequest) ([]*indexpb.RangeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, listRangesTimeout)
 	defer cancel()
 	var (
@@ -78,7 +92,7 @@ func (c *Client) ListRanges(ctx context.Context) ([]*indexpb.RangeStatus, error)
 			continue
 		}
 		calls.Go(func() {
-			response, err := indexpb.ListRangesMethod.Call(ctx, c.config.Transport, node.Id, rpc.LaneMetadata, &rpc.Empty{})
+			response, err := indexpb.ListRangesMethod.Call(ctx, c.config.Transport, node.Id, rpc.LaneMetadata, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			lastErr = cmp.Or(err, lastErr)

@@ -42,6 +42,16 @@ func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selec
 	return result.GetReleased(), result.GetStatus() == indexpb.Status_DELETED_MARKER, err
 }
 
+// RestoreVersion inserts a permanently deleted version with its ID, number and time. It fails with
+// ErrStaleConfiguration in an unversioned bucket, and with ErrConditionFailed if the key has that ID or number, or if
+// version would supersede a current object and is a delete marker or overwrites is false.
+func (c *Client) RestoreVersion(ctx context.Context, key Key, epoch uint64, version *indexpb.Object, overwrites bool) error {
+	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{
+		Kind: indexpb.Mutation_RESTORE_VERSION, Row: indexpb.EncodeRow(version), Arguments: &indexpb.Arguments{IfAbsent: !overwrites},
+	})
+	return err
+}
+
 // SetTags replaces the tags of a version, or of the current one if selector is nil. It fails with
 // ErrNotFound, also for a delete marker.
 func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, tags []*clusterpb.Tag) error {
@@ -51,7 +61,7 @@ func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *i
 
 // ExpireVersion applies expiry to a version that ListVersions returned. marker is as in PutDeleteMarker for
 // a current version, and nil otherwise. It fails with ErrStaleConfiguration, and with ErrNotFound or
-// ErrConditionFailed if the version has changed or does not have the position that the action names.
+// ErrConditionFailed if the version has changed or does not satisfy the conditions of expiry.
 func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expiry *indexpb.Expiry, version, marker *indexpb.Object) (Released, error) {
 	mutation := &indexpb.Mutation{
 		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
@@ -62,9 +72,8 @@ func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expir
 	return c.mutate(ctx, key, epoch, mutation)
 }
 
-// ExpireUpload is AbortUpload for a lifecycle rule. It also fails with ErrStaleConfiguration.
-func (c *Client) ExpireUpload(ctx context.Context, key Key, epoch, configurationVersion uint64, uploadID []byte) (Released, error) {
-	expiry := &indexpb.Expiry{Action: indexpb.Expiry_UPLOAD, ConfigurationVersion: configurationVersion}
+// ExpireUpload is AbortUpload for a lifecycle rule. It also fails with ErrStaleConfiguration and ErrConditionFailed.
+func (c *Client) ExpireUpload(ctx context.Context, key Key, epoch uint64, expiry *indexpb.Expiry, uploadID []byte) (Released, error) {
 	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, UploadId: uploadID}})
 }
 

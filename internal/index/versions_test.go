@@ -132,7 +132,9 @@ func TestExpiryDeletesOnlyWhatItExamined(t *testing.T) {
 			if action == indexpb.Expiry_CURRENT_VERSION {
 				marker = &indexpb.Object{VersionId: 99}
 			}
-			_, err := f.client.ExpireVersion(f.ctx, makeKey("m"), epoch, &indexpb.Expiry{Action: action, ConfigurationVersion: 1}, examined.Object, marker)
+			digest := indexpb.NewBucketConfiguration(&clusterpb.Bucket{LifecycleRules: []*clusterpb.LifecycleRule{{}}}).LifecycleRulesDigest
+			expiry := &indexpb.Expiry{Action: action, ConfigurationVersion: 1, LifecycleRulesDigest: digest}
+			_, err := f.client.ExpireVersion(f.ctx, makeKey("m"), epoch, expiry, examined.Object, marker)
 			f.expectError(err, expected)
 		}
 		f.configureBucket(1, versioningEnabled)
@@ -161,6 +163,32 @@ func TestExpiryDeletesOnlyWhatItExamined(t *testing.T) {
 		f.configureBucket(2, versioningEnabled)
 		expire(indexpb.Expiry_CURRENT_VERSION, f.listKeyVersions("m")[0], index.ErrStaleConfiguration)
 		f.expectVersionIDs("m", 3)
+	})
+}
+
+func TestRestoredVersionTakesItsPosition(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		restoreVersion := func(versionID, number uint64, isDeleteMarker, overwrites bool) error {
+			version := &indexpb.Object{VersionId: versionID, HasVersionId: true, VersionNumber: number, IsDeleteMarker: isDeleteMarker}
+			return f.client.RestoreVersion(f.ctx, makeKey("m"), epoch, version, overwrites)
+		}
+		f.configureBucket(1, clusterpb.Versioning_VERSIONING_OFF)
+		f.expectError(restoreVersion(2, 20, false, false), index.ErrStaleConfiguration)
+		f.configureBucket(2, versioningEnabled)
+		f.expectSuccess(restoreVersion(2, 20, false, false))
+		f.expectSuccess(restoreVersion(1, 10, true, false))
+		f.expectVersion("m", 2)
+		for _, err := range []error{
+			restoreVersion(2, 5, false, true), restoreVersion(3, 10, false, true), restoreVersion(3, 20, false, true),
+			restoreVersion(3, 30, true, true), restoreVersion(3, 30, false, false),
+		} {
+			f.expectError(err, index.ErrConditionFailed)
+		}
+		f.expectSuccess(restoreVersion(3, 30, false, true))
+		f.restartAllStores()
+		f.putDeleteMarker("m", 4)
+		f.expectVersionIDs("m", 4, 3, 2, 1)
+		f.expectConsistentReplicas()
 	})
 }
 

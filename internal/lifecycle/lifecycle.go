@@ -13,6 +13,9 @@ import (
 // Day is the unit of a rule. Every expiry time is a midnight in UTC.
 const Day = 24 * time.Hour
 
+// MaxNewerNoncurrentVersions is the largest NewerNoncurrentVersions of a rule, as in Amazon S3.
+const MaxNewerNoncurrentVersions = 100
+
 // Rules is the lifecycle configuration of a bucket.
 type Rules []*clusterpb.LifecycleRule
 
@@ -74,51 +77,80 @@ func (r Rules) findRule(subject Subject, isDue func(*clusterpb.LifecycleRule) bo
 	return nil
 }
 
+// computeAgeCutoff returns the time before which everything is dayCount days old at now, or nil if dayCount is unset.
+func computeAgeCutoff(dayCount uint32, now time.Time) *int64 {
+	if dayCount == 0 {
+		return nil
+	}
+	return new(now.Truncate(Day).UnixMilli() - int64(dayCount)*Day.Milliseconds())
+}
+
 // hasElapsed reports whether dayCount is set, and has passed between startMs and now.
 func hasElapsed(dayCount uint32, startMs int64, now time.Time) bool {
-	return dayCount > 0 && !now.Before(addDays(time.UnixMilli(startMs), dayCount))
+	cutoffMs := computeAgeCutoff(dayCount, now)
+	return cutoffMs != nil && startMs < *cutoffMs
 }
 
-// FindUploadRule returns a rule that has expired upload at now, or nil.
-func (r Rules) FindUploadRule(upload *indexpb.ListedUpload, now time.Time) *clusterpb.LifecycleRule {
-	return r.findRule(Subject{Key: upload.Key}, func(rule *clusterpb.LifecycleRule) bool {
-		return hasElapsed(rule.UploadDays, upload.Upload.InitiatedMs, now)
-	})
-}
-
-// Evaluator applies Rules, at the time Now, to a listing of versions that starts at a current one.
+// Evaluator applies Rules at the time Now. Each expiry that it returns has the conditions under which its rule is due,
+// which the range checks again. The caller adds the configuration.
 type Evaluator struct {
 	Rules Rules
 	Now   time.Time
 
-	noncurrentCount uint32 // The noncurrent objects of the key so far, without delete markers.
+	// noncurrentNumbers has the version numbers of the key's newest noncurrent objects, without delete markers.
+	noncurrentNumbers []uint64
 }
 
-// EvaluateNext returns a rule that has expired the next version of the listing, and its action, or a nil rule.
+// EvaluateUpload returns a rule that has expired upload, or nil.
+func (e *Evaluator) EvaluateUpload(upload *indexpb.ListedUpload) (*clusterpb.LifecycleRule, *indexpb.Expiry) {
+	rule := e.Rules.findRule(Subject{Key: upload.Key}, func(rule *clusterpb.LifecycleRule) bool {
+		return hasElapsed(rule.UploadDays, upload.Upload.InitiatedMs, e.Now)
+	})
+	if rule == nil {
+		return nil, nil
+	}
+	return rule, &indexpb.Expiry{Action: indexpb.Expiry_UPLOAD, AgeCutoffMs: computeAgeCutoff(rule.UploadDays, e.Now)}
+}
+
+// EvaluateNext returns a rule that has expired the next version of a listing that starts at a current one, or nil.
 // It does not know whether a current delete marker is the only version of its key, as its action requires.
-func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.LifecycleRule, indexpb.Expiry_Action) {
+func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.LifecycleRule, *indexpb.Expiry) {
 	version := listed.Object
 	subject := Subject{Key: listed.Key, HasContent: !version.IsDeleteMarker, Size: version.Size, Tags: version.Tags}
 	if !listed.IsLatest {
-		rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-			return hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs, e.Now) && e.noncurrentCount >= rule.NewerNoncurrentVersions
-		})
-		if subject.HasContent {
-			e.noncurrentCount++
-		}
-		return rule, indexpb.Expiry_NONCURRENT_VERSION
+		return e.evaluateNoncurrent(listed, subject)
 	}
-	e.noncurrentCount = 0
+	e.noncurrentNumbers = nil
+	action := indexpb.Expiry_CURRENT_VERSION
+	var rule *clusterpb.LifecycleRule
 	if version.IsDeleteMarker {
-		return e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
+		action = indexpb.Expiry_DELETE_MARKER
+		rule = e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
 			return rule.GetExpiresDeleteMarkers() || hasElapsed(rule.ExpirationDays, version.ModifiedMs, e.Now)
-		}), indexpb.Expiry_DELETE_MARKER
+		})
+	} else if first, expiryTime := e.Rules.FindExpiration(subject, time.UnixMilli(version.ModifiedMs)); !e.Now.Before(expiryTime) {
+		rule = first
 	}
-	rule, expiryTime := e.Rules.FindExpiration(subject, time.UnixMilli(version.ModifiedMs))
-	if e.Now.Before(expiryTime) {
-		rule = nil
+	if rule == nil {
+		return nil, nil
 	}
-	return rule, indexpb.Expiry_CURRENT_VERSION
+	return rule, &indexpb.Expiry{Action: action, AgeCutoffMs: computeAgeCutoff(rule.ExpirationDays, e.Now)}
+}
+
+func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Subject) (*clusterpb.LifecycleRule, *indexpb.Expiry) {
+	rule := e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
+		return hasElapsed(rule.NoncurrentDays, listed.NoncurrentSinceMs, e.Now) && len(e.noncurrentNumbers) >= int(rule.NewerNoncurrentVersions)
+	})
+	if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
+		e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
+	}
+	if rule == nil {
+		return nil, nil
+	}
+	return rule, &indexpb.Expiry{
+		Action: indexpb.Expiry_NONCURRENT_VERSION, AgeCutoffMs: computeAgeCutoff(rule.NoncurrentDays, e.Now),
+		RetainedVersionNumbers: e.noncurrentNumbers[:rule.NewerNoncurrentVersions],
+	}
 }
 
 // ListPrefixes returns the fewest prefixes, in ascending order, that cover the enabled rules that isSelected accepts.

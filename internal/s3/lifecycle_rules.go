@@ -102,7 +102,9 @@ func (p *ruleParser) parseActions(element *xmlElement) {
 	rule := p.rule
 	noncurrent := element.findChild("NoncurrentVersionExpiration")
 	rule.NoncurrentDays = p.parseCount(noncurrent, "NoncurrentDays")
-	rule.NewerNoncurrentVersions = p.parseCount(noncurrent, "NewerNoncurrentVersions")
+	if count := p.parseInteger(noncurrent, "NewerNoncurrentVersions", 1, lifecycle.MaxNewerNoncurrentVersions); count != nil {
+		rule.NewerNoncurrentVersions = uint32(*count)
+	}
 	rule.UploadDays = p.parseCount(element.findChild("AbortIncompleteMultipartUpload"), "DaysAfterInitiation")
 	if expiration := element.findChild("Expiration"); expiration != nil {
 		p.parseExpiration(expiration)

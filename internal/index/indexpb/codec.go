@@ -20,7 +20,7 @@ var (
 	MutateMethod     = rpc.NewMethod[WriterBatch, Response](300, "index.Mutate", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
 	ReadMethod       = rpc.NewMethod[ReadBatch, Response](301, "index.Read", rpc.GatewayNodes|rpc.IndexNodes|rpc.StorageNodes|rpc.ControlNodes)
 	LookupMethod     = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
-	ListRangesMethod = rpc.NewMethod[rpc.Empty, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
+	ListRangesMethod = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
 	GetLoadMethod    = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
 	PeekMethod       = rpc.NewMethod[Read, Result](305, "index.Peek", rpc.GatewayNodes)
 )

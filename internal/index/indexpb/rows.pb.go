@@ -844,12 +844,12 @@ func (x *TimeFloor) GetEpoch() uint64 {
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
 type BucketConfiguration struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
-	Versioning        clusterpb.Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
-	HasLifecycleRules bool                   `protobuf:"varint,3,opt,name=has_lifecycle_rules,json=hasLifecycleRules,proto3" json:"has_lifecycle_rules,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Version              uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
+	Versioning           clusterpb.Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRulesDigest uint64                 `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BucketConfiguration) Reset() {
@@ -896,11 +896,11 @@ func (x *BucketConfiguration) GetVersioning() clusterpb.Versioning {
 	return clusterpb.Versioning(0)
 }
 
-func (x *BucketConfiguration) GetHasLifecycleRules() bool {
+func (x *BucketConfiguration) GetLifecycleRulesDigest() uint64 {
 	if x != nil {
-		return x.HasLifecycleRules
+		return x.LifecycleRulesDigest
 	}
-	return false
+	return 0
 }
 
 // VersionNumber is an Object.version_number: the target of a lookup row, or the last one that a range assigned.
@@ -1024,13 +1024,13 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\":\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9d\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa9\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1c.tristore.cluster.VersioningR\n" +
-	"versioning\x12.\n" +
-	"\x13has_lifecycle_rules\x18\x03 \x01(\bR\x11hasLifecycleRules\"'\n" +
+	"versioning\x124\n" +
+	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigestJ\x04\b\x03\x10\x04\"'\n" +
 	"\rVersionNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06numberB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 

@@ -338,7 +338,7 @@ func (m *BucketConfiguration) CloneVT() *BucketConfiguration {
 	r := new(BucketConfiguration)
 	r.Version = m.Version
 	r.Versioning = m.Versioning
-	r.HasLifecycleRules = m.HasLifecycleRules
+	r.LifecycleRulesDigest = m.LifecycleRulesDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -823,7 +823,7 @@ func (this *BucketConfiguration) EqualVT(that *BucketConfiguration) bool {
 	if this.Versioning != that.Versioning {
 		return false
 	}
-	if this.HasLifecycleRules != that.HasLifecycleRules {
+	if this.LifecycleRulesDigest != that.LifecycleRulesDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1632,15 +1632,11 @@ func (m *BucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasLifecycleRules {
+	if m.LifecycleRulesDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LifecycleRulesDigest))
 		i--
-		if m.HasLifecycleRules {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x21
 	}
 	if m.Versioning != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
@@ -2019,8 +2015,8 @@ func (m *BucketConfiguration) SizeVT() (n int) {
 	if m.Versioning != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Versioning))
 	}
-	if m.HasLifecycleRules {
-		n += 2
+	if m.LifecycleRulesDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3913,26 +3909,16 @@ func (m *BucketConfiguration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLifecycleRules", wireType)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifecycleRulesDigest", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.LifecycleRulesDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.HasLifecycleRules = bool(v != 0)
+			m.LifecycleRulesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

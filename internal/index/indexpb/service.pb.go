@@ -140,6 +140,7 @@ const (
 	Mutation_DELETE_VERSION         Mutation_Kind = 12
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
+	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -167,6 +168,7 @@ var (
 		12: "DELETE_VERSION",
 		13: "SET_TAGS",
 		14: "EXPIRE",
+		15: "RESTORE_VERSION",
 		32: "RAISE_EPOCH_FLOOR",
 		33: "BEGIN_BUCKET_DELETION",
 		34: "CLOSE_BUCKET",
@@ -190,6 +192,7 @@ var (
 		"DELETE_VERSION":         12,
 		"SET_TAGS":               13,
 		"EXPIRE":                 14,
+		"RESTORE_VERSION":        15,
 		"RAISE_EPOCH_FLOOR":      32,
 		"BEGIN_BUCKET_DELETION":  33,
 		"CLOSE_BUCKET":           34,
@@ -449,7 +452,7 @@ func (x SplitRecord_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SplitRecord_Reason.Descriptor instead.
 func (SplitRecord_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Mutation changes the range that owns key. Kinds below RAISE_EPOCH_FLOOR carry an identity and
@@ -798,11 +801,14 @@ func (x *VersionSelector) GetVersionId() uint64 {
 
 // Expiry is the action of a lifecycle rule. It applies only under the configuration that has the rule.
 type Expiry struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Action               Expiry_Action          `protobuf:"varint,1,opt,name=action,proto3,enum=tristore.index.Expiry_Action" json:"action,omitempty"`
-	ConfigurationVersion uint64                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Action                 Expiry_Action          `protobuf:"varint,1,opt,name=action,proto3,enum=tristore.index.Expiry_Action" json:"action,omitempty"`
+	ConfigurationVersion   uint64                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	LifecycleRulesDigest   uint64                 `protobuf:"fixed64,3,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"`             // As in BucketConfiguration.
+	AgeCutoffMs            *int64                 `protobuf:"varint,4,opt,name=age_cutoff_ms,json=ageCutoffMs,proto3,oneof" json:"age_cutoff_ms,omitempty"`                                   // The age of the version or upload must count from before this time.
+	RetainedVersionNumbers []uint64               `protobuf:"varint,5,rep,packed,name=retained_version_numbers,json=retainedVersionNumbers,proto3" json:"retained_version_numbers,omitempty"` // Newer noncurrent versions that must still exist.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -847,6 +853,27 @@ func (x *Expiry) GetConfigurationVersion() uint64 {
 		return x.ConfigurationVersion
 	}
 	return 0
+}
+
+func (x *Expiry) GetLifecycleRulesDigest() uint64 {
+	if x != nil {
+		return x.LifecycleRulesDigest
+	}
+	return 0
+}
+
+func (x *Expiry) GetAgeCutoffMs() int64 {
+	if x != nil && x.AgeCutoffMs != nil {
+		return *x.AgeCutoffMs
+	}
+	return 0
+}
+
+func (x *Expiry) GetRetainedVersionNumbers() []uint64 {
+	if x != nil {
+		return x.RetainedVersionNumbers
+	}
+	return nil
 }
 
 // Relocation replaces consecutive locators of one row by a locator of the same bytes.
@@ -2021,6 +2048,50 @@ func (x *LookupRequest) GetIncludeFollowing() bool {
 	return false
 }
 
+type ListRangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoutesOnly    bool                   `protobuf:"varint,1,opt,name=routes_only,json=routesOnly,proto3" json:"routes_only,omitempty"` // Omits the load, the size and the splits. A store of the previous release ignores it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRangesRequest) Reset() {
+	*x = ListRangesRequest{}
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRangesRequest) ProtoMessage() {}
+
+func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
+func (*ListRangesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListRangesRequest) GetRoutesOnly() bool {
+	if x != nil {
+		return x.RoutesOnly
+	}
+	return false
+}
+
 type RangeStatusList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ranges        []*RangeStatus         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
@@ -2030,7 +2101,7 @@ type RangeStatusList struct {
 
 func (x *RangeStatusList) Reset() {
 	*x = RangeStatusList{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2113,7 @@ func (x *RangeStatusList) String() string {
 func (*RangeStatusList) ProtoMessage() {}
 
 func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[20]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2126,7 @@ func (x *RangeStatusList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatusList.ProtoReflect.Descriptor instead.
 func (*RangeStatusList) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{20}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeStatusList) GetRanges() []*RangeStatus {
@@ -2085,7 +2156,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2168,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[21]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2181,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{21}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeStatus) GetRoute() *Route {
@@ -2202,7 +2273,7 @@ type HotPrefix struct {
 
 func (x *HotPrefix) Reset() {
 	*x = HotPrefix{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2285,7 @@ func (x *HotPrefix) String() string {
 func (*HotPrefix) ProtoMessage() {}
 
 func (x *HotPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[22]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2298,7 @@ func (x *HotPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPrefix.ProtoReflect.Descriptor instead.
 func (*HotPrefix) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{22}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HotPrefix) GetPrefix() []byte {
@@ -2265,7 +2336,7 @@ type SplitRecord struct {
 
 func (x *SplitRecord) Reset() {
 	*x = SplitRecord{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2348,7 @@ func (x *SplitRecord) String() string {
 func (*SplitRecord) ProtoMessage() {}
 
 func (x *SplitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[23]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2361,7 @@ func (x *SplitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRecord.ProtoReflect.Descriptor instead.
 func (*SplitRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{23}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitRecord) GetTimeMs() int64 {
@@ -2345,7 +2416,7 @@ type SplitHistory struct {
 
 func (x *SplitHistory) Reset() {
 	*x = SplitHistory{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2428,7 @@ func (x *SplitHistory) String() string {
 func (*SplitHistory) ProtoMessage() {}
 
 func (x *SplitHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[24]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2441,7 @@ func (x *SplitHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHistory.ProtoReflect.Descriptor instead.
 func (*SplitHistory) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{24}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitHistory) GetRecords() []*SplitRecord {
@@ -2396,7 +2467,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2479,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_service_proto_msgTypes[25]
+	mi := &file_internal_index_indexpb_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2492,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{25}
+	return file_internal_index_indexpb_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreLoad) GetLedLoadByCell() map[uint32]float64 {
@@ -2463,7 +2534,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xa3\x05\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb8\x05\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2474,7 +2545,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
 	"\tambiguous\x18\b \x01(\bR\tambiguous\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
-	"modifiedMs\"\xff\x02\n" +
+	"modifiedMs\"\x94\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2489,7 +2560,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0eDELETE_VERSION\x10\f\x12\f\n" +
 	"\bSET_TAGS\x10\r\x12\n" +
 	"\n" +
-	"\x06EXPIRE\x10\x0e\x12\x15\n" +
+	"\x06EXPIRE\x10\x0e\x12\x13\n" +
+	"\x0fRESTORE_VERSION\x10\x0f\x12\x15\n" +
 	"\x11RAISE_EPOCH_FLOOR\x10 \x12\x19\n" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
@@ -2528,16 +2600,20 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x02 \x01(\x06R\tversionId\"\xca\x01\n" +
+	"version_id\x18\x02 \x01(\x06R\tversionId\"\xf5\x02\n" +
 	"\x06Expiry\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tristore.index.Expiry.ActionR\x06action\x123\n" +
-	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\"T\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x124\n" +
+	"\x16lifecycle_rules_digest\x18\x03 \x01(\x06R\x14lifecycleRulesDigest\x12'\n" +
+	"\rage_cutoff_ms\x18\x04 \x01(\x03H\x00R\vageCutoffMs\x88\x01\x01\x128\n" +
+	"\x18retained_version_numbers\x18\x05 \x03(\x04R\x16retainedVersionNumbers\"T\n" +
 	"\x06Action\x12\x13\n" +
 	"\x0fCURRENT_VERSION\x10\x00\x12\x16\n" +
 	"\x12NONCURRENT_VERSION\x10\x01\x12\x11\n" +
 	"\rDELETE_MARKER\x10\x02\x12\n" +
 	"\n" +
-	"\x06UPLOAD\x10\x03\"\x86\x01\n" +
+	"\x06UPLOAD\x10\x03B\x10\n" +
+	"\x0e_age_cutoff_ms\"\x86\x01\n" +
 	"\n" +
 	"Relocation\x12<\n" +
 	"\fold_locators\x18\x01 \x03(\v2\x19.tristore.cluster.LocatorR\voldLocators\x12:\n" +
@@ -2659,7 +2735,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\"P\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12+\n" +
-	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"F\n" +
+	"\x11include_following\x18\x02 \x01(\bR\x10includeFollowing\"4\n" +
+	"\x11ListRangesRequest\x12\x1f\n" +
+	"\vroutes_only\x18\x01 \x01(\bR\n" +
+	"routesOnly\"F\n" +
 	"\x0fRangeStatusList\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.tristore.index.RangeStatusR\x06ranges\"\x89\x04\n" +
 	"\vRangeStatus\x12+\n" +
@@ -2743,7 +2822,7 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(Status)(0),                   // 0: tristore.index.Status
 	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
@@ -2771,70 +2850,71 @@ var file_internal_index_indexpb_service_proto_goTypes = []any{
 	(*RangeLoad)(nil),             // 23: tristore.index.RangeLoad
 	(*Route)(nil),                 // 24: tristore.index.Route
 	(*LookupRequest)(nil),         // 25: tristore.index.LookupRequest
-	(*RangeStatusList)(nil),       // 26: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 27: tristore.index.RangeStatus
-	(*HotPrefix)(nil),             // 28: tristore.index.HotPrefix
-	(*SplitRecord)(nil),           // 29: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 30: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 31: tristore.index.StoreLoad
-	nil,                           // 32: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 33: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 34: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 35: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 36: tristore.index.BucketConfiguration
-	(*clusterpb.ExtentBytes)(nil), // 37: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 38: tristore.index.Upload
-	(*Part)(nil),                  // 39: tristore.index.Part
-	(*Object)(nil),                // 40: tristore.index.Object
+	(*ListRangesRequest)(nil),     // 26: tristore.index.ListRangesRequest
+	(*RangeStatusList)(nil),       // 27: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),           // 28: tristore.index.RangeStatus
+	(*HotPrefix)(nil),             // 29: tristore.index.HotPrefix
+	(*SplitRecord)(nil),           // 30: tristore.index.SplitRecord
+	(*SplitHistory)(nil),          // 31: tristore.index.SplitHistory
+	(*StoreLoad)(nil),             // 32: tristore.index.StoreLoad
+	nil,                           // 33: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),     // 34: tristore.cluster.Locator
+	(*BucketMarker)(nil),          // 35: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),         // 36: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),   // 37: tristore.index.BucketConfiguration
+	(*clusterpb.ExtentBytes)(nil), // 38: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                // 39: tristore.index.Upload
+	(*Part)(nil),                  // 40: tristore.index.Part
+	(*Object)(nil),                // 41: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
 	7,  // 1: tristore.index.Mutation.arguments:type_name -> tristore.index.Arguments
 	11, // 2: tristore.index.Arguments.if_match:type_name -> tristore.index.ETag
 	13, // 3: tristore.index.Arguments.parts:type_name -> tristore.index.PartVersion
-	33, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
-	33, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
-	34, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
+	34, // 4: tristore.index.Arguments.old_locator:type_name -> tristore.cluster.Locator
+	34, // 5: tristore.index.Arguments.new_locator:type_name -> tristore.cluster.Locator
+	35, // 6: tristore.index.Arguments.marker:type_name -> tristore.index.BucketMarker
 	5,  // 7: tristore.index.Arguments.split_reason:type_name -> tristore.index.SplitRecord.Reason
 	12, // 8: tristore.index.Arguments.if_version:type_name -> tristore.index.ObjectVersion
 	10, // 9: tristore.index.Arguments.relocations:type_name -> tristore.index.Relocation
 	8,  // 10: tristore.index.Arguments.selector:type_name -> tristore.index.VersionSelector
-	35, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
-	36, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
+	36, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
+	37, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
 	2,  // 14: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	33, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	33, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	34, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	34, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
 	6,  // 17: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
 	3,  // 18: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
 	8,  // 19: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
 	15, // 20: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
 	0,  // 21: tristore.index.Result.status:type_name -> tristore.index.Status
-	37, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	38, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
 	18, // 23: tristore.index.Result.details:type_name -> tristore.index.Details
-	34, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	33, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	38, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	39, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
+	35, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	34, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	39, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	40, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
 	20, // 28: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
 	21, // 29: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
 	24, // 30: tristore.index.Details.route:type_name -> tristore.index.Route
 	19, // 31: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	40, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	38, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	33, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	38, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	41, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	39, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	39, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
 	17, // 36: tristore.index.Response.results:type_name -> tristore.index.Result
 	24, // 37: tristore.index.Response.routes:type_name -> tristore.index.Route
 	23, // 38: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
 	4,  // 39: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	27, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	28, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
 	24, // 41: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	29, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	28, // 43: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	30, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 43: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
 	5,  // 44: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	29, // 45: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	32, // 46: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	30, // 45: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 46: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
 	47, // [47:47] is the sub-list for method output_type
 	47, // [47:47] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
@@ -2848,6 +2928,7 @@ func file_internal_index_indexpb_service_proto_init() {
 		return
 	}
 	file_internal_index_indexpb_rows_proto_init()
+	file_internal_index_indexpb_service_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
@@ -2856,7 +2937,7 @@ func file_internal_index_indexpb_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_service_proto_rawDesc), len(file_internal_index_indexpb_service_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -160,6 +160,16 @@ func (m *Expiry) CloneVT() *Expiry {
 	r := new(Expiry)
 	r.Action = m.Action
 	r.ConfigurationVersion = m.ConfigurationVersion
+	r.LifecycleRulesDigest = m.LifecycleRulesDigest
+	if rhs := m.AgeCutoffMs; rhs != nil {
+		tmpVal := *rhs
+		r.AgeCutoffMs = &tmpVal
+	}
+	if rhs := m.RetainedVersionNumbers; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RetainedVersionNumbers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -663,6 +673,23 @@ func (m *LookupRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ListRangesRequest) CloneVT() *ListRangesRequest {
+	if m == nil {
+		return (*ListRangesRequest)(nil)
+	}
+	r := new(ListRangesRequest)
+	r.RoutesOnly = m.RoutesOnly
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListRangesRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *RangeStatusList) CloneVT() *RangeStatusList {
 	if m == nil {
 		return (*RangeStatusList)(nil)
@@ -1030,6 +1057,21 @@ func (this *Expiry) EqualVT(that *Expiry) bool {
 	}
 	if this.ConfigurationVersion != that.ConfigurationVersion {
 		return false
+	}
+	if this.LifecycleRulesDigest != that.LifecycleRulesDigest {
+		return false
+	}
+	if p, q := this.AgeCutoffMs, that.AgeCutoffMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if len(this.RetainedVersionNumbers) != len(that.RetainedVersionNumbers) {
+		return false
+	}
+	for i, vx := range this.RetainedVersionNumbers {
+		vy := that.RetainedVersionNumbers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1749,6 +1791,25 @@ func (this *LookupRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ListRangesRequest) EqualVT(that *ListRangesRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.RoutesOnly != that.RoutesOnly {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ListRangesRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ListRangesRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RangeStatusList) EqualVT(that *RangeStatusList) bool {
 	if this == that {
 		return true
@@ -2416,6 +2477,37 @@ func (m *Expiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetainedVersionNumbers) > 0 {
+		var pksize2 int
+		for _, num := range m.RetainedVersionNumbers {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RetainedVersionNumbers {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.AgeCutoffMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeCutoffMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LifecycleRulesDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LifecycleRulesDigest))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.ConfigurationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
@@ -3627,6 +3719,49 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ListRangesRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ListRangesRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ListRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoutesOnly {
+		i--
+		if m.RoutesOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RangeStatusList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4216,6 +4351,19 @@ func (m *Expiry) SizeVT() (n int) {
 	if m.ConfigurationVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
 	}
+	if m.LifecycleRulesDigest != 0 {
+		n += 9
+	}
+	if m.AgeCutoffMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AgeCutoffMs))
+	}
+	if len(m.RetainedVersionNumbers) > 0 {
+		l = 0
+		for _, e := range m.RetainedVersionNumbers {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4689,6 +4837,19 @@ func (m *LookupRequest) SizeVT() (n int) {
 		}
 	}
 	if m.IncludeFollowing {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ListRangesRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RoutesOnly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5896,6 +6057,112 @@ func (m *Expiry) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LifecycleRulesDigest", wireType)
+			}
+			m.LifecycleRulesDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LifecycleRulesDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeCutoffMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeCutoffMs = &v
+		case 5:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RetainedVersionNumbers = append(m.RetainedVersionNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RetainedVersionNumbers) == 0 {
+					m.RetainedVersionNumbers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RetainedVersionNumbers = append(m.RetainedVersionNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedVersionNumbers", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -8700,6 +8967,77 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeFollowing = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ListRangesRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ListRangesRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ListRangesRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutesOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoutesOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -173,7 +173,7 @@ func (r *activeRange) estimateRatesLocked() rangeRates {
 
 // addsData reports whether a store that is low on space refuses mutations of that kind (I12).
 func addsData(kind indexpb.Mutation_Kind) bool {
-	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_CREATE_UPLOAD || kind == indexpb.Mutation_PUT_PART
+	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_CREATE_UPLOAD || kind == indexpb.Mutation_PUT_PART || kind == indexpb.Mutation_RESTORE_VERSION
 }
 
 // measureRates returns the rates since the last call, elapsed ago.

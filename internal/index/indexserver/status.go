@@ -7,16 +7,15 @@ import (
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // handleListRanges reports every local replica, so that a range without a leader is listed too.
-func (s *Server) handleListRanges(context.Context, *rpc.Empty) (*indexpb.RangeStatusList, error) {
+func (s *Server) handleListRanges(_ context.Context, request *indexpb.ListRangesRequest) (*indexpb.RangeStatusList, error) {
 	list := new(indexpb.RangeStatusList)
 	for _, replica := range s.host.ListReplicas() {
 		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
 		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()
-		if replica.IsLeader {
+		if replica.IsLeader && !request.RoutesOnly {
 			if err := s.addLeaderStatus(replica.Descriptor, status); err != nil {
 				s.config.Logger.Debug("status of an index range is incomplete", "range", replica.Descriptor.GroupId, "error", err)
 			}

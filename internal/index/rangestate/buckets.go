@@ -23,7 +23,8 @@ func (c *change) checkBucket() indexpb.Status {
 // mayCreateKey reports whether the mutation can give a key its first object or delete marker.
 func (c *change) mayCreateKey() bool {
 	kind := c.mutation.Kind
-	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_COMPLETE_UPLOAD || (kind == indexpb.Mutation_DELETE && c.isBucketVersioned())
+	return kind == indexpb.Mutation_PUT || kind == indexpb.Mutation_COMPLETE_UPLOAD || kind == indexpb.Mutation_RESTORE_VERSION ||
+		(kind == indexpb.Mutation_DELETE && c.isBucketVersioned())
 }
 
 // changeBucketMarker applies one step of the two-phase commit that index.Client.DeleteBucket describes.

@@ -159,6 +159,8 @@ func (c *change) changeRows() (indexpb.Status, error) {
 		return c.replaceMetadata()
 	case indexpb.Mutation_DELETE_VERSION:
 		return c.deleteVersion()
+	case indexpb.Mutation_RESTORE_VERSION:
+		return c.restoreVersion()
 	case indexpb.Mutation_SET_TAGS:
 		return c.setTags()
 	case indexpb.Mutation_EXPIRE:

@@ -51,27 +51,27 @@ func (a *auditor) auditOwnShares(ctx context.Context) error {
 			}
 		})
 	}
-	ranges, err := maintenance.CallWithTimeout(ctx, a.Index.ListRanges)
+	routes, err := maintenance.CallWithTimeout(ctx, a.Index.ListRoutes)
 	if err != nil {
 		return fmt.Errorf("list ranges: %w", err)
 	}
 	var failures []error
 	for share, fromMs := range a.Source.Map().Header.AuditedUntilMs {
 		if slices.Contains(shares, share) {
-			failures = append(failures, a.auditShare(ctx, share, fromMs, ranges))
+			failures = append(failures, a.auditShare(ctx, share, fromMs, routes))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// auditShare audits those of ranges that are in share and became due after fromMs.
-func (a *auditor) auditShare(ctx context.Context, share int, fromMs int64, ranges []*indexpb.RangeStatus) error {
+// auditShare audits the ranges of routes that are in share and became due after fromMs.
+func (a *auditor) auditShare(ctx context.Context, share int, fromMs int64, routes []*indexpb.Route) error {
 	toMs := a.Clock.Now().UnixMilli()
 	periodMs := a.Source.Map().Settings().AuditPeriodMs
 	var results []error
-	for _, status := range ranges {
-		if rangeID := status.Route.RangeId; maintenance.FindShare(rangeID) == share && maintenance.IsDue(rangeID, periodMs, fromMs, toMs) {
-			results = append(results, a.auditRange(ctx, status.Route))
+	for _, route := range routes {
+		if rangeID := route.RangeId; maintenance.FindShare(rangeID) == share && maintenance.IsDue(rangeID, periodMs, fromMs, toMs) {
+			results = append(results, a.auditRange(ctx, route))
 		}
 	}
 	if err := errors.Join(results...); err != nil || len(results) == 0 {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,12 +43,11 @@ func Start(runner *maintenance.Runner) {
 		Runner: runner, futureUploads: map[uint64]map[string]time.Time{},
 		abandonedUploads: runner.NewCounter("abandoned_uploads_total", "Multipart uploads aborted because of their age."),
 	}
-	runner.Schedule("abort abandoned uploads", e.expireDueUploads)
+	scheduleWithConfirmedTime(runner, "abort abandoned uploads", e.expireDueUploads)
 	startRuleScheduler(runner)
 }
 
-func (e *expirer) expireDueUploads(ctx context.Context) error {
-	now := e.Clock.Now()
+func (e *expirer) expireDueUploads(ctx context.Context, now time.Time) error {
 	shares := e.ListOwnShares()
 	clusterMap := e.Source.Map()
 	maxAgeMs := clusterMap.Settings().AbandonedUploadAgeMs
@@ -74,6 +74,7 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	firstSeenTimes := map[string]time.Time{}
+	confirmContact := sync.OnceValue(func() error { return confirmContactWithControl(ctx, e.Runner) })
 	err := visitUploads(ctx, e.Index, bucketID, "", func(uploads []*indexpb.ListedUpload) error {
 		for _, listed := range uploads {
 			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
@@ -83,6 +84,9 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 			}
 			if age <= maxAge {
 				continue
+			}
+			if err := confirmContact(); err != nil {
+				return err
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}
 			released, err := e.Index.AbortUpload(ctx, key, e.Source.Map().Header.Epoch, listed.Upload.UploadId)

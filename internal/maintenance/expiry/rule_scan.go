@@ -31,24 +31,29 @@ const (
 	expiryInterval  = time.Millisecond
 )
 
-// ruleScan applies the rules of bucket to the keys in span. Its reads may be out of date when it acts:
+// ruleScan applies the rules of bucket to the keys in span at the time now. Its reads may be out of date when it acts:
 // the range refuses an expiry unless the rules and the version are still those that the scan examined.
 type ruleScan struct {
 	*ruleScheduler
-	bucket *clusterpb.Bucket
-	span   indexkey.Span
+	bucket        *clusterpb.Bucket
+	configuration *indexpb.BucketConfiguration
+	span          indexkey.Span
+	now           time.Time
 }
 
 // expiration is one action of a rule, on a version or on an upload.
 type expiration struct {
 	rule     *clusterpb.LifecycleRule
-	action   indexpb.Expiry_Action
+	expiry   *indexpb.Expiry
 	key      string
 	version  *indexpb.Object
 	uploadID []byte
 }
 
 func (s *ruleScan) applyRules(ctx context.Context) error {
+	if err := confirmContactWithControl(ctx, s.Runner); err != nil {
+		return err
+	}
 	rules := lifecycle.Rules(s.bucket.LifecycleRules)
 	currentPrefixes := rules.ListPrefixes(lifecycle.ExpiresCurrent)
 	for _, prefix := range currentPrefixes {
@@ -79,7 +84,7 @@ func (s *ruleScan) applyRules(ctx context.Context) error {
 func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory bool) error {
 	scan := index.VersionScan{Prefix: indexkey.Encode(s.bucket.Id, prefix), Limit: versionPageSize, NeedsHistory: needsHistory, IncludesTags: true}
 	span := s.span.Intersect(indexkey.PrefixSpan(scan.Prefix))
-	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules}
+	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now}
 	for cursor := (index.VersionCursor{Key: span.Start}); span.Contains(cursor.Key); {
 		if err := s.checkMap(); err != nil {
 			return err
@@ -93,7 +98,6 @@ func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory
 			return fmt.Errorf("list the versions with prefix %q: %w", prefix, err)
 		}
 		s.examinedVersions.Add(float64(len(page)))
-		evaluator.Now = s.Clock.Now()
 		if err := s.commitExpirations(ctx, selectExpirations(&evaluator, page)); err != nil {
 			return err
 		}
@@ -105,21 +109,22 @@ func (s *ruleScan) scanVersions(ctx context.Context, prefix string, needsHistory
 func selectExpirations(evaluator *lifecycle.Evaluator, page []*indexpb.ListedVersion) []expiration {
 	var expirations []expiration
 	for i, listed := range page {
-		rule, action := evaluator.EvaluateNext(listed)
+		rule, expiry := evaluator.EvaluateNext(listed)
 		hasOlderVersion := i+1 < len(page) && !page[i+1].IsLatest
-		if rule != nil && (action != indexpb.Expiry_DELETE_MARKER || !hasOlderVersion) {
-			expirations = append(expirations, expiration{rule: rule, action: action, key: listed.Key, version: listed.Object})
+		if rule != nil && (expiry.Action != indexpb.Expiry_DELETE_MARKER || !hasOlderVersion) {
+			expirations = append(expirations, expiration{rule: rule, expiry: expiry, key: listed.Key, version: listed.Object})
 		}
 	}
 	return expirations
 }
 
 func (s *ruleScan) scanUploads(ctx context.Context, prefix string) error {
+	evaluator := lifecycle.Evaluator{Rules: s.bucket.LifecycleRules, Now: s.now}
 	return visitUploads(ctx, s.Index, s.bucket.Id, prefix, func(page []*indexpb.ListedUpload) error {
 		var expirations []expiration
 		for _, listed := range page {
-			if rule := lifecycle.Rules(s.bucket.LifecycleRules).FindUploadRule(listed, s.Clock.Now()); rule != nil {
-				expirations = append(expirations, expiration{rule: rule, action: indexpb.Expiry_UPLOAD, key: listed.Key, uploadID: listed.Upload.UploadId})
+			if rule, expiry := evaluator.EvaluateUpload(listed); rule != nil {
+				expirations = append(expirations, expiration{rule: rule, expiry: expiry, key: listed.Key, uploadID: listed.Upload.UploadId})
 			}
 		}
 		return s.commitExpirations(ctx, expirations)
@@ -175,19 +180,21 @@ func (s *ruleScan) commitExpiration(ctx context.Context, expired expiration) err
 func (s *ruleScan) mutateIndex(ctx context.Context, expired expiration) (index.Released, error) {
 	key := index.Key{BucketID: s.bucket.Id, Name: expired.key}
 	epoch := s.Source.Map().Header.Epoch
-	if expired.action == indexpb.Expiry_UPLOAD {
-		return s.Index.ExpireUpload(ctx, key, epoch, s.bucket.ConfigurationVersion, expired.uploadID)
+	expiry := expired.expiry
+	expiry.ConfigurationVersion = s.configuration.Version
+	expiry.LifecycleRulesDigest = s.configuration.LifecycleRulesDigest
+	if expiry.Action == indexpb.Expiry_UPLOAD {
+		return s.Index.ExpireUpload(ctx, key, epoch, expiry, expired.uploadID)
 	}
 	var marker *indexpb.Object
-	if expired.action == indexpb.Expiry_CURRENT_VERSION {
+	if expiry.Action == indexpb.Expiry_CURRENT_VERSION {
 		marker = &indexpb.Object{VersionId: rand.Uint64(), ModifiedMs: s.Clock.Now().UnixMilli()}
 	}
-	expiry := &indexpb.Expiry{Action: expired.action, ConfigurationVersion: s.bucket.ConfigurationVersion}
 	return s.Index.ExpireVersion(ctx, key, epoch, expiry, expired.version, marker)
 }
 
 func (s *ruleScan) logExpiration(expired expiration, outcome string) {
-	attributes := []any{"bucket", s.bucket.Name, "key", expired.key, "rule", expired.rule.Id, "action", strings.ToLower(expired.action.String())}
+	attributes := []any{"bucket", s.bucket.Name, "key", expired.key, "rule", expired.rule.Id, "action", strings.ToLower(expired.expiry.Action.String())}
 	if expired.version != nil {
 		attributes = append(attributes, "version_id", expired.version.FormatVersionID())
 	} else {

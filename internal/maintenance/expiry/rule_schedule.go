@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
 )
@@ -41,16 +43,16 @@ func startRuleScheduler(runner *maintenance.Runner) {
 		examinedVersions: runner.NewCounter("lifecycle_examined_versions_total", "Versions on which lifecycle rules were evaluated."),
 		expirations:      runner.NewCounter("lifecycle_expirations_total", "Versions, delete markers and uploads that lifecycle rules expired."),
 	}
-	runner.Schedule("apply lifecycle rules", s.runDueScans)
+	scheduleWithConfirmedTime(runner, "apply lifecycle rules", s.runDueScans)
 }
 
-func (s *ruleScheduler) runDueScans(ctx context.Context) error {
-	scans, err := s.listScans(ctx)
+func (s *ruleScheduler) runDueScans(ctx context.Context, now time.Time) error {
+	scans, err := s.listScans(ctx, now)
 	if err != nil {
 		return err
 	}
 	rand.Shuffle(len(scans), func(i, j int) { scans[i], scans[j] = scans[j], scans[i] })
-	dayMs := s.Clock.Now().Truncate(lifecycle.Day).UnixMilli()
+	dayMs := now.Truncate(lifecycle.Day).UnixMilli()
 	completedScans := make(map[scanID]bool, len(scans))
 	var firstFailure error
 	for _, scan := range scans {
@@ -74,25 +76,24 @@ func (s *ruleScheduler) isObsolete(bucket *clusterpb.Bucket, err error) bool {
 	return errors.Is(err, index.ErrBucketDeleted) || s.Source.Map().Buckets[bucket.Id].GetConfigurationVersion() != bucket.ConfigurationVersion
 }
 
-func (s *ruleScheduler) listScans(ctx context.Context) ([]*ruleScan, error) {
+func (s *ruleScheduler) listScans(ctx context.Context, now time.Time) ([]*ruleScan, error) {
 	shares := s.ListOwnShares()
 	buckets := listBucketsWithRules(s.Source.Map())
 	if len(shares) == 0 || len(buckets) == 0 {
 		return nil, nil
 	}
-	ranges, err := maintenance.CallWithTimeout(ctx, s.Index.ListRanges)
+	routes, err := maintenance.CallWithTimeout(ctx, s.Index.ListRoutes)
 	if err != nil {
 		return nil, fmt.Errorf("list ranges: %w", err)
 	}
+	routes = slices.DeleteFunc(routes, func(route *indexpb.Route) bool { return !slices.Contains(shares, maintenance.FindShare(route.RangeId)) })
 	var scans []*ruleScan
-	for _, status := range ranges {
-		if !slices.Contains(shares, maintenance.FindShare(status.Route.RangeId)) {
-			continue
-		}
-		for _, bucket := range buckets {
-			span := indexkey.BucketSpan(bucket.Id).Intersect(indexkey.Span{Start: status.Route.StartKey, End: status.Route.EndKey})
+	for _, bucket := range buckets {
+		configuration := indexpb.NewBucketConfiguration(bucket)
+		for _, route := range routes {
+			span := indexkey.BucketSpan(bucket.Id).Intersect(indexkey.Span{Start: route.StartKey, End: route.EndKey})
 			if bytes.Compare(span.Start, span.End) < 0 {
-				scans = append(scans, &ruleScan{ruleScheduler: s, bucket: bucket, span: span})
+				scans = append(scans, &ruleScan{ruleScheduler: s, bucket: bucket, configuration: configuration, span: span, now: now})
 			}
 		}
 	}

@@ -1,0 +1,40 @@
+package rangestate
+
+import "github.com/tristore/tristore/internal/index/indexpb"
+
+// restoreVersion inserts a permanently deleted version at the position that its number gives it. It supersedes the
+// key's current object only without the argument IfAbsent, and never if it is a delete marker.
+func (c *change) restoreVersion() (indexpb.Status, error) {
+	key := c.mutation.Key
+	version := new(indexpb.Object)
+	if indexpb.DecodeRow(c.mutation.Row, version) != nil {
+		return indexpb.Status_INVALID, nil
+	}
+	if !c.isBucketVersioned() {
+		return indexpb.Status_STALE_CONFIGURATION, nil
+	}
+	if existing, _, err := loadVersion(c.batch, key, version.Selector()); existing != nil || err != nil {
+		return indexpb.Status_CONDITION_FAILED, err
+	}
+	// A version of a deleted bucket has a number that another range assigned.
+	if _, isNumberUsed, err := c.batch.Get(makeHistoryKey(key, version.VersionNumber)); isNumberUsed || err != nil {
+		return indexpb.Status_CONDITION_FAILED, err
+	}
+	current, err := loadObject(c.batch, key)
+	if err != nil {
+		return 0, err
+	}
+	if current != nil && current.VersionNumber <= version.VersionNumber {
+		if current.VersionNumber == version.VersionNumber || version.IsDeleteMarker || c.mutation.Arguments.GetIfAbsent() {
+			return indexpb.Status_CONDITION_FAILED, nil
+		}
+		c.setHistoryRow(current)
+		c.setObjectRow(c.mutation.Row)
+	} else {
+		c.setHistoryRow(version)
+	}
+	state := &c.machine.versions
+	state.lastNumber.Number = max(state.lastNumber.Number, version.VersionNumber)
+	state.isNumberChanged = true
+	return indexpb.Status_OK, c.promoteNewestVersion()
+}
