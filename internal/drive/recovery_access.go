@@ -46,9 +46,13 @@ func checkRecoveryExtent(extentID uint64) error {
 // listInventory omits the drives that fail. The erasure code makes up for them.
 func (a *recoveryAccess) listInventory(_ context.Context, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
 	inventory := &drivepb.Inventory{}
-	for _, filesystem := range a.directories {
+	directories := a.directories
+	if filesystem, isListed := a.listedDrives.Load(request.DriveId); isListed {
+		directories = []drivefs.FS{filesystem.(drivefs.FS)}
+	}
+	for _, filesystem := range directories {
 		loaded, _, err := loadSuperblock(filesystem)
-		if err != nil {
+		if err != nil || request.DriveId != 0 && request.DriveId != loaded.driveID {
 			continue
 		}
 		files, err := selectShardFiles(filesystem, request)
@@ -63,24 +67,27 @@ func (a *recoveryAccess) listInventory(_ context.Context, request *drivepb.Inven
 }
 
 func selectShardFiles(filesystem drivefs.FS, request *drivepb.InventoryRequest) (files []*drivepb.ShardFile, err error) {
-	groups, err := filesystem.List(shardsDirectory)
+	if len(request.Kinds) == 0 {
+		return nil, nil
+	}
+	groups, err := filesystem.ListNames(shardsDirectory)
 	if err != nil {
 		return nil, err
 	}
 	for _, group := range groups {
-		groupID, err := strconv.ParseUint(group.Name, 10, 32)
+		groupID, err := strconv.ParseUint(group, 10, 32)
 		if err != nil {
 			continue
 		}
-		entries, err := filesystem.List(formatGroupDirectory(uint32(groupID)))
+		names, err := filesystem.ListNames(formatGroupDirectory(uint32(groupID)))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		for _, entry := range entries {
-			key, isValid := parseShardFileName(uint32(groupID), entry.Name)
+		for _, name := range names {
+			key, isValid := parseShardFileName(uint32(groupID), name)
 			isSelected := slices.Contains(request.Kinds, uint32(cluster.GetExtentKind(key.extentID)))
 			if isValid && isSelected && cluster.GetExtentSequence(key.extentID) > request.AfterSequence {
-				files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
+				files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot)})
 			}
 		}
 	}
@@ -114,7 +121,7 @@ func (a *recoveryAccess) readBlocks(ctx context.Context, request *drivepb.ShardR
 	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes[:byteCount]}, err
 }
 
-// ListInventory returns the selected shard files on all drives of a node. It works without control.
+// ListInventory returns the selected shard files on the drives of a node. It works without control.
 func (c *Client) ListInventory(ctx context.Context, nodeID uint32, request *drivepb.InventoryRequest) (*drivepb.Inventory, error) {
 	return inventoryMethod.Call(ctx, c.transport, nodeID, rpc.LaneRepair, request)
 }

@@ -59,14 +59,23 @@ func (t Topology) CheckRepackWidth(width int) error {
 func (l *Layout) CreateMissingGroups(ingestWidth, repackWidth int) ([]Group, error) {
 	count := l.CountMissingGroups(ingestWidth)
 	if !isWide(repackWidth) {
-		return l.CreateGroups(uint32(len(l.groups)+1), count, ingestWidth)
+		return l.CreateGroups(l.findNextGroupID(), count, ingestWidth)
 	}
 	slotLimit := max(l.countEligibleDrives()*ingestGroupsPerDrive, minIngestGroups*ingestWidth)
 	count = min(count, max(0, slotLimit-l.countSlots(ingestWidth))/ingestWidth)
-	ingest, err := l.CreateGroups(uint32(len(l.groups)+1), count, ingestWidth)
+	ingest, err := l.CreateGroups(l.findNextGroupID(), count, ingestWidth)
 	if err != nil {
 		return nil, err
 	}
-	wide, err := l.CreateGroups(uint32(len(l.groups)+1), l.CountMissingGroups(repackWidth), repackWidth)
+	wide, err := l.CreateGroups(l.findNextGroupID(), l.CountMissingGroups(repackWidth), repackWidth)
 	return append(ingest, wide...), err
+}
+
+// findNextGroupID skips the IDs that a metadata recovery has left unused.
+func (l *Layout) findNextGroupID() uint32 {
+	var lastID uint32
+	for groupID := range l.groups {
+		lastID = max(lastID, groupID)
+	}
+	return lastID + 1
 }

@@ -47,9 +47,17 @@ type history struct {
 
 	mutex sync.Mutex // Guards the following fields while the log is read.
 	// links holds those that end after the position of a base that they overlap.
-	links     map[*recoverypb.Base][]*backuppb.Link
+	links     map[*recoverypb.Base][]timedLink
 	localRows map[localRowID]localChange
 	newestMs  int64
+	// lastPosition is nil, or the encoded position after which changes are ignored.
+	lastPosition []byte
+}
+
+// timedLink is a link, and the time of the newest change in its change set.
+type timedLink struct {
+	*backuppb.Link
+	timeMs int64
 }
 
 type baseRowSpan struct {
@@ -76,7 +84,7 @@ func (quietLogger) Infof(string, ...any) {}
 func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
 	filesystem vfs.FS, scratchDirectory string, use func(*history) error,
 ) error {
-	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base][]*backuppb.Link{}, localRows: map[localRowID]localChange{}}
+	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base][]timedLink{}, localRows: map[localRowID]localChange{}}
 	for _, base := range bases {
 		h.newestMs = max(h.newestMs, base.Checkpoint.GetStartMs())
 		for _, span := range listRowSpans(base.Span) {
@@ -151,7 +159,7 @@ func (h *history) addChangeSet(message []byte) error {
 	h.newestMs = max(h.newestMs, newestMs)
 	for _, link := range set.Links {
 		for _, base := range h.findOlderBases(link.Span, link.Last) {
-			h.links[base] = append(h.links[base], link)
+			h.links[base] = append(h.links[base], timedLink{link, newestMs})
 		}
 	}
 	h.mutex.Unlock()
@@ -175,14 +183,17 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) er
 			continue
 		}
 		key = append(appendEscapedKey(key[:0], change.Key), 0, 1)
-		key = binary.BigEndian.AppendUint64(key, batch.Position.Generation)
-		key = binary.BigEndian.AppendUint64(key, batch.Position.Index)
+		key = appendPosition(key, batch.Position)
 		// Ordinals count from the end, because two replicas can end a batch at one entry and begin it at different ones.
 		key = binary.BigEndian.AppendUint32(key, uint32(index-len(changes)))
 		value = backup.AppendChange(binary.BigEndian.AppendUint64(value[:0], uint64(batch.TimeMs)), change)
 		err = cmp.Or(err, writes.Set(key, value, nil))
 	}
 	return err
+}
+
+func appendPosition(encoded []byte, position *backuppb.Position) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, position.GetGeneration()), position.GetIndex())
 }
 
 func appendEscapedKey(escaped, key []byte) []byte {
@@ -241,4 +252,22 @@ func (h *history) findGaps() (gaps []*backuppb.KeySpan) {
 		}
 	}
 	return gaps
+}
+
+// endAtFirstGap ignores the changes that follow a gap, so that the rows are a state that the group once had.
+// It requires a history with one base, and without splits or group-local rows.
+func (h *history) endAtFirstGap() {
+	base := h.bases[0]
+	links := h.links[base]
+	slices.SortFunc(links, func(a, b timedLink) int { return a.Previous.Compare(b.Previous) })
+	last := base.Position
+	h.newestMs = base.Checkpoint.GetStartMs()
+	for _, link := range links {
+		if link.Previous.IsAfter(last) {
+			break
+		}
+		last = backuppb.SelectLater(last, link.Last)
+		h.newestMs = max(h.newestMs, link.timeMs)
+	}
+	h.lastPosition = appendPosition(nil, last)
 }

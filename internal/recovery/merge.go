@@ -33,6 +33,8 @@ type spanDeletion struct{ end, order []byte }
 // rowMerger joins the rows of a base with their changes. Both arrive in key order.
 type rowMerger struct {
 	changes *pebble.Iterator
+	// lastPosition is that of the history.
+	lastPosition []byte
 	// next is the change at the iterator. Its kind is zero after the last.
 	next      replication.Change
 	deletions []spanDeletion
@@ -46,7 +48,7 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	if err != nil {
 		return err
 	}
-	m := &rowMerger{changes: changes, visit: visit}
+	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit}
 	err = m.decodeNext(changes.First())
 	if err == nil {
 		err = h.scanBase(ctx, base, span, m.addBaseRow)
@@ -57,8 +59,14 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	return errors.Join(err, changes.Close())
 }
 
+// getOrder returns that of the change at the iterator.
+func (m *rowMerger) getOrder() []byte { return m.changes.Key()[len(m.changes.Key())-orderLength:] }
+
 func (m *rowMerger) decodeNext(isValid bool) error {
 	m.next = replication.Change{}
+	for isValid && bytes.Compare(m.getOrder()[:len(m.lastPosition)], m.lastPosition) > 0 {
+		isValid = m.changes.Next()
+	}
 	if !isValid {
 		return m.changes.Error()
 	}
@@ -90,7 +98,7 @@ func (m *rowMerger) mergeRow(key, value []byte, exists bool) error {
 	row := &m.row
 	*row = rowState{key: append(row.key[:0], key...), value: append(row.value[:0], value...), exists: exists, order: row.order[:0]}
 	for m.next.Kind != 0 && bytes.Equal(m.next.Key, row.key) {
-		order := m.changes.Key()[len(m.changes.Key())-orderLength:]
+		order := m.getOrder()
 		switch {
 		case m.next.Kind == replication.ChangeSet:
 			row.value = append(row.value[:0], m.next.Value...)

@@ -147,7 +147,7 @@ func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
 	return c.restoreSpans(ctx, job)
 }
 
-// readArchivedMap returns the map that a recovery of control will restore.
+// readArchivedMap returns the newest state of each entity of the map, even if it follows a gap in the log.
 func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
 	bases, err := assignBases([]*backuppb.KeySpan{{}}, surveyed.listBases(found.manifests))
 	if err != nil {
@@ -267,12 +267,15 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 		return nil, err
 	}
 	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
+	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))
+	storageNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *clusterpb.Node) bool { return running[member.Id] == nil })
 	result := newResult(bases)
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for nodeID, request := range requests {
 		request.Store = job.store
-		request.StorageNodeIds = c.listNodeIDs((*clusterpb.Roles).GetStorage)
+		request.StorageNodes = storageNodes
+		request.PlacementGroups = slices.Collect(maps.Values(job.clusterMap.Groups))
 		request.EpochFloor = job.epochFloor
 		calls.Go(func() error {
 			response, err := restoreMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)

@@ -16,11 +16,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -146,8 +144,8 @@ type restoration struct {
 
 func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.RestoreRequest) (*recoverypb.RestoreResponse, error) {
 	store, host, err := s.findHost(request.Store)
-	if err != nil || request.Template == nil {
-		return nil, cmp.Or(err, errors.New("the request has no template"))
+	if err != nil || request.Template == nil || len(request.PlacementGroups) == 0 {
+		return nil, cmp.Or(err, errors.New("the request has no template or no placement_groups"))
 	}
 	if !s.isRestoring.CompareAndSwap(false, true) {
 		return nil, errors.New("another recovery is running on this node")
@@ -156,10 +154,18 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	defer s.restoredRowCount.Store(0)
 	r := &restoration{Service: s, host: host, request: request, response: &recoverypb.RestoreResponse{}}
 	schema := store.Backup.Schema()
-	source := baseReader{transport: s.config.Transport, schema: schema, inventory: r.listInventory(ctx, 0, schema.LogKind, cluster.CheckpointExtent)}
+	inventory, err := r.listInventory(ctx, 0, schema.LogKind, cluster.CheckpointExtent)
+	if err != nil {
+		return nil, err
+	}
+	source := baseReader{transport: s.config.Transport, schema: schema, inventory: inventory}
 	err = withHistory(ctx, source, request.Bases, schema.ListRowSpans, s.config.FS, filepath.Join(s.config.Directory, scratchDirectoryName), func(h *history) error {
-		r.response.PointMs = h.newestMs
 		r.response.Gaps = h.findGaps()
+		// The rows of control depend on each other. The counter after a gap would hide the extents allocated in it.
+		if request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
+			h.endAtFirstGap()
+		}
+		r.response.PointMs = h.newestMs
 		for _, base := range request.Bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
@@ -173,8 +179,13 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	return r.response, err
 }
 
-func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) archive.Inventory {
-	return archive.ListInventory(ctx, drive.NewClient(r.config.Transport), r.request.StorageNodeIds, r.request.Template.ClusterId, afterSequence, kinds...)
+func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {
+	var nodeIDs []uint32
+	for _, member := range r.request.StorageNodes {
+		nodeIDs = append(nodeIDs, member.Id)
+	}
+	inventory := archive.ListInventory(ctx, drive.NewClient(r.config.Transport), nodeIDs, r.request.Template.ClusterId, afterSequence, kinds...)
+	return inventory, cmp.Or(ctx.Err(), inventory.CheckGroups(r.request.PlacementGroups))
 }
 
 func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recoverypb.Base, keys *backuppb.KeySpan) error {
@@ -218,16 +229,16 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 
 func (r *restoration) finishControl(ctx context.Context, batch *replication.Batch) error {
 	completion := state.Recovery{
-		Incarnation: replication.GetIncarnation(r.request.Template.Generation),
-		Hold:        holdReason,
-		ListNewerExtents: func(clusterMap *cluster.Map, afterSequence uint64) ([]uint64, error) {
-			inventory := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
-			return slices.Collect(maps.Keys(inventory.Shards)), inventory.CheckCompleteness(clusterMap)
+		Incarnation:  replication.GetIncarnation(r.request.Template.Generation),
+		Hold:         holdReason,
+		StorageNodes: r.request.StorageNodes,
+		ListNewerExtents: func(afterSequence uint64) (map[uint64][]drive.Shard, error) {
+			inventory, err := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
+			return inventory.Shards, err
 		},
 	}
 	if r.response.LostAccessKeyCount > 0 { // Otherwise no administrator might remain.
 		completion.AccessKeys = []*clusterpb.AccessKey{r.config.RootKey.CloneVT()}
 	}
-	err := state.FinishRecovery(batch, completion)
-	return cmp.Or(err, ctx.Err()) // A canceled inventory is incomplete.
+	return state.FinishRecovery(batch, completion)
 }

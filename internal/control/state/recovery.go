@@ -3,9 +3,12 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -40,9 +43,11 @@ type Recovery struct {
 	// Incarnation and Hold are the arguments of BeginIncarnation.
 	Incarnation uint64
 	Hold        string
-	// ListNewerExtents returns the extents that have shard files and a sequence number above afterSequence.
-	// It fails if too few drives of a group of clusterMap answer, because a missed extent would later be deleted.
-	ListNewerExtents func(clusterMap *cluster.Map, afterSequence uint64) ([]uint64, error)
+	// ListNewerExtents returns the shard files of the extents with a sequence number above afterSequence, by extent ID.
+	// It fails if too few drives of a group answer, because a missed extent would later be deleted.
+	ListNewerExtents func(afterSequence uint64) (map[uint64][]drive.Shard, error)
+	// StorageNodes are those of the cluster file that ListNewerExtents asks.
+	StorageNodes []*clusterpb.Node
 	// AccessKeys replace the restored ones with the same IDs.
 	AccessKeys []*clusterpb.AccessKey
 }
@@ -55,24 +60,14 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	if err != nil {
 		return err
 	}
-	newerExtentIDs, err := recovery.ListNewerExtents(m.workingMap, m.counters.LastExtentSequence)
-	if err != nil {
-		return fmt.Errorf("list the extents that were allocated after the recovery point: %w", err)
+	// The rows can precede other recoveries, if those were followed by no checkpoint.
+	advance := cluster.RecoveryAdvance * (recovery.Incarnation - m.workingMap.Header.RecoveryIncarnation)
+	if err := m.restoreLostExtents(writer, recovery, m.workingMap.Header.Epoch+advance); err != nil {
+		return err
 	}
-	for _, extentID := range newerExtentIDs {
-		m.counters.LastExtentSequence = max(m.counters.LastExtentSequence, cluster.GetExtentSequence(extentID))
-		group := m.workingMap.Groups[cluster.ExtentGroupID(extentID)]
-		if group == nil {
-			continue
-		}
-		row := &clusterpb.Extent{Id: extentID, Epoch: m.workingMap.Header.Epoch + cluster.RecoveryAdvance, GroupGeneration: group.Generation}
-		if err := m.storeExtent(writer, nil, row); err != nil {
-			return err
-		}
-	}
-	m.counters.LastExtentSequence += cluster.RecoveryAdvance
-	m.counters.LastBucketId += cluster.RecoveryAdvance
-	m.counters.MapVersion += cluster.RecoveryAdvance
+	m.counters.LastExtentSequence += advance
+	m.counters.LastBucketId += advance
+	m.counters.MapVersion += advance
 	m.workingMap.Version = m.counters.MapVersion // No other goroutine has this map.
 	m.counters.ResultCount = 0
 
@@ -81,17 +76,38 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	change := m.workingMap.BuildUpdate(0).CloneVT()
 	change.AccessKeys = append(change.AccessKeys, recovery.AccessKeys...)
 	change.Header.TombstoneFloor = m.counters.MapVersion
-	change.Header.Epoch += cluster.RecoveryAdvance
+	change.Header.Epoch += advance
 	change.Header.IndexBootstrapped = true
 	BeginIncarnation(change.Header, recovery.Incarnation, recovery.Hold)
 	for _, group := range change.Groups {
-		group.Generation += cluster.RecoveryAdvance
+		group.Generation += advance
 		group.State = clusterpb.Group_FENCING
 	}
 	if err := m.storeMapChange(writer, change); err != nil {
 		return err
 	}
 	return m.Commit(writer)
+}
+
+func (m *Machine) restoreLostExtents(writer Writer, recovery Recovery, epoch uint64) error {
+	filesByExtent, err := recovery.ListNewerExtents(m.counters.LastExtentSequence)
+	if err != nil {
+		return fmt.Errorf("list the extents that were allocated after the recovery point: %w", err)
+	}
+	replacedSlots, err := m.restoreLostGroups(writer, slices.Concat(slices.Collect(maps.Values(filesByExtent))...), recovery.StorageNodes)
+	if err != nil {
+		return err
+	}
+	for extentID := range filesByExtent {
+		m.counters.LastExtentSequence = max(m.counters.LastExtentSequence, cluster.GetExtentSequence(extentID))
+		group := m.workingMap.Groups[cluster.ExtentGroupID(extentID)]
+		row := &clusterpb.Extent{Id: extentID, Epoch: epoch, GroupGeneration: group.Generation}
+		row.SetMissingSlots(replacedSlots[group.Id])
+		if err := m.storeExtent(writer, nil, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // BeginIncarnation records a recovery in header, and suspends deletions with the reason hold. It starts a new epoch,

@@ -35,6 +35,8 @@ type FS interface {
 	Remove(name string) error
 	// List returns the entries of a directory, ordered by name.
 	List(directory string) ([]Entry, error)
+	// ListNames is List without the sizes, for which a disk must read every inode.
+	ListNames(directory string) ([]string, error)
 	// SyncDirectory makes the creations and removals in a directory durable.
 	SyncDirectory(directory string) error
 	// Stat describes the filesystem that holds a directory.

@@ -57,6 +57,9 @@ func TestImplementationsConform(t *testing.T) {
 				t.Errorf("%s: mode %d read other bytes", filesystem.Path(), mode)
 			}
 		}
+		if names, err := filesystem.ListNames("a"); err != nil || !slices.Equal(names, []string{"b"}) {
+			t.Errorf("%s: ListNames gave %q and %v, expected b", filesystem.Path(), names, err)
+		}
 		if entries, err := filesystem.List("a"); err != nil || !slices.Equal(entries, []Entry{{"b", 4 * Alignment}}) {
 			t.Errorf("%s: entries %v, error %v", filesystem.Path(), entries, err)
 		}

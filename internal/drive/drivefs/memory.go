@@ -246,6 +246,15 @@ func (m *Memory) List(directory string) (entries []Entry, err error) {
 	return entries, err
 }
 
+// ListNames implements FS.
+func (m *Memory) ListNames(directory string) (names []string, err error) {
+	entries, err := m.List(directory)
+	for _, entry := range entries {
+		names = append(names, entry.Name)
+	}
+	return names, err
+}
+
 // SyncDirectory implements FS.
 func (m *Memory) SyncDirectory(directory string) error {
 	return m.runInDirectory(OperationSync, directory, func(node *inode) error {

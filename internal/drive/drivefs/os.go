@@ -95,6 +95,15 @@ func (o OS) List(directory string) ([]Entry, error) {
 	return entries, nil
 }
 
+// ListNames implements FS.
+func (o OS) ListNames(directory string) (names []string, err error) {
+	children, err := os.ReadDir(o.resolve(directory))
+	for _, child := range children {
+		names = append(names, child.Name())
+	}
+	return names, err
+}
+
 // SyncDirectory implements FS.
 func (o OS) SyncDirectory(directory string) error {
 	file, err := os.Open(o.resolve(directory))

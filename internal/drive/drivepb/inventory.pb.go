@@ -24,8 +24,9 @@ const (
 // InventoryRequest selects shard files by the kind and the sequence number of their extents.
 type InventoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kinds         []uint32               `protobuf:"varint,1,rep,packed,name=kinds,proto3" json:"kinds,omitempty"` // Of type cluster.ExtentKind.
+	Kinds         []uint32               `protobuf:"varint,1,rep,packed,name=kinds,proto3" json:"kinds,omitempty"` // Of type cluster.ExtentKind. Without any, no directory is read.
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	DriveId       uint64                 `protobuf:"fixed64,3,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"` // Zero selects all drives.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +71,13 @@ func (x *InventoryRequest) GetKinds() []uint32 {
 func (x *InventoryRequest) GetAfterSequence() uint64 {
 	if x != nil {
 		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *InventoryRequest) GetDriveId() uint64 {
+	if x != nil {
+		return x.DriveId
 	}
 	return 0
 }
@@ -183,10 +191,11 @@ var File_internal_drive_drivepb_inventory_proto protoreflect.FileDescriptor
 
 const file_internal_drive_drivepb_inventory_proto_rawDesc = "" +
 	"\n" +
-	"&internal/drive/drivepb/inventory.proto\x12\x0etristore.drive\x1a\"internal/drive/drivepb/drive.proto\"O\n" +
+	"&internal/drive/drivepb/inventory.proto\x12\x0etristore.drive\x1a\"internal/drive/drivepb/drive.proto\"j\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05kinds\x18\x01 \x03(\rR\x05kinds\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"C\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\x19\n" +
+	"\bdrive_id\x18\x03 \x01(\x06R\adriveId\"C\n" +
 	"\tInventory\x126\n" +
 	"\x06drives\x18\x01 \x03(\v2\x1e.tristore.drive.DriveInventoryR\x06drives\"{\n" +
 	"\x0eDriveInventory\x12\x19\n" +

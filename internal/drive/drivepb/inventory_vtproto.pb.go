@@ -26,6 +26,7 @@ func (m *InventoryRequest) CloneVT() *InventoryRequest {
 	}
 	r := new(InventoryRequest)
 	r.AfterSequence = m.AfterSequence
+	r.DriveId = m.DriveId
 	if rhs := m.Kinds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -106,6 +107,9 @@ func (this *InventoryRequest) EqualVT(that *InventoryRequest) bool {
 		}
 	}
 	if this.AfterSequence != that.AfterSequence {
+		return false
+	}
+	if this.DriveId != that.DriveId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -219,6 +223,12 @@ func (m *InventoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DriveId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DriveId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -365,6 +375,9 @@ func (m *InventoryRequest) SizeVT() (n int) {
 	}
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
+	}
+	if m.DriveId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -532,6 +545,16 @@ func (m *InventoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DriveId", wireType)
+			}
+			m.DriveId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DriveId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

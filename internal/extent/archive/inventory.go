@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/erasure"
@@ -17,7 +19,10 @@ import (
 )
 
 const (
-	inventoryTimeout = 20 * time.Second
+	// nodeTimeout bounds the call that finds the drives of a node, which reads only their superblocks.
+	nodeTimeout = 20 * time.Second
+	// driveTimeout bounds the listing of one drive, whose directories are not cached after a restart.
+	driveTimeout = 5 * time.Minute
 	// maxConcurrentInventories bounds the connections that are opened at once.
 	maxConcurrentInventories = 256
 )
@@ -31,28 +36,26 @@ type Inventory struct {
 }
 
 // ListInventory asks the storage nodes for their files of the given kinds, on the drives of clusterID, whose
-// sequence numbers exceed afterSequence. It omits the nodes that do not answer.
+// sequence numbers exceed afterSequence. It omits the nodes and drives that do not answer.
 func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, clusterID, afterSequence uint64, kinds ...cluster.ExtentKind) Inventory {
 	request := &drivepb.InventoryRequest{AfterSequence: afterSequence}
 	for _, kind := range kinds {
 		request.Kinds = append(request.Kinds, uint32(kind))
 	}
-	responses := make([]*drivepb.Inventory, len(nodeIDs))
+	responses := make([][]*drivepb.DriveInventory, len(nodeIDs))
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentInventories)
 	for index, nodeID := range nodeIDs {
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
-			defer cancel()
-			responses[index], _ = drives.ListInventory(ctx, nodeID, request) // CheckCompleteness finds the absent drives.
+			responses[index] = listDrivesOfNode(ctx, drives, nodeID, request)
 			return nil
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
 	inventory := Inventory{Shards: map[uint64][]drive.Shard{}, DriveIDs: map[uint64]bool{}}
 	for index, response := range responses {
-		for _, listed := range response.GetDrives() {
-			if listed.ClusterId != clusterID {
+		for _, listed := range response {
+			if listed.GetClusterId() != clusterID {
 				continue
 			}
 			inventory.DriveIDs[listed.DriveId] = true
@@ -66,6 +69,32 @@ func ListInventory(ctx context.Context, drives *drive.Client, nodeIDs []uint32, 
 	return inventory
 }
 
+// listDrivesOfNode lists them concurrently. The result for a drive that does not answer is nil.
+func listDrivesOfNode(ctx context.Context, drives *drive.Client, nodeID uint32, request *drivepb.InventoryRequest) []*drivepb.DriveInventory {
+	sendRequest := func(request *drivepb.InventoryRequest, timeout time.Duration) []*drivepb.DriveInventory {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		response, _ := drives.ListInventory(ctx, nodeID, request) // CheckCompleteness finds the absent drives.
+		return response.GetDrives()
+	}
+	found := sendRequest(&drivepb.InventoryRequest{}, nodeTimeout)
+	results := make([]*drivepb.DriveInventory, len(found))
+	var calls sync.WaitGroup
+	for index := range found {
+		driveRequest := request.CloneVT()
+		driveRequest.DriveId = found[index].DriveId
+		calls.Go(func() {
+			for _, listed := range sendRequest(driveRequest, driveTimeout) {
+				if listed.DriveId == driveRequest.DriveId {
+					results[index] = listed
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return results
+}
+
 // ListExtentIDs returns the extents of kind in ascending order.
 func (i Inventory) ListExtentIDs(kind cluster.ExtentKind) []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(i.Shards)), func(extentID uint64) bool { return cluster.GetExtentKind(extentID) != kind })
@@ -74,11 +103,15 @@ func (i Inventory) ListExtentIDs(kind cluster.ExtentKind) []uint64 {
 // CheckCompleteness returns an error if the listed drives cannot decode a group that may hold recovery extents.
 // The newest changes could then be missed without notice.
 func (i Inventory) CheckCompleteness(clusterMap *cluster.Map) error {
-	for _, groupID := range clusterMap.ListGroupIDs() {
-		group := clusterMap.Groups[groupID]
+	return i.CheckGroups(slices.Collect(maps.Values(clusterMap.Groups)))
+}
+
+// CheckGroups is CheckCompleteness for a caller without a map.
+func (i Inventory) CheckGroups(groups []*clusterpb.Group) error {
+	for _, group := range groups {
 		listed := cluster.SelectSlots(group, func(driveID uint64) bool { return i.DriveIDs[driveID] })
 		if !cluster.IsWideGroup(group) && !erasure.DefaultGeometry(len(group.DriveIds)).IsDecodable(listed) {
-			return fmt.Errorf("%w: %d of the %d drives of placement group %d answer", extent.ErrUnavailable, listed.Count(), len(group.DriveIds), groupID)
+			return fmt.Errorf("%w: %d of the %d drives of placement group %d answer", extent.ErrUnavailable, listed.Count(), len(group.DriveIds), group.Id)
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64
 	// The groups spread over the last half of the period.
 	periodMs := computeMaxCheckpointAgeMs(clusterMap)
 	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
-	ageMs := nowMs - g.coverage.CheckpointMs
+	ageMs := nowMs - cluster.DiscardFutureTime(g.coverage.CheckpointMs, nowMs)
 	requestedStartMs := clusterMap.Header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
 	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
 	// The root key can change when the process starts.

@@ -75,7 +75,13 @@ func (r *retention) runIfDue(ctx context.Context) error {
 		return err
 	}
 	maps.DeleteFunc(rows, func(_ uint64, row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_QUARANTINED })
+	if wrong := findWrongSealTimes(rows, r.config.Clock.Now().UnixMilli()); len(wrong) > 0 {
+		return r.resetSealTimes(ctx, wrong)
+	}
 	manifests, readErr := r.readManifests(ctx, rows)
+	// The start of a checkpoint in the future would discard the log that follows it.
+	nowMs := r.config.Clock.Now().UnixMilli()
+	manifests = slices.DeleteFunc(manifests, func(manifest *backuppb.Manifest) bool { return manifest.StartMs > nowMs+maxClockError.Milliseconds() })
 	return errors.Join(readErr, r.retireExtents(ctx, rows, findHorizon(manifests, rows)))
 }
 
@@ -152,7 +158,8 @@ func (r *retention) retireExtents(ctx context.Context, rows map[uint64]*clusterp
 		case row.State != clusterpb.Extent_SEALED:
 		case row.SealedMs >= horizonMs && row.BlockCount > 0:
 			needsReplacement := row.Unrecoverable || row.HasWrongParity || clusterMap.IsErasureDue(row, r.config.Clock.Now().UnixMilli())
-			if needsReplacement && requestErr == nil && clusterMap.Header.CheckpointRequestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
+			requestedMs := cluster.DiscardFutureTime(clusterMap.Header.CheckpointRequestedMs, r.config.Clock.Now().UnixMilli())
+			if needsReplacement && requestErr == nil && requestedMs+requestedSealDelay.Milliseconds() <= row.SealedMs {
 				requestErr = r.config.RequestCheckpoints(ctx)
 			}
 		case !clusterMap.AreDeletionsSuspended():

@@ -66,7 +66,7 @@ func NewService(config Config) *Service {
 		})
 	}
 	return &Service{
-		tracker:         newTracker(config.MaxBufferedBytes),
+		tracker:         newTracker(config.MaxBufferedBytes, config.Clock.Now),
 		config:          config,
 		logWriter:       archive.NewWriter(config.WriterConfig, config.Schema.LogKind),
 		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/replication"
 )
@@ -51,14 +52,15 @@ type group struct {
 // batch or an unnecessary checkpoint, so none of this needs consensus, and an idle group stays idle.
 type tracker struct {
 	maxBufferedBytes int
+	readClusterTime  func() time.Time
 
 	mutex         sync.Mutex
 	groups        map[uint64]*group
 	bufferedBytes int
 }
 
-func newTracker(maxBufferedBytes int) *tracker {
-	return &tracker{maxBufferedBytes: maxBufferedBytes, groups: map[uint64]*group{}}
+func newTracker(maxBufferedBytes int, readClusterTime func() time.Time) *tracker {
+	return &tracker{maxBufferedBytes: maxBufferedBytes, readClusterTime: readClusterTime, groups: map[uint64]*group{}}
 }
 
 func makePosition(descriptor *replication.Descriptor, index uint64) *backuppb.Position {
@@ -163,7 +165,10 @@ func (t *tracker) mergeLocked(g *group, other *backuppb.Coverage) {
 	merged.Gap = backuppb.SelectLater(merged.Gap, other.Gap)
 	merged.Complete = backuppb.SelectLater(merged.Complete, other.Complete)
 	merged.LastLink = backuppb.SelectLater(merged.LastLink, other.LastLink)
-	if cmp.Or(other.Checkpoint.Compare(merged.Checkpoint), cmp.Compare(other.CheckpointMs, merged.CheckpointMs)) > 0 {
+	// A time in the future would hide every later checkpoint at the same position.
+	nowMs := t.readClusterTime().UnixMilli()
+	timeOrder := cmp.Compare(cluster.DiscardFutureTime(other.CheckpointMs, nowMs), cluster.DiscardFutureTime(merged.CheckpointMs, nowMs))
+	if cmp.Or(other.Checkpoint.Compare(merged.Checkpoint), timeOrder) > 0 {
 		merged.Checkpoint = other.Checkpoint
 		merged.CheckpointMs = other.CheckpointMs
 		g.changedBytes = 0

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
@@ -14,7 +15,7 @@ func makeDescriptor(groupID, generation uint64, start, end string) *replication.
 
 // newCheckpointedTracker returns a tracker whose replica of descriptor has a checkpoint at entry 1.
 func newCheckpointedTracker(descriptor *replication.Descriptor, maxBufferedBytes int) *tracker {
-	t := newTracker(maxBufferedBytes)
+	t := newTracker(maxBufferedBytes, time.Now)
 	t.ObserveReset(descriptor, 1)
 	position := makePosition(descriptor, 1)
 	t.mergeCoverage(&backuppb.Coverage{GroupId: descriptor.GroupId, Checkpoint: position, Complete: position})

@@ -7,6 +7,7 @@
 package recoverypb
 
 import (
+	clusterpb "github.com/tristore/tristore/internal/cluster/clusterpb"
 	backuppb "github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	replicationpb "github.com/tristore/tristore/internal/replication/replicationpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -354,12 +355,13 @@ type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Has the cluster ID, cell, generation and replicas of the new groups. The first replica is the receiver's.
-	Template       *replicationpb.Descriptor `protobuf:"bytes,2,opt,name=template,proto3" json:"template,omitempty"`
-	Bases          []*Base                   `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"` // Disjoint, in key order.
-	StorageNodeIds []uint32                  `protobuf:"varint,4,rep,packed,name=storage_node_ids,json=storageNodeIds,proto3" json:"storage_node_ids,omitempty"`
-	EpochFloor     uint64                    `protobuf:"varint,5,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"` // For the index.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Template        *replicationpb.Descriptor `protobuf:"bytes,2,opt,name=template,proto3" json:"template,omitempty"`
+	Bases           []*Base                   `protobuf:"bytes,3,rep,name=bases,proto3" json:"bases,omitempty"`                                            // Disjoint, in key order.
+	EpochFloor      uint64                    `protobuf:"varint,5,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`               // For the index.
+	StorageNodes    []*clusterpb.Node         `protobuf:"bytes,6,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`          // Those of the cluster file that answer.
+	PlacementGroups []*clusterpb.Group        `protobuf:"bytes,7,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"` // The restoration fails if too few drives of one answer.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -413,18 +415,25 @@ func (x *RestoreRequest) GetBases() []*Base {
 	return nil
 }
 
-func (x *RestoreRequest) GetStorageNodeIds() []uint32 {
-	if x != nil {
-		return x.StorageNodeIds
-	}
-	return nil
-}
-
 func (x *RestoreRequest) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetStorageNodes() []*clusterpb.Node {
+	if x != nil {
+		return x.StorageNodes
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetPlacementGroups() []*clusterpb.Group {
+	if x != nil {
+		return x.PlacementGroups
+	}
+	return nil
 }
 
 type RestoreResponse struct {
@@ -756,7 +765,7 @@ var File_internal_recovery_recoverypb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
+	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\"\x81\x02\n" +
 	"\x06Survey\x12\x1d\n" +
@@ -784,14 +793,15 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"checkpoint\x18\x04 \x01(\v2\x19.tristore.backup.ManifestR\n" +
 	"checkpoint\x12(\n" +
 	"\x10survivor_node_id\x18\x05 \x01(\rR\x0esurvivorNodeId\x12*\n" +
-	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\"\xde\x01\n" +
+	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\"\xbb\x02\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
-	"\x05bases\x18\x03 \x03(\v2\x17.tristore.recovery.BaseR\x05bases\x12(\n" +
-	"\x10storage_node_ids\x18\x04 \x03(\rR\x0estorageNodeIds\x12\x1f\n" +
+	"\x05bases\x18\x03 \x03(\v2\x17.tristore.recovery.BaseR\x05bases\x12\x1f\n" +
 	"\vepoch_floor\x18\x05 \x01(\x04R\n" +
-	"epochFloor\"\xcb\x01\n" +
+	"epochFloor\x12;\n" +
+	"\rstorage_nodes\x18\x06 \x03(\v2\x16.tristore.cluster.NodeR\fstorageNodes\x12B\n" +
+	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroupsJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
@@ -850,6 +860,8 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*backuppb.Position)(nil),        // 12: tristore.backup.Position
 	(*backuppb.KeySpan)(nil),         // 13: tristore.backup.KeySpan
 	(*backuppb.Manifest)(nil),        // 14: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 15: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 16: tristore.cluster.Group
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
@@ -860,13 +872,15 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	14, // 5: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
 	11, // 6: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
 	4,  // 7: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	13, // 8: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	12, // 9: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 8: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	16, // 9: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	13, // 10: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	12, // 11: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
