@@ -22,13 +22,18 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// Cluster is a running development cluster.
-type Cluster struct {
-	*devcluster.Cluster
+// Connection is that of an administrator to a cluster.
+type Connection struct {
 	// Control reads and changes the control state.
 	Control   *control.Client
 	Transport *rpc.Transport
-	history   bytes.Buffer
+}
+
+// Cluster is a running development cluster.
+type Cluster struct {
+	*devcluster.Cluster
+	Connection
+	history bytes.Buffer
 }
 
 // AddFlags defines the flags that set options.
@@ -76,13 +81,20 @@ func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*
 		return err
 	}
 	defer processes.Stop()
-	c := &Cluster{Cluster: processes}
-	log.Printf("started %d processes in %.1f s", len(c.Config.Nodes), time.Since(startTime).Seconds())
-	credentials, err := pki.LoadCredentials(c.Config.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	log.Printf("started %d processes in %.1f s", len(processes.Config.Nodes), time.Since(startTime).Seconds())
+	return RunWithConnection(ctx, processes.Config, func(connection Connection) error {
+		return scenario(&Cluster{Cluster: processes, Connection: connection})
+	})
+}
+
+// RunWithConnection connects to the cluster of file, reads its map, calls run and closes the connection.
+func RunWithConnection(ctx context.Context, file *config.Cluster, run func(Connection) error) error {
+	credentials, err := pki.LoadCredentials(file.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
 	if err != nil {
 		return err
 	}
-	c.Control, c.Transport, err = control.ConnectAsAdministrator(c.Config.BuildMapNodes(), rpc.Config{Credentials: credentials})
+	var c Connection
+	c.Control, c.Transport, err = control.ConnectAsAdministrator(file.BuildMapNodes(), rpc.Config{Credentials: credentials})
 	if err != nil {
 		return err
 	}
@@ -91,5 +103,5 @@ func RunCluster(ctx context.Context, options devcluster.Options, scenario func(*
 	if _, err := c.Control.RefreshMap(ctx); err != nil {
 		return err
 	}
-	return scenario(c)
+	return run(c)
 }

@@ -20,7 +20,7 @@ func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, 
 		switch actual {
 		case label:
 			return visit(message)
-		case ChangesLabel, rowsLabel, manifestLabel:
+		case ChangesLabel, RowsLabel, ManifestLabel:
 			return nil
 		default:
 			return fmt.Errorf("extent %#x has a message with the label %q: %w", shards[0].ExtentID, actual, release.ErrUnknownEncoding)
@@ -30,7 +30,7 @@ func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, 
 
 // ReadManifests returns the manifests in the catalog extent whose files are shards.
 func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Shard) (manifests []*backuppb.Manifest, err error) {
-	err = ScanLabel(ctx, drives, shards, manifestLabel, func(message []byte) error {
+	err = ScanLabel(ctx, drives, shards, ManifestLabel, func(message []byte) error {
 		manifest := &backuppb.Manifest{}
 		manifests = append(manifests, manifest)
 		return manifest.UnmarshalVT(message)

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// chunkBytes of rows normally fit in one stripe.
-	chunkBytes = 4<<20 - 64<<10
+	// ChunkBytes of rows normally fit in one stripe.
+	ChunkBytes = 4<<20 - 64<<10
 	// checkpointBytesPerSecond paces the rows that one store reads for checkpoints.
 	checkpointBytesPerSecond = 32 << 20
 	// maxConcurrentCheckpoints of small groups overlap their round trips, of which each needs about seven.
@@ -128,7 +128,7 @@ func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) 
 }
 
 // selectCheckpointBatch returns the prefix of groupIDs whose checkpoints are written concurrently. It ends at the
-// group that brings its estimated size to chunkBytes, so large groups are written one at a time, at the paced rate.
+// group that brings its estimated size to ChunkBytes, so large groups are written one at a time, at the paced rate.
 func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
 	var totalBytes uint64
 	for index, groupID := range groupIDs {
@@ -138,7 +138,7 @@ func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
 		}
 		groupBytes, err := host.EstimateDiskUsage(status.Descriptor)
 		totalBytes += groupBytes
-		if err != nil || totalBytes >= chunkBytes || index+1 == maxConcurrentCheckpoints {
+		if err != nil || totalBytes >= ChunkBytes || index+1 == maxConcurrentCheckpoints {
 			return groupIDs[:index+1]
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	if err != nil {
 		return err
 	}
-	if _, err := s.appendAndVerify(ctx, s.manifestWriter, manifestLabel, message); err != nil {
+	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, message); err != nil {
 		return err
 	}
 	s.checkpoints.Inc()
@@ -181,7 +181,7 @@ func (s *Service) writeRows(ctx context.Context, view *replication.View, manifes
 	writeChunk := func() error {
 		pause := time.Duration(len(rows)) * time.Second / checkpointBytesPerSecond
 		startTime := time.Now()
-		location, err := s.appendAndVerify(ctx, s.rowWriter, rowsLabel, rows)
+		location, err := s.appendAndVerify(ctx, s.rowWriter, RowsLabel, rows)
 		manifest.Chunks = append(manifest.Chunks, &backuppb.Chunk{ExtentId: location.ExtentID, Block: location.Block, FirstKey: firstKey, LastKey: bytes.Clone(lastKey)})
 		s.checkpointBytes.Add(float64(len(rows)))
 		rows = rows[:0]
@@ -195,7 +195,7 @@ func (s *Service) writeRows(ctx context.Context, view *replication.View, manifes
 			}
 			lastKey = append(lastKey[:0], key...)
 			rows = s.AppendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
-			if len(rows) < chunkBytes {
+			if len(rows) < ChunkBytes {
 				return nil
 			}
 			return writeChunk()

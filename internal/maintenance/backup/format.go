@@ -34,8 +34,8 @@ const (
 // The labels of the messages. The digit is the format version.
 const (
 	ChangesLabel  = "changes.1"
-	rowsLabel     = "rows.1"
-	manifestLabel = "manifest.1"
+	RowsLabel     = "rows.1"
+	ManifestLabel = "manifest.1"
 )
 
 // Schema is what this package knows about the rows of a store.
