@@ -23,6 +23,8 @@ import (
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
+	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/index"
@@ -48,7 +50,7 @@ var (
 // Config configures a Service.
 type Config struct {
 	Transport *rpc.Transport
-	Control   *control.Client
+	Control   *controlclient.Client
 	Index     *index.Client
 	Drives    *drive.Client
 	Reader    *reader.Reader
@@ -60,7 +62,7 @@ type Config struct {
 	Recorder *trace.Recorder
 	// IndexServer and ControlServer return the node's stores, or nil for one that is not open.
 	IndexServer   func() *indexserver.Server
-	ControlServer func() *control.Server
+	ControlServer func() *controlserver.Server
 	// IsStopping reports whether the node has begun to shut down.
 	IsStopping func() bool
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.

@@ -11,10 +11,11 @@ import (
 
 var errTimeUnknown = errors.New("the cluster time is unknown, because the clocks of two sites have not agreed yet")
 
-// clock carries the cluster time on the local monotonic clock, so that a step of the local wall
+// Clock carries the cluster time on the local monotonic clock, so that a step of the local wall
 // clock does not move it. Once the time is known, it stays known. It is safe for concurrent use.
-type clock struct {
-	readWallClock func() time.Time
+type Clock struct {
+	// ReadWallClock returns the local wall clock. It never changes.
+	ReadWallClock func() time.Time
 	origin        time.Time
 	// originNs is the cluster time at origin in Unix nanoseconds, or zero while it is unknown.
 	originNs atomic.Int64
@@ -24,12 +25,13 @@ type clock struct {
 	mutex sync.Mutex
 }
 
-func newClock(readWallClock func() time.Time) *clock {
-	return &clock{readWallClock: readWallClock, origin: time.Now(), known: make(chan struct{})}
+// NewClock returns a Clock whose time is unknown.
+func NewClock(readWallClock func() time.Time) *Clock {
+	return &Clock{ReadWallClock: readWallClock, origin: time.Now(), known: make(chan struct{})}
 }
 
-// readNs returns the cluster time in Unix nanoseconds, or zero while it is unknown.
-func (c *clock) readNs() int64 {
+// ReadNs returns the cluster time in Unix nanoseconds, or zero while it is unknown.
+func (c *Clock) ReadNs() int64 {
 	originNs := c.originNs.Load()
 	if originNs == 0 {
 		return 0
@@ -37,33 +39,35 @@ func (c *clock) readNs() int64 {
 	return originNs + int64(time.Since(c.origin))
 }
 
-func (c *clock) isKnown() bool { return c.originNs.Load() != 0 }
+// IsKnown reports whether the clock has been adjusted.
+func (c *Clock) IsKnown() bool { return c.originNs.Load() != 0 }
 
-// now returns the cluster time or, while that is unknown, the local wall clock.
-func (c *clock) now() time.Time {
-	if !c.isKnown() {
-		return c.readWallClock().Round(0)
+// Now returns the cluster time or, while that is unknown, the local wall clock.
+func (c *Clock) Now() time.Time {
+	if !c.IsKnown() {
+		return c.ReadWallClock().Round(0)
 	}
-	return time.Unix(0, c.readNs())
+	return time.Unix(0, c.ReadNs())
 }
 
-func (c *clock) waitForTime(ctx context.Context) (time.Time, error) {
-	if !c.isKnown() {
+// WaitForTime returns the cluster time as soon as it is known.
+func (c *Clock) WaitForTime(ctx context.Context) (time.Time, error) {
+	if !c.IsKnown() {
 		select {
 		case <-c.known:
 		case <-ctx.Done():
 			return time.Time{}, fmt.Errorf("%w: %w", errTimeUnknown, ctx.Err())
 		}
 	}
-	return c.now(), nil
+	return c.Now(), nil
 }
 
-// adjust applies a measurement that puts the present between earliestNs and latestNs. It moves the
+// Adjust applies a measurement that puts the present between earliestNs and latestNs. It moves the
 // clock by the smallest step that satisfies the bounds, so that an imprecise measurement changes nothing.
-func (c *clock) adjust(earliestNs, latestNs int64) {
+func (c *Clock) Adjust(earliestNs, latestNs int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if currentNs := c.readNs(); currentNs != 0 {
+	if currentNs := c.ReadNs(); currentNs != 0 {
 		c.originNs.Add(min(max(currentNs, earliestNs), latestNs) - currentNs)
 		return
 	}

@@ -1,5 +1,5 @@
-// Package control runs the control group, which holds the cluster map and the extent table, and
-// provides the client through which every node uses it.
+// Package control defines the protocol of the control group, which holds the cluster map and the
+// extent table. Package server runs the group, and every node uses it through package client.
 //
 // Invariants:
 //  1. A node publishes only maps of the cluster that its identity.Resolver accepts, and a control
@@ -14,6 +14,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control/controlpb"
@@ -22,21 +23,28 @@ import (
 )
 
 const (
-	controlGroupID         = 1
-	firstReplicationMethod = 200
-	// maxExtentsPerAllocation and maxExtentsPerPage bound the work of one request.
-	maxExtentsPerAllocation = 64
-	maxExtentsPerPage       = 10_000
+	// GroupID is the ID of the control group, in every incarnation.
+	GroupID = 1
+	// MaxExtentsPerPage bounds the work of one ListExtents request.
+	MaxExtentsPerPage = 10_000
+	// MaxHeartbeatInterval is the longest time between two heartbeats of a node.
+	MaxHeartbeatInterval = time.Second
+	// ProbeTimeout bounds a request to a voter that may be unreachable.
+	ProbeTimeout = 2 * time.Second
+	// RetryInterval separates two searches for the leader, and two attempts of a call.
+	RetryInterval = 100 * time.Millisecond
 )
 
+// The methods that clients call. GetCachedMapMethod is served by every client, and the others by servers.
 var (
-	findLeaderMethod   = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader", rpc.AnyCertificate)
-	heartbeatMethod    = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.MapResponse](501, "control.Heartbeat", rpc.AnyCertificate)
-	getMapMethod       = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap", rpc.AnyNode)
-	getCachedMapMethod = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap", rpc.AnyNode)
-	executeMethod      = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute", rpc.AnyNode)
-	listExtentsMethod  = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
-	getStatusMethod    = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
+	FindLeaderMethod        = rpc.NewMethod[rpc.Empty, controlpb.FindLeaderResponse](500, "control.FindLeader", rpc.AnyCertificate)
+	HeartbeatMethod         = rpc.NewMethod[controlpb.HeartbeatRequest, controlpb.MapResponse](501, "control.Heartbeat", rpc.AnyCertificate)
+	GetMapMethod            = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](502, "control.GetMap", rpc.AnyNode)
+	GetCachedMapMethod      = rpc.NewMethod[controlpb.MapRequest, controlpb.MapResponse](503, "control.GetCachedMap", rpc.AnyNode)
+	ExecuteMethod           = rpc.NewMethod[controlpb.Command, controlpb.Result](504, "control.Execute", rpc.AnyNode)
+	ListExtentsMethod       = rpc.NewMethod[controlpb.ExtentsRequest, controlpb.ExtentsResponse](505, "control.ListExtents", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
+	GetStatusMethod         = rpc.NewMethod[controlpb.StatusRequest, controlpb.Status](506, "control.GetStatus", rpc.AnyNode)
+	ReadDeletionStateMethod = rpc.NewMethod[controlpb.DeletionStateRequest, controlpb.DeletionState](520, "control.ReadDeletionState", rpc.StorageNodes|rpc.IndexNodes)
 )
 
 var (
@@ -50,21 +58,21 @@ var (
 	ErrWithdrawn = rpc.NewError(511, "certificate withdrawn")
 	// ErrUnsupportedVersion reports a binary that cannot run at the cluster version.
 	ErrUnsupportedVersion = rpc.NewError(512, "unsupported cluster version")
-	// ErrClosed reports a call on a closed Client.
-	ErrClosed = errors.New("control client is closed")
 
-	errNotLeader   = rpc.NewError(500, "not the control leader")
-	errMapConflict = errors.New("map entity changed concurrently")
+	// ErrNotLeader reports a request that reached a server other than the leader.
+	ErrNotLeader = rpc.NewError(500, "not the control leader")
+	// ErrMapConflict reports a change that was based on an outdated version of an entity.
+	ErrMapConflict = errors.New("map entity changed concurrently")
 )
 
-// convertResult returns the error that result stands for, or nil.
-func convertResult(result *controlpb.Result) error {
+// ConvertResult returns the error that result stands for, or nil.
+func ConvertResult(result *controlpb.Result) error {
 	var cause error
 	switch result.Code {
 	case controlpb.Result_OK:
 		return nil
 	case controlpb.Result_MAP_CONFLICT:
-		cause = errMapConflict
+		cause = ErrMapConflict
 	case controlpb.Result_BUCKET_EXISTS:
 		cause = cluster.ErrBucketExists
 	case controlpb.Result_TOO_MANY_BUCKETS:
@@ -81,8 +89,8 @@ func convertResult(result *controlpb.Result) error {
 	return fmt.Errorf("%w: %s", cause, result.Detail)
 }
 
-// checkClusterID accepts the cluster's ID, and zero from a node that has none yet.
-func checkClusterID(m *cluster.Map, clusterID uint64) error {
+// CheckClusterID accepts the cluster's ID, and zero from a node that has none yet.
+func CheckClusterID(m *cluster.Map, clusterID uint64) error {
 	if clusterID != 0 && clusterID != m.Header.ClusterId {
 		return fmt.Errorf("the caller has cluster ID %016x, expected %016x: %w", clusterID, m.Header.ClusterId, ErrForeignCluster)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 )
 
-// maxCachedUpdates bounds the number of updates in an updateCache.
+// maxCachedUpdates bounds the number of updates in an UpdateCache.
 const maxCachedUpdates = 32
 
 type updateKey struct {
@@ -14,15 +14,15 @@ type updateKey struct {
 	hasSecrets  bool
 }
 
-// updateCache encodes each map update once, however many nodes ask for it.
-type updateCache struct {
+// UpdateCache encodes each map update once, however many nodes ask for it.
+type UpdateCache struct {
 	mutex   sync.Mutex
 	version uint64
 	updates map[updateKey][]byte
 }
 
-// encodeUpdate returns the encoded update from baseVersion to m, or nil if m is not newer.
-func (c *updateCache) encodeUpdate(m *cluster.Map, baseVersion uint64, hasSecrets bool) ([]byte, error) {
+// EncodeUpdate returns the encoded update from baseVersion to m, or nil if m is not newer.
+func (c *UpdateCache) EncodeUpdate(m *cluster.Map, baseVersion uint64, hasSecrets bool) ([]byte, error) {
 	if baseVersion >= m.Version {
 		return nil, nil
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tristore/tristore/internal/control"
+	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
@@ -22,7 +22,7 @@ import (
 
 var faultPoints = slices.Concat(
 	object.FaultPoints, extent.FaultPoints, index.FaultPoints, indexserver.FaultPoints, replication.FaultPoints,
-	control.FaultPoints, repair.FaultPoints, repack.FaultPoints, gc.FaultPoints, []fault.Point{gc.PointBeforeSearch},
+	controlserver.FaultPoints, repair.FaultPoints, repack.FaultPoints, gc.FaultPoints, []fault.Point{gc.PointBeforeSearch},
 )
 
 // crashTrigger kills the node's process at one fault point.

@@ -24,7 +24,9 @@ import (
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/control/schedule"
+	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
@@ -44,7 +46,7 @@ import (
 // Node is a running node. Its exported fields are for tests and are not modified.
 type Node struct {
 	Transport *rpc.Transport
-	Control   *control.Client
+	Control   *controlclient.Client
 	Index     *index.Client
 	Drives    *drive.Client
 	// Store is nil without the gateway role.
@@ -66,7 +68,7 @@ type Node struct {
 	driveService *drive.Service
 	s3Server     *s3.Server
 	indexStore   *worker.Supervisor[openStore[*indexserver.Server]]
-	controlStore *worker.Supervisor[openStore[*control.Server]]
+	controlStore *worker.Supervisor[openStore[*controlserver.Server]]
 	writer       *writer.Writer
 	packer       *packer.Packer
 
@@ -166,11 +168,11 @@ func (n *Node) startClients() (err error) {
 		return err
 	}
 	n.identity = identity.NewResolver(identity.Config{
-		NodeID: n.self.ID(), Seeds: seeds, InitialVoterIDs: control.ListInitialVoters(seeds),
+		NodeID: n.self.ID(), Seeds: seeds, InitialVoterIDs: schedule.ListInitialVoters(seeds),
 		FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, IsMountPoint: n.environment.IsMountPoint,
 		Drives: n.environment.Drives, Logger: n.logger,
 	})
-	n.Control, err = control.NewClient(control.ClientConfig{
+	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
 	})
@@ -227,8 +229,8 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 	})
 }
 
-func (n *Node) buildReport() control.Report {
-	report := control.Report{Contradiction: n.findContradiction(), ErasureReports: n.erasureReports.List(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
+func (n *Node) buildReport() controlclient.Report {
+	report := controlclient.Report{Contradiction: n.findContradiction(), ErasureReports: n.erasureReports.List(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
 	if n.driveService != nil {
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports

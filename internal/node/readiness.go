@@ -11,7 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -71,7 +71,7 @@ func (n *Node) CheckReady() error {
 // peer answers errMarkedDown, so an outage of control fails no probe either. See journal/readiness.md.
 type connectivityProber struct {
 	transport *rpc.Transport
-	control   *control.Client
+	control   *controlclient.Client
 
 	// token is held during a probe. It guards the other fields.
 	token      chan struct{}
@@ -80,7 +80,7 @@ type connectivityProber struct {
 }
 
 // newConnectivityProber also registers the handler that answers the probes of other nodes.
-func newConnectivityProber(transport *rpc.Transport, client *control.Client) *connectivityProber {
+func newConnectivityProber(transport *rpc.Transport, client *controlclient.Client) *connectivityProber {
 	probeMethod.HandleInline(transport, func(_ *rpc.Empty, call rpc.ServerCall[*rpc.Empty]) {
 		call.Payload.Release()
 		if client.Map().Nodes[call.Peer].GetDown() && client.HeartbeatError() == nil {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/control"
+	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
@@ -62,8 +62,8 @@ func (n *Node) startControl() error {
 	if err != nil {
 		return err
 	}
-	n.controlStore = superviseStore(n, ControlStoreDirectory, func(registerer prometheus.Registerer) (*control.Server, error) {
-		return control.OpenServer(control.ServerConfig{
+	n.controlStore = superviseStore(n, ControlStoreDirectory, func(registerer prometheus.Registerer) (*controlserver.Server, error) {
+		return controlserver.Open(controlserver.Config{
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
@@ -77,7 +77,7 @@ func (n *Node) startControl() error {
 }
 
 // ControlServer returns the control store, or nil if the node lacks the role or the store did not open.
-func (n *Node) ControlServer() *control.Server {
+func (n *Node) ControlServer() *controlserver.Server {
 	store, _ := n.controlStore.Load()
 	return store.server
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
@@ -38,7 +38,7 @@ const (
 // Client recovers metadata, and copies deleted objects back.
 type Client struct {
 	transport *rpc.Transport
-	control   *control.Client
+	control   *controlclient.Client
 	index     *index.Client
 	drives    *drive.Client
 	nodes     []*clusterpb.Node
@@ -48,7 +48,7 @@ type Client struct {
 // NewClient returns a client of the cluster with the nodes of a cluster file. transportConfig has the
 // administrator's credentials, and lacks the node ID and Resolve. Each step writes a line to progress.
 func NewClient(nodes []*clusterpb.Node, transportConfig rpc.Config, progress io.Writer) (*Client, error) {
-	controlClient, transport, err := control.ConnectAsAdministrator(nodes, transportConfig)
+	controlClient, transport, err := controlclient.ConnectAsAdministrator(nodes, transportConfig)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/rpc"
@@ -25,7 +25,7 @@ import (
 // Connection is that of an administrator to a cluster.
 type Connection struct {
 	// Control reads and changes the control state.
-	Control   *control.Client
+	Control   *controlclient.Client
 	Transport *rpc.Transport
 }
 
@@ -94,7 +94,7 @@ func RunWithConnection(ctx context.Context, file *config.Cluster, run func(Conne
 		return err
 	}
 	var c Connection
-	c.Control, c.Transport, err = control.ConnectAsAdministrator(file.BuildMapNodes(), rpc.Config{Credentials: credentials})
+	c.Control, c.Transport, err = controlclient.ConnectAsAdministrator(file.BuildMapNodes(), rpc.Config{Credentials: credentials})
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/control"
+	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/fault"
@@ -38,7 +38,7 @@ import (
 const quietDuration = 2 * time.Second
 
 var faultPoints = slices.Concat(
-	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, control.FaultPoints,
+	object.FaultPoints, extent.FaultPoints, indexserver.FaultPoints, replication.FaultPoints, controlserver.FaultPoints,
 	repair.FaultPoints, gc.FaultPoints, repack.FaultPoints,
 )
 

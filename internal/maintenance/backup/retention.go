@@ -15,7 +15,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/control"
+	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
@@ -31,7 +31,7 @@ const concurrentExtentCount = 16
 
 // RequestCheckpoints makes every group write a checkpoint. The recovery extents that were opened before
 // the call are then quarantined, and deleted after the quarantine period.
-func RequestCheckpoints(ctx context.Context, client *control.Client) error {
+func RequestCheckpoints(ctx context.Context, client *controlclient.Client) error {
 	now, err := client.WaitForTime(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,221 @@
+// Package client is a node's connection to the control group: it finds the leader, sends heartbeats, and
+// caches the cluster map and the cluster time. Package control states the invariants.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/identity"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// ErrClosed reports a call on a closed Client.
+var ErrClosed = errors.New("control client is closed")
+
+// Config configures a Client.
+type Config struct {
+	// Node holds the configured fields of the local node: ID, name, site, rack, addresses and roles.
+	Node *clusterpb.Node
+	// Seeds are the nodes of the configuration file. Those with the control role are asked for the leader.
+	Seeds []*clusterpb.Node
+	// Identity decides which cluster's maps the node accepts.
+	Identity *identity.Resolver
+	// WriterID identifies this process as the writer of extents.
+	WriterID uint64
+	// WallClock is the local wall clock, one input of the cluster time. The default is time.Now.
+	WallClock func() time.Time
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Report is the state of the local roles that a heartbeat carries.
+type Report struct {
+	// Drives lists every configured drive, or none while that is unknown. Control fails a drive
+	// that a non-empty list omits.
+	Drives []*clusterpb.DriveReport
+	// MinimumEpoch is the lowest epoch of the writer's open or uncommitted extents, or zero.
+	MinimumEpoch uint64
+	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
+	RecoveryLagMs int64
+	// IndexFailure and ControlFailure are set while the local store cannot be used.
+	IndexFailure, ControlFailure error
+	Contradiction                controlpb.Contradiction
+	ErasureReports               []*clusterpb.ErasureReport
+}
+
+// Client is a node's connection to the control group. It implements cluster.Source,
+// cluster.ExtentTable and cluster.BucketTable, and is safe for concurrent use.
+type Client struct {
+	config    Config
+	logger    *slog.Logger
+	transport *rpc.Transport
+	clock     *control.Clock
+	seeds     map[uint32]*clusterpb.Node
+
+	lifetime   context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	currentMap     atomic.Pointer[cluster.Map]
+	report         atomic.Pointer[func() Report]
+	isRepairIdle   atomic.Bool
+	refusal        atomic.Pointer[error]
+	readReplicaMap atomic.Pointer[func() *cluster.Map] // nil without a local control replica
+	updates        control.UpdateCache
+
+	requestOrigin   uint64
+	requestSequence atomic.Uint64
+
+	heartbeatWake chan struct{}
+	refreshWake   chan struct{}
+	mapSources    chan uint32
+	// discoveryToken is held by the one goroutine that searches for the leader.
+	discoveryToken chan struct{}
+	// leaderlessSince is the start of the first of the consecutive failed searches. discoveryToken guards it.
+	leaderlessSince time.Time
+
+	mutex          sync.Mutex
+	mapChanged     chan struct{}
+	pendingRefresh *mapRefresh
+	leader         *leaderHandle
+	hintAddresses  map[uint32]string
+	heartbeatError error
+	garbageBytes   map[uint64]uint64
+	damagedSlots   map[uint64]erasure.SlotSet
+}
+
+var (
+	_ cluster.Source      = (*Client)(nil)
+	_ cluster.ExtentTable = (*Client)(nil)
+	_ cluster.BucketTable = (*Client)(nil)
+)
+
+// New returns a client with an empty map. Pass ResolveAddress to the transport, then call Start.
+func New(config Config) (*Client, error) {
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	client := &Client{
+		clock:          control.NewClock(config.WallClock),
+		config:         config,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		seeds:          make(map[uint32]*clusterpb.Node, len(config.Seeds)),
+		requestOrigin:  rand.Uint64(),
+		heartbeatWake:  make(chan struct{}, 1),
+		refreshWake:    make(chan struct{}, 1),
+		mapSources:     make(chan uint32, 1),
+		discoveryToken: make(chan struct{}, 1),
+		mapChanged:     make(chan struct{}),
+		hintAddresses:  map[uint32]string{},
+		heartbeatError: errNoHeartbeat,
+		garbageBytes:   map[uint64]uint64{},
+		damagedSlots:   map[uint64]erasure.SlotSet{},
+	}
+	for _, seed := range config.Seeds {
+		client.seeds[seed.Id] = seed
+	}
+	client.currentMap.Store(cluster.NewEmptyMap())
+	config.Identity.SetMapSource(client.getNewestMap)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tristore_control_connected", Help: "1 if the node's last heartbeat reached the control leader.",
+	}, func() float64 {
+		if client.HeartbeatError() != nil {
+			return 0
+		}
+		return 1
+	})
+	client.registerTimeMetrics()
+	client.lifetime, client.stop = context.WithCancel(context.Background())
+	return client, nil
+}
+
+// Start begins the heartbeats. It precedes every call that contacts control.
+func (c *Client) Start(transport *rpc.Transport) {
+	c.transport = transport
+	local := transport.LocalIdentity()
+	c.config.Node = c.config.Node.CloneVT()
+	c.config.Node.CertificateId = local.Certificate.ID
+	c.config.Node.Binary = &clusterpb.Binary{
+		Release: release.Name, OldestVersion: uint32(local.Versions.Oldest), NewestVersion: uint32(local.Versions.Newest),
+	}
+	c.registerVersionMetrics()
+	control.GetCachedMapMethod.Handle(transport, c.serveCachedMap)
+	c.goroutines.Go(c.runHeartbeats)
+	c.goroutines.Go(c.runMapRefreshes)
+	c.goroutines.Go(c.runPeerMapFetches)
+	c.goroutines.Go(c.runHintFlushes)
+}
+
+// Config returns the configuration, which must not be modified. Start completes its Node.
+func (c *Client) Config() *Config { return &c.config }
+
+// Transport returns the transport that was passed to Start.
+func (c *Client) Transport() *rpc.Transport { return c.transport }
+
+// Clock returns the node's copy of the cluster time.
+func (c *Client) Clock() *control.Clock { return c.clock }
+
+// SetReporter sets the function that each later heartbeat calls. It must not block.
+func (c *Client) SetReporter(report func() Report) {
+	c.report.Store(&report)
+	timing.Notify(c.heartbeatWake)
+}
+
+// Close stops the client and fails its pending calls with ErrClosed.
+func (c *Client) Close() {
+	c.stop()
+	if c.transport != nil {
+		control.GetCachedMapMethod.Unregister(c.transport)
+	}
+	c.goroutines.Wait()
+}
+
+// ResolveAddress returns the address of a node, for rpc.Config.Resolve. The configuration file
+// takes precedence for a node that is down, so that voters with new addresses can form a quorum.
+func (c *Client) ResolveAddress(nodeID uint32) (address string, found bool) {
+	node, seed := c.Map().Nodes[nodeID], c.seeds[nodeID]
+	if node != nil && (seed == nil || !node.Down) {
+		return node.Address, true
+	}
+	if seed != nil {
+		return seed.Address, true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	address, found = c.hintAddresses[nodeID]
+	return address, found
+}
+
+// rememberAddress records the address of a node that the local map may not know yet.
+func (c *Client) rememberAddress(node *controlpb.NodeAddress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hintAddresses[node.Id] = node.Address
+}
+
+// GetStatus returns what the leader knows beyond the map. Map is then at least as new as the status.
+func (c *Client) GetStatus(ctx context.Context) (*controlpb.Status, error) {
+	status, err := callLeader(ctx, c, control.GetStatusMethod, &controlpb.StatusRequest{ClusterId: c.config.Identity.ClusterID()})
+	if err != nil {
+		return nil, err
+	}
+	return status, c.RequireMapVersion(ctx, status.MapVersion)
+}

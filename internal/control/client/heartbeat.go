@@ -1,0 +1,134 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// heartbeatsPerTimeout is the number of heartbeats that a node sends within the down timeout.
+	heartbeatsPerTimeout = 5
+	heartbeatTimeout     = 1500 * time.Millisecond
+	// startupIntervalPerNode sets the heartbeat interval of a cluster that has no groups or no time yet.
+	startupIntervalPerNode = 4 * time.Millisecond
+)
+
+var errNoHeartbeat = errors.New("no heartbeat has reached the control leader yet")
+
+// HeartbeatError returns the cause of the failure of the last heartbeat, or nil.
+func (c *Client) HeartbeatError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.heartbeatError
+}
+
+// Refusal returns the error with which the leader has withdrawn the node's authority or refused its binary,
+// until it accepts a heartbeat again. The node serves no client meanwhile.
+func (c *Client) Refusal() error {
+	if refusal := c.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return nil
+}
+
+func (c *Client) runHeartbeats() {
+	for failureCount := 0; ; {
+		err := c.sendHeartbeat()
+		if c.lifetime.Err() != nil {
+			return
+		}
+		c.recordHeartbeatResult(err)
+		interval, wake := c.computeHeartbeatInterval(), c.heartbeatWake
+		if err == nil {
+			failureCount = 0
+		} else {
+			failureCount++
+			interval = min(interval, time.Duration(failureCount)*control.RetryInterval)
+		}
+		// The jitter spreads the heartbeats of nodes that reconnected at the same time.
+		if !timing.WaitForWakeup(c.lifetime, interval-rand.N(interval/4+1), wake) {
+			return
+		}
+	}
+}
+
+func (c *Client) computeHeartbeatInterval() time.Duration {
+	m := c.Map()
+	interval := min(control.MaxHeartbeatInterval, cluster.Duration(m.Settings().NodeDownTimeoutMs)/heartbeatsPerTimeout)
+	if !c.IsTimeKnown() || len(m.Groups) == 0 || !m.Header.IndexBootstrapped && m.Header.Epoch == 1 {
+		return min(interval, time.Duration(max(len(c.seeds), 10))*startupIntervalPerNode)
+	}
+	return interval
+}
+
+func (c *Client) recordHeartbeatResult(err error) {
+	c.mutex.Lock()
+	previous := c.heartbeatError
+	c.heartbeatError = err
+	c.mutex.Unlock()
+	if err == nil || errors.Is(err, control.ErrWithdrawn) || errors.Is(err, control.ErrUnsupportedVersion) {
+		c.refusal.Store(&err)
+	}
+	isRefusal := func(err error) bool { return isPermanentError(err) || errors.Is(err, control.ErrWithdrawn) }
+	switch {
+	case isRefusal(err) && !isRefusal(previous):
+		c.logger.Error("the control leader refuses this node", "error", err)
+	case err != nil && previous == nil:
+		c.logger.Warn("lost contact with the control leader", "error", err)
+	case err == nil && previous != nil:
+		c.logger.Info("connected to the control leader", "map_version", c.Map().Version)
+	}
+}
+
+func (c *Client) sendHeartbeat() error {
+	m := c.Map()
+	request := &controlpb.HeartbeatRequest{
+		ClusterId: c.config.Identity.ClusterID(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
+	}
+	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
+	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
+		request.Node = c.config.Node
+	}
+	if reporter := c.report.Load(); reporter != nil {
+		report := (*reporter)()
+		request.Drives = report.Drives
+		request.RecoveryLagMs = report.RecoveryLagMs
+		request.ErasureReports = report.ErasureReports
+		request.Contradiction = report.Contradiction
+		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)
+		if report.MinimumEpoch != 0 {
+			request.MinimumEpoch = min(request.MinimumEpoch, report.MinimumEpoch)
+		}
+	}
+	// The search for a leader precedes the reading of the clocks, which it would make stale.
+	if _, err := c.getLeader(c.lifetime); err != nil {
+		return err
+	}
+	sentAt := time.Now()
+	request.WallTimeNs = c.clock.ReadWallClock().UnixNano()
+	request.ClusterTimeNs = c.clock.ReadNs()
+	response, err := attemptCall(c.lifetime, c, control.HeartbeatMethod, request, heartbeatTimeout)
+	if err != nil {
+		return err
+	}
+	c.acceptTime(response.ClusterTimeNs, sentAt)
+	c.isRepairIdle.Store(response.RepairIdle)
+	return c.acceptResponse(response)
+}
+
+// IsRepairIdle implements cluster.ExtentTable.
+func (c *Client) IsRepairIdle() bool { return c.isRepairIdle.Load() }
+
+func formatFailure(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+// execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
+func (c *Client) execute(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	command.ClusterId = c.config.Identity.ClusterID()
+	command.RequestId = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.requestOrigin), c.requestSequence.Add(1))
+	result, err := callLeader(ctx, c, control.ExecuteMethod, command)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.RequireMapVersion(ctx, result.MapVersion); err != nil {
+		return nil, err
+	}
+	return result, control.ConvertResult(result)
+}
+
+func (c *Client) executeOnExtent(ctx context.Context, command *controlpb.Command) (*clusterpb.Extent, error) {
+	result, err := c.execute(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result.Extents[0], nil
+}
+
+// AllocateExtents implements cluster.ExtentTable.
+func (c *Client) AllocateExtents(ctx context.Context, request cluster.AllocationRequest) ([]*clusterpb.Extent, error) {
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Allocate{Allocate: &controlpb.Allocation{
+		WriterId: request.WriterID, Count: uint32(request.Count), UseReserve: request.UseReserve,
+		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
+		RepackWidth: uint32(request.RepackWidth), NeedsHeadroom: request.NeedsHeadroom, OutputBytes: request.OutputBytes,
+		Kind: uint32(request.Kind),
+	}}})
+	return result.GetExtents(), err
+}
+
+// SealExtent implements cluster.ExtentTable.
+func (c *Client) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
+	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount}
+	row.SetMissingSlots(seal.MissingSlots)
+	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Seal{Seal: row}})
+}
+
+// RenewExtents implements cluster.ExtentTable.
+func (c *Client) RenewExtents(ctx context.Context, writerID uint64, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	renewal := &controlpb.Renewal{WriterId: writerID, ExtentIds: extentIDs}
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_Renew{Renew: renewal}})
+	return result.GetExtents(), err
+}
+
+// UpdateExtent implements cluster.ExtentTable.
+func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error) {
+	return c.executeOnExtent(ctx, &controlpb.Command{Operation: &controlpb.Command_Update{Update: row}})
+}
+
+// DeleteExtent implements cluster.ExtentTable.
+func (c *Client) DeleteExtent(ctx context.Context, extentID uint64) error {
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: extentID}})
+	return err
+}
+
+// GetExtent implements cluster.ExtentTable.
+func (c *Client) GetExtent(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
+	rows, err := c.GetExtents(ctx, []uint64{extentID})
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, fmt.Errorf("extent %016x: %w", extentID, cluster.ErrExtentNotFound)
+	}
+	return rows[0], nil
+}
+
+// GetExtents implements cluster.ExtentTable.
+func (c *Client) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterpb.Extent, error) {
+	var rows []*clusterpb.Extent
+	for chunk := range slices.Chunk(extentIDs, control.MaxExtentsPerPage) {
+		page, err := c.readExtents(ctx, &controlpb.ExtentsRequest{ExtentIds: chunk})
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, page...)
+	}
+	return rows, nil
+}
+
+// ListExtents implements cluster.ExtentTable.
+func (c *Client) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]*clusterpb.Extent, error) {
+	var rows []*clusterpb.Extent
+	for len(query.GroupIDs) > 0 && len(rows) < query.Limit {
+		pageSize := min(query.Limit-len(rows), control.MaxExtentsPerPage)
+		page, err := c.readExtents(ctx, &controlpb.ExtentsRequest{
+			GroupIds: query.GroupIDs, Filter: uint32(query.Filter), AfterId: query.AfterID, Limit: uint32(pageSize),
+		})
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, page...); len(page) < pageSize {
+			break
+		}
+		query.AfterID = page[len(page)-1].Id
+	}
+	return rows, nil
+}
+
+func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequest) ([]*clusterpb.Extent, error) {
+	request.ClusterId = c.config.Identity.ClusterID()
+	response, err := callLeader(ctx, c, control.ListExtentsMethod, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Extents, c.RequireMapVersion(ctx, response.MapVersion)
+}
+
+// CreateBucket implements cluster.BucketTable.
+func (c *Client) CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error) {
+	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner}}}
+	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
+	if err != nil {
+		return nil, err
+	}
+	// Another client may have deleted the bucket already, and the map may have dropped it.
+	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: name, Owner: owner, State: clusterpb.Bucket_DELETED}), nil
+}
+
+// MarkBucketDeleted implements cluster.BucketTable. A bucket that is already deleted is not an error.
+func (c *Client) MarkBucketDeleted(ctx context.Context, bucketID uint64) error {
+	return c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		bucket := m.Buckets[bucketID].CloneVT()
+		if bucket == nil {
+			return nil, fmt.Errorf("delete bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
+		}
+		if bucket.State == clusterpb.Bucket_DELETED {
+			return nil, nil
+		}
+		bucket.State = clusterpb.Bucket_DELETED
+		bucket.CorsXml = nil
+		bucket.LifecycleRules = nil
+		bucket.Tags = nil
+		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
+	})
+}
+
+// SetBucketCORS implements cluster.BucketTable.
+func (c *Client) SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error {
+	_, err := c.ModifyBucket(ctx, bucketID, func(bucket *clusterpb.Bucket) { bucket.CorsXml = slices.Clone(corsXML) })
+	return err
+}
+
+// ModifyBucket implements cluster.BucketTable.
+func (c *Client) ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (bucket *clusterpb.Bucket, err error) {
+	err = c.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		bucket = m.Buckets[bucketID].CloneVT()
+		if bucket == nil || bucket.State == clusterpb.Bucket_DELETED {
+			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
+		}
+		modify(bucket)
+		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
+	})
+	return bucket, err
+}

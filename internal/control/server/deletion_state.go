@@ -1,0 +1,35 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+type deletionStateReader = replication.TwoSiteReader[*controlpb.DeletionStateRequest, *controlpb.DeletionState]
+
+var deletionStateQuery = replication.TwoSiteQuery[*controlpb.DeletionStateRequest, *controlpb.DeletionState]{
+	Method:    rpc.NewMethod[replicationpb.SecondReadRequest, replicationpb.SecondReadResponse](521, "control.SecondRead", rpc.ControlNodes),
+	NewQuery:  func() *controlpb.DeletionStateRequest { return &controlpb.DeletionStateRequest{} },
+	NewResult: func() *controlpb.DeletionState { return &controlpb.DeletionState{} },
+	Evaluate: func(view *replication.View, request *controlpb.DeletionStateRequest) (*controlpb.DeletionState, error) {
+		return state.ReadDeletionState(view, request)
+	},
+	Reconcile: func(first, second *controlpb.DeletionState) (*controlpb.DeletionState, bool) {
+		return first, first.EqualVT(second)
+	},
+}
+
+func (l *leader) readDeletionState(ctx context.Context, request *controlpb.DeletionStateRequest) (*controlpb.DeletionState, error) {
+	if len(request.ExtentIds) > cluster.MaxDeletionStateExtents {
+		return nil, fmt.Errorf("read the deletion state of %d extents, expected at most %d: %w", len(request.ExtentIds), cluster.MaxDeletionStateExtents, control.ErrInvalidRequest)
+	}
+	return l.deletionStateReader.Load().Read(ctx, control.GroupID, request)
+}

@@ -1,0 +1,149 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+const (
+	// clockSampleLifetime is how long the wall clock in a heartbeat counts.
+	clockSampleLifetime = 5 * time.Second
+	// maxClockSampleDelay is the longest transit time of a heartbeat whose wall clock counts.
+	maxClockSampleDelay = 500 * time.Millisecond
+	// clockTolerance is how far the cluster time may be from the median before it is stepped.
+	clockTolerance = 50 * time.Millisecond
+	// maxInitialClockDifference is how closely two sites must agree to establish the time without the third.
+	maxInitialClockDifference = time.Minute
+)
+
+// timeSource derives the cluster time on the leader from the wall clocks in heartbeats.
+//
+// Each site votes with the median clock of its nodes, and the cluster time is the median of the
+// three votes. It therefore lies between the votes of two sites, whatever the third reports. If one
+// site is absent, the current cluster time takes its vote, so the time moves only in a direction on
+// which both other sites agree. With fewer than two votes, the monotonic clock alone carries it.
+//
+// A new leader starts from the time that its node had from the previous one. Nothing is stored, so
+// a time that was wrong in two sites has no effect after their clocks are corrected.
+type timeSource struct {
+	*control.Clock
+
+	samplesMutex sync.Mutex
+	samples      map[uint32]clockSample
+}
+
+type clockSample struct {
+	wallTimeNs int64
+	receivedAt time.Time
+}
+
+// extrapolateNs returns what the sampled wall clock shows now.
+func (s clockSample) extrapolateNs() int64 { return s.wallTimeNs + int64(time.Since(s.receivedAt)) }
+
+func newTimeSource(nodeClock *control.Clock) *timeSource {
+	source := &timeSource{Clock: control.NewClock(nodeClock.ReadWallClock), samples: map[uint32]clockSample{}}
+	if nowNs := nodeClock.ReadNs(); nowNs != 0 {
+		source.Adjust(nowNs, nowNs)
+	}
+	return source
+}
+
+// recordHeartbeat samples the sender's wall clock. It ignores a delayed heartbeat, because after a
+// pause of the leader the queued heartbeats would show that every clock is behind.
+func (s *timeSource) recordHeartbeat(m *cluster.Map, nodeID uint32, heartbeat *controlpb.HeartbeatRequest) {
+	nowNs := s.ReadNs()
+	isDelayed := nowNs != 0 && heartbeat.ClusterTimeNs != 0 && time.Duration(nowNs-heartbeat.ClusterTimeNs) > maxClockSampleDelay
+	if heartbeat.WallTimeNs == 0 || isDelayed {
+		return
+	}
+	s.samplesMutex.Lock()
+	s.samples[nodeID] = clockSample{wallTimeNs: heartbeat.WallTimeNs, receivedAt: time.Now()}
+	s.samplesMutex.Unlock()
+	if nowNs == 0 {
+		s.updateTime(m)
+	}
+}
+
+// updateTime moves the cluster time to the time that the sites vote for.
+func (s *timeSource) updateTime(m *cluster.Map) {
+	if timeNs := chooseClusterTime(s.listSiteClocks(m), s.ReadNs()); timeNs != 0 {
+		s.Adjust(timeNs-int64(clockTolerance), timeNs+int64(clockTolerance))
+	}
+}
+
+// listSiteClocks returns the wall clocks of each site in which most live nodes have a recent sample.
+func (s *timeSource) listSiteClocks(m *cluster.Map) (siteClocks [][]int64) {
+	s.samplesMutex.Lock()
+	defer s.samplesMutex.Unlock()
+	var clocks [cluster.SiteCount][]int64
+	var missingCounts [cluster.SiteCount]int
+	for nodeID, node := range m.Nodes {
+		sample, found := s.samples[nodeID]
+		switch {
+		case node.State == clusterpb.Node_REMOVED:
+		case found && time.Since(sample.receivedAt) <= clockSampleLifetime:
+			clocks[node.Site] = append(clocks[node.Site], sample.extrapolateNs())
+		case !node.Down:
+			missingCounts[node.Site]++
+		}
+	}
+	for site := range clocks {
+		if len(clocks[site]) > missingCounts[site] {
+			siteClocks = append(siteClocks, clocks[site])
+		}
+	}
+	return siteClocks
+}
+
+// computeOffset returns a node's wall clock minus the leader's time, or zero without a sample.
+func (s *timeSource) computeOffset(nodeID uint32) time.Duration {
+	s.samplesMutex.Lock()
+	defer s.samplesMutex.Unlock()
+	sample, found := s.samples[nodeID]
+	if !found {
+		return 0
+	}
+	return time.Unix(0, sample.extrapolateNs()).Sub(s.Now())
+}
+
+// chooseClusterTime returns the time that siteClocks vote for, or zero if they establish none.
+// currentNs is zero if the cluster time is unknown.
+func chooseClusterTime(siteClocks [][]int64, currentNs int64) int64 {
+	if len(siteClocks) < cluster.SiteCount-1 {
+		return 0
+	}
+	var votes []int64
+	for _, clocks := range siteClocks {
+		if len(clocks)%2 == 0 && currentNs != 0 {
+			clocks = append(slices.Clone(clocks), currentNs) // Half of a site's clocks cannot move its vote.
+		}
+		votes = append(votes, findMedian(clocks))
+	}
+	if len(votes) < cluster.SiteCount && currentNs != 0 {
+		votes = append(votes, currentNs)
+	}
+	if len(votes) == cluster.SiteCount {
+		return findMedian(votes)
+	}
+	// Two sites have started without the third. The median of their nodes needs a witness in each.
+	medianNs := findMedian(slices.Concat(siteClocks...))
+	isWitness := func(clockNs int64) bool { return time.Duration(clockNs-medianNs).Abs() <= maxInitialClockDifference }
+	for _, clocks := range siteClocks {
+		if !slices.ContainsFunc(clocks, isWitness) {
+			return 0
+		}
+	}
+	return medianNs
+}
+
+// findMedian sorts values and returns the middle one, or the lower of the two middle ones.
+func findMedian(values []int64) int64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

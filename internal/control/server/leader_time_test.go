@@ -1,0 +1,42 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+)
+
+func TestChooseClusterTime(t *testing.T) {
+	const slow, correct, fast = int64(time.Hour), int64(2 * time.Hour), int64(3 * time.Hour)
+	for name, test := range map[string]struct {
+		siteClocks            [][]int64
+		currentNs, expectedNs int64
+	}{
+		"the largest site is fast":           {[][]int64{{fast, fast, fast}, {correct}, {correct}}, 0, correct},
+		"one node of each site is wrong":     {[][]int64{{fast, correct, correct}, {correct, fast, correct}, {correct, correct, slow}}, 0, correct},
+		"half of two sites is slow":          {[][]int64{{slow, correct}, {correct, slow}, {correct}}, correct, correct},
+		"one of two sites is slow":           {[][]int64{{slow, slow}, {correct}}, correct, correct},
+		"both of two sites move":             {[][]int64{{fast}, {fast}}, correct, fast},
+		"one site is alone":                  {[][]int64{{fast}}, correct, 0},
+		"two sites start and disagree":       {[][]int64{{fast, fast}, {correct}}, 0, 0},
+		"two sites start with one slow node": {[][]int64{{slow, correct}, {correct, correct, correct}}, 0, correct},
+	} {
+		if actual := chooseClusterTime(test.siteClocks, test.currentNs); actual != test.expectedNs {
+			t.Errorf("%s: time %d, expected %d", name, actual, test.expectedNs)
+		}
+	}
+}
+
+func TestDelayedHeartbeatIsNoClockSample(t *testing.T) {
+	nowNs := time.Now().UnixNano()
+	source := newTimeSource(control.NewClock(time.Now))
+	source.Adjust(nowNs, nowNs)
+	sentNs := nowNs - int64(time.Minute)
+	source.recordHeartbeat(cluster.NewEmptyMap(), 1, &controlpb.HeartbeatRequest{WallTimeNs: sentNs, ClusterTimeNs: sentNs})
+	if offset := source.computeOffset(1); offset != 0 {
+		t.Errorf("clock offset %s, expected 0", offset)
+	}
+}

@@ -1,0 +1,195 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// maxExtentsPerAllocation bounds the work of one request.
+const maxExtentsPerAllocation = 64
+
+// leaderRequest is a request that only the leader of the sender's cluster may serve.
+type leaderRequest interface {
+	rpc.Message
+	GetClusterId() uint64
+}
+
+func handleOnLeader[Request leaderRequest, Response rpc.Message](
+	s *Server, method rpc.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
+) {
+	method.Handle(s.transport, func(ctx context.Context, request Request) (response Response, err error) {
+		leader := s.leader.Load()
+		if leader == nil {
+			return response, control.ErrNotLeader
+		}
+		if err := control.CheckClusterID(leader.getMap(), request.GetClusterId()); err != nil {
+			if heartbeat, isHeartbeat := any(request).(*controlpb.HeartbeatRequest); isHeartbeat {
+				leader.recordForeignHeartbeat(rpc.PeerFromContext(ctx), heartbeat)
+			}
+			return response, err
+		}
+		return handler(leader, ctx, request)
+	})
+}
+
+func (s *Server) registerHandlers() {
+	control.FindLeaderMethod.Handle(s.transport, s.findLeader)
+	handleOnLeader(s, control.HeartbeatMethod, (*leader).receiveHeartbeat)
+	handleOnLeader(s, control.GetMapMethod, (*leader).readMap)
+	handleOnLeader(s, control.ExecuteMethod, (*leader).executeRequest)
+	handleOnLeader(s, control.ListExtentsMethod, (*leader).listExtents)
+	handleOnLeader(s, control.ReadDeletionStateMethod, (*leader).readDeletionState)
+	handleOnLeader(s, control.GetStatusMethod, (*leader).getStatus)
+}
+
+func (s *Server) unregisterHandlers() {
+	control.FindLeaderMethod.Unregister(s.transport)
+	control.HeartbeatMethod.Unregister(s.transport)
+	control.GetMapMethod.Unregister(s.transport)
+	control.ExecuteMethod.Unregister(s.transport)
+	control.ListExtentsMethod.Unregister(s.transport)
+	control.ReadDeletionStateMethod.Unregister(s.transport)
+	control.GetStatusMethod.Unregister(s.transport)
+}
+
+func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
+	client := s.config.Client
+	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.Config().Identity.ClusterID()}
+	status, _ := s.host.Status(control.GroupID)
+	leaderID := cmp.Or(status.LeaderNodeID, client.PresumedLeaderID())
+	if address, found := client.ResolveAddress(leaderID); found {
+		response.PresumedLeader = &controlpb.NodeAddress{Id: leaderID, Address: address}
+	}
+	return response, nil
+}
+
+func (l *leader) receiveHeartbeat(ctx context.Context, request *controlpb.HeartbeatRequest) (*controlpb.MapResponse, error) {
+	m, nodeID := l.getMap(), rpc.PeerFromContext(ctx)
+	if err := checkRegistration(m, nodeID, request); err != nil {
+		return nil, err
+	}
+	if err := l.authorizeHeartbeat(m, rpc.IdentityFromContext(ctx), request); err != nil {
+		return nil, err
+	}
+	if nodeID != pki.AdminNodeID { // An administrator's program gets maps and the time, and is no node.
+		l.timeSource.recordHeartbeat(m, nodeID, request)
+		if l.liveness.recordHeartbeat(nodeID, request) {
+			// Arriving nodes slow the leader, and a hand-off would make all nodes arrive at the next one.
+			l.host.SuppressLeaderTransfer()
+		}
+	}
+	if len(m.Groups) == 0 || m.Nodes[nodeID] == nil {
+		timing.Notify(l.membershipWake)
+	}
+	response, err := l.offerUpdate(ctx, m, request.MapVersion)
+	response.ClusterTimeNs = l.timeSource.ReadNs()
+	busyMaintainers := l.busyMaintainers.Load()
+	response.RepairIdle = busyMaintainers != nil && !(*busyMaintainers)[nodeID]
+	return response, err
+}
+
+// offerUpdate returns the update from baseVersion to m or, beyond the budget, a peer to ask for it.
+func (l *leader) offerUpdate(ctx context.Context, m *cluster.Map, baseVersion uint64) (*controlpb.MapResponse, error) {
+	nodeID := rpc.PeerFromContext(ctx)
+	hasSecrets := control.MayReadSecrets(ctx) // on a map at least as new as m, so no removed node gets a later secret
+	update, err := l.updates.EncodeUpdate(m, baseVersion, hasSecrets)
+	if update == nil {
+		return &controlpb.MapResponse{}, err
+	}
+	response := &controlpb.MapResponse{Version: m.Version}
+	if l.updateAdmission.admit(nodeID, baseVersion, len(update)) {
+		response.MapUpdate = update
+	} else if source := l.liveness.chooseMapSource(m, nodeID, baseVersion, hasSecrets); source != nil {
+		response.MapSource = &controlpb.NodeAddress{Id: source.Id, Address: source.Address}
+	}
+	return response, nil
+}
+
+// checkRegistration refuses a heartbeat whose description of its node cannot enter the map.
+func checkRegistration(m *cluster.Map, nodeID uint32, request *controlpb.HeartbeatRequest) error {
+	configured, known := request.Node, m.Nodes[nodeID]
+	var reason string
+	switch {
+	case configured == nil && known == nil:
+		reason = "is unknown and sent no description"
+	case configured == nil:
+		return nil
+	case configured.Id != nodeID || configured.Site >= cluster.SiteCount:
+		reason = fmt.Sprintf("describes itself with ID %d and site %d", configured.Id, configured.Site)
+	case known != nil && known.Name != configured.Name:
+		reason = fmt.Sprintf("is named %q, but node %q has the same ID; rename it", configured.Name, known.Name)
+	case known != nil && known.Site != configured.Site:
+		reason = fmt.Sprintf("is configured in site %d but registered in site %d; a node that changes sites needs a new name", configured.Site, known.Site)
+	default:
+		return nil
+	}
+	return fmt.Errorf("node %d %s: %w", nodeID, reason, control.ErrInvalidRequest)
+}
+
+func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return l.offerUpdate(ctx, l.getMap(), request.BaseVersion)
+}
+
+func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
+	if err := rpc.Authorize(ctx, getCommandCallers(l.getMap(), command)); err != nil {
+		return nil, err
+	}
+	if command.GetUpdate() != nil { // It can start a quarantine.
+		if _, err := l.timeSource.WaitForTime(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if issuesID(command) {
+		if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
+			return nil, err
+		}
+	}
+	allocation := command.GetAllocate()
+	if allocation != nil {
+		allocation.Count = min(max(allocation.Count, 1), maxExtentsPerAllocation)
+		l.liveness.recordWriter(allocation.WriterId, l.getMap().Header.Epoch)
+		allocation.GroupIds = l.chooseGroups(allocation)
+	}
+	result, err := l.propose(ctx, command)
+	if err == nil && allocation != nil && !allocation.UseReserve {
+		l.updateAdmission.recordAllocation(rpc.PeerFromContext(ctx), result.MapVersion)
+	}
+	return result, err
+}
+
+func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequest) (*controlpb.ExtentsResponse, error) {
+	filter := cluster.ExtentFilter(request.Filter)
+	if filter > cluster.RepackableExtents || request.Limit > control.MaxExtentsPerPage || len(request.ExtentIds) > control.MaxExtentsPerPage {
+		return nil, fmt.Errorf("list extents with filter %d, limit %d and %d IDs: %w", filter, request.Limit, len(request.ExtentIds), control.ErrInvalidRequest)
+	}
+	if filter == cluster.CollectableExtents { // It selects the expired quarantines.
+		if _, err := l.timeSource.WaitForTime(ctx); err != nil {
+			return nil, err
+		}
+	}
+	response := &controlpb.ExtentsResponse{}
+	err := l.readExtents(ctx, func(lister state.Lister) (err error) {
+		response.MapVersion = lister.Map.Version
+		if len(request.ExtentIds) == 0 {
+			response.Extents, err = lister.ListExtents(cluster.ExtentQuery{
+				GroupIDs: request.GroupIds, Filter: filter, AfterID: request.AfterId, Limit: int(request.Limit),
+			})
+			return err
+		}
+		response.Extents, err = state.ReadExtents(lister.Reader, request.ExtentIds)
+		return err
+	})
+	return response, err
+}
