@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/replication/liveness"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -81,16 +82,8 @@ func (c *Config) applyDefaults() {
 // All timeouts are counted in ticks of the event loop, so that a process that is paused or starved
 // of CPU does not blame its peers.
 const (
-	tickInterval = 100 * time.Millisecond
+	tickInterval = liveness.TickInterval
 
-	livenessIntervalTicks = 2
-	// livenessTimeoutTicks of silence make a store, or a probed leader, dead.
-	livenessTimeoutTicks = 10
-	// voteSilenceTicks of silence from the leader's store suffice to vote for another candidate,
-	// because followers do not reach livenessTimeoutTicks at the same moment.
-	voteSilenceTicks = 5
-	// refusalTimeoutDivisor shortens both timeouts for a store whose process has evidently ended.
-	refusalTimeoutDivisor = 3
 	// campaignStaggerTicks separate the first campaigns of successive voters.
 	campaignStaggerTicks = 3
 	// retryTicks separate the repetitions of a request that may have been lost.

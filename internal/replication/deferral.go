@@ -36,11 +36,11 @@ func (r *replica) selectSecondaryFollowers() {
 		}
 		follower := r.leader.getFollower(member.ReplicaId)
 		follower.isSecondary = false
-		if follower.isCaughtUp && r.canLead(member) && !h.isPeerSilent(member.NodeId) && h.tickCount >= h.peers[member.NodeId].returnEndTick {
+		if follower.isCaughtUp && r.canLead(member) && !h.isPeerSilent(member.NodeId) && !h.peers[member.NodeId].HasJustReturned(h.tickCount) {
 			candidates = append(candidates, member)
 		}
 	}
-	if h.medianRoundTrip < minDeferralRoundTrip {
+	if h.slowness.MedianRoundTrip() < minDeferralRoundTrip {
 		return
 	}
 	slices.SortFunc(candidates, func(a, b *pb.Replica) int {
@@ -57,8 +57,8 @@ func (r *replica) selectSecondaryFollowers() {
 
 // estimateResponseTime is rounded, so that jitter does not change the order of the followers.
 func (p *peer) estimateResponseTime() time.Duration {
-	responseTime := p.roundTrip + p.reportedLatency
-	if p.isMonitored {
+	responseTime := p.ResponseTime()
+	if p.IsMonitored() {
 		responseTime += maxBatchInterval // it leads too, and holds its responses for its own round
 	}
 	return responseTime.Round(maxBatchInterval)
@@ -80,7 +80,7 @@ func (r *replica) canDeferRound(followerID uint64) bool {
 // canDeferReadResponse reports whether the response to a read round can share the envelope that
 // acknowledges the entries of the same round.
 func (h *Host) canDeferReadResponse() bool {
-	return h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.medianRoundTrip
+	return h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for

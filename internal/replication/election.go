@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/liveness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -37,7 +38,7 @@ func (r *replica) tickFollower() bool {
 // show that, so every hint to the contrary ends here.
 func (r *replica) suspectLeader() {
 	if r.leaderID != 0 && r.leader == nil && r.suspicionTicks == 0 {
-		r.suspicionTicks = livenessTimeoutTicks
+		r.suspicionTicks = liveness.TimeoutTicks
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
 		r.wake()
 		r.pingLeader()
@@ -83,7 +84,7 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 
 // postponeCampaign leaves time for an election that is in progress.
 func (r *replica) postponeCampaign() {
-	r.campaignTicks = retryTicks + 1 + rand.IntN(livenessTimeoutTicks)
+	r.campaignTicks = retryTicks + 1 + rand.IntN(liveness.TimeoutTicks)
 	r.wake()
 }
 

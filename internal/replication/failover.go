@@ -4,26 +4,12 @@ import (
 	"time"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+
+	"github.com/tristore/tristore/internal/replication/liveness"
 )
 
-const (
-	// pingTickInterval is the resolution of the timeouts in this file. They are counted in ticks, so a
-	// process that was itself paused does not blame its peers.
-	pingTickInterval = 20 * time.Millisecond
-	// pingDelayTicks after the last envelope of a leader with requests, its followers send it a ping.
-	pingDelayTicks = 3
-	// The timeout of a ping is pingTimeoutMargin plus pingTimeoutFactor times the peer's peak round trip,
-	// and at least minPingTimeout.
-	minPingTimeout    = 100 * time.Millisecond
-	pingTimeoutMargin = 50 * time.Millisecond
-	pingTimeoutFactor = 2
-	// The peak round trip loses 1/peakDecayDivisor at each liveness heartbeat, which is half in 18 s.
-	peakDecayDivisor = 128
-	// maxPeakRoundTrip already gives a ping timeout above that of liveness.
-	maxPeakRoundTrip = livenessTimeoutTicks * tickInterval / pingTimeoutFactor
-	// activeGroupTicks after its last entry or read, a group no longer fails over early.
-	activeGroupTicks = 20
-)
+// activeGroupTicks after its last entry or read, a group no longer fails over early.
+const activeGroupTicks = 20
 
 // failoverState replaces the leader of an active group within a few round trips, long before
 // liveness declares its store dead. No safety rule depends on it: it only starts elections earlier.
@@ -61,38 +47,6 @@ type replicaFailoverState struct {
 	reportEndTick     uint64
 }
 
-// peerResponsiveness is reset by every envelope of the peer.
-type peerResponsiveness struct {
-	silentPingTicks int
-	// pingTime is zero unless a ping is unanswered. It has been so for pingAge, in whole ticks.
-	pingTime       time.Time
-	pingAge        time.Duration
-	isSuspected    bool
-	isUnresponsive bool
-	// hasSharedSuspicion is set once the other peers were pinged because of this one.
-	hasSharedSuspicion bool
-}
-
-func (p *peer) recordRoundTrip(roundTrip time.Duration) {
-	p.peakRoundTrip = max(p.peakRoundTrip, min(roundTrip, maxPeakRoundTrip))
-}
-
-func (p *peer) computePingTimeout() time.Duration {
-	if p.roundTrip == 0 {
-		return pingTimeoutFactor * maxPeakRoundTrip // nothing is measured yet
-	}
-	return max(minPingTimeout, pingTimeoutMargin+pingTimeoutFactor*p.peakRoundTrip)
-}
-
-// recordResponse is called for every envelope, before its messages.
-func (p *peer) recordResponse() {
-	if !p.pingTime.IsZero() {
-		p.recordRoundTrip(time.Since(p.pingTime))
-		p.isMonitored = false
-	}
-	p.peerResponsiveness = peerResponsiveness{}
-}
-
 // recordLeaderActivity notes that the leader on nodeID has sent entries or a read round.
 func (r *replica) recordLeaderActivity(nodeID uint32) {
 	h := r.host
@@ -101,7 +55,7 @@ func (r *replica) recordLeaderActivity(nodeID uint32) {
 	}
 	r.activeEndTick = h.tickCount + activeGroupTicks
 	if p := h.peers[nodeID]; p != nil {
-		p.isMonitored = true
+		p.Monitor()
 		h.startPingTimer()
 	}
 }
@@ -109,18 +63,17 @@ func (r *replica) recordLeaderActivity(nodeID uint32) {
 // pingLeader makes the replica fail over as soon as the store of its leader is unresponsive.
 func (r *replica) pingLeader() {
 	switch p := r.host.peers[r.leaderNodeID]; {
-	case p == nil || !p.isLive || r.host.config.DisablesEarlyFailover:
-	case p.isUnresponsive:
+	case p == nil || !p.IsLive() || r.host.config.DisablesEarlyFailover:
+	case p.IsUnresponsive():
 		r.failOver()
 	default:
-		p.isMonitored = true
+		p.Monitor()
 		r.host.sendPing(p)
 	}
 }
 
 func (h *Host) sendPing(p *peer) {
-	if p.isLive && p.pingTime.IsZero() {
-		p.pingTime = time.Now()
+	if p.StartPing() {
 		p.outbox.IsPing = true
 		h.markUrgentOutput(p)
 		h.startPingTimer()
@@ -130,7 +83,7 @@ func (h *Host) sendPing(p *peer) {
 func (h *Host) startPingTimer() {
 	if !h.isPingTimerRunning {
 		h.isPingTimerRunning = true
-		h.pingTimer.Reset(pingTickInterval)
+		h.pingTimer.Reset(liveness.PingTickInterval)
 	}
 }
 
@@ -138,39 +91,26 @@ func (h *Host) handlePingTick() {
 	h.isPingTimerRunning = false
 	h.tickUrgentCampaigns()
 	for _, p := range h.peers {
-		if p.isLive && !p.isUnresponsive && (p.isMonitored || !p.pingTime.IsZero()) {
-			p.tickPing()
+		if p.TickPing() {
 			h.startPingTimer()
 		}
 	}
 	// All suspicions are known before any replica ranks the candidates.
 	for _, p := range h.peers {
-		if p.isLive && !p.isUnresponsive {
-			h.checkResponsiveness(p)
-		}
-	}
-}
-
-func (p *peer) tickPing() {
-	p.silentPingTicks++
-	if !p.pingTime.IsZero() {
-		p.pingAge += pingTickInterval
-		p.isSuspected = p.pingAge >= p.computePingTimeout()/2-pingTickInterval/2
+		h.checkResponsiveness(p)
 	}
 }
 
 func (h *Host) checkResponsiveness(p *peer) {
-	switch {
-	case p.pingAge >= p.computePingTimeout():
-		p.isUnresponsive = true
+	switch p.CheckPing() {
+	case liveness.FailOver:
 		h.visitActiveFollowers(p, (*replica).failOver)
-	case p.isMonitored && p.isSuspected && !p.hasSharedSuspicion:
-		p.hasSharedSuspicion = true
+	case liveness.ShareSuspicion:
 		for _, other := range h.peers {
 			h.sendPing(other)
 		}
 		h.visitActiveFollowers(p, (*replica).reportPosition)
-	case p.isMonitored && p.silentPingTicks >= pingDelayTicks:
+	case liveness.SendPing:
 		h.sendPing(p)
 	}
 }
@@ -245,8 +185,8 @@ func (h *Host) tickUrgentCampaigns() {
 		return
 	}
 	h.startPingTimer()
-	interval := min(max(h.latency, pingTickInterval), tickInterval)
-	h.sinceUrgentTick += pingTickInterval
+	interval := min(max(h.slowness.Latency(), liveness.PingTickInterval), tickInterval)
+	h.sinceUrgentTick += liveness.PingTickInterval
 	if h.sinceUrgentTick < interval {
 		return
 	}

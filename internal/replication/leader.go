@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/liveness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -207,7 +208,7 @@ func (r *replica) startTransfer(successor *pb.Replica) {
 	if r.leader.transferTicks > 0 {
 		return
 	}
-	r.leader.transferTicks, r.successorNodeID = livenessTimeoutTicks, successor.NodeId
+	r.leader.transferTicks, r.successorNodeID = liveness.TimeoutTicks, successor.NodeId
 	r.leader.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
 	r.node.TransferLeader(successor.ReplicaId)
 	r.host.markUrgentOutput(r.host.peers[successor.NodeId]) // the transfer waits for its deferred entries

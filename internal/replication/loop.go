@@ -2,6 +2,8 @@ package replication
 
 import (
 	"time"
+
+	"github.com/tristore/tristore/internal/replication/liveness"
 )
 
 // A Raft round costs every store of the group some system calls and a sync, whatever its size.
@@ -63,7 +65,7 @@ func newLoopState() loopState {
 		// A proposal ID must not match an entry that an earlier run proposed.
 		lastRequestID: newRandomID() >> 1,
 		slownessState: slownessState{startTime: time.Now()},
-		failoverState: failoverState{pingTimer: time.NewTimer(pingTickInterval), urgentReplicas: map[*replica]struct{}{}},
+		failoverState: failoverState{pingTimer: time.NewTimer(liveness.PingTickInterval), urgentReplicas: map[*replica]struct{}{}},
 	}
 }
 
@@ -184,7 +186,7 @@ func (h *Host) handleTick() {
 		}
 		r.markDirty()
 	}
-	if h.tickCount%livenessIntervalTicks == 0 {
+	if h.tickCount%liveness.HeartbeatIntervalTicks == 0 {
 		h.sendLivenessHeartbeats()
 	}
 }
@@ -194,7 +196,7 @@ func (h *Host) handleTick() {
 func (h *Host) sweepReplicas() {
 	var leaderCount, leaderlessCount, unconfirmedCount, unverifiedCount int
 	for _, r := range h.replicaTable.ordered {
-		if h.tickCount%subscriptionRenewalTicks == 0 {
+		if h.tickCount%liveness.SubscriptionRenewalTicks == 0 {
 			r.subscribeToMembers()
 		}
 		if r.leader != nil {

@@ -5,19 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/replication/liveness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-const (
-	// subscriptionTicks is how long liveness heartbeats continue after either store last needed them.
-	subscriptionTicks        = 2 * subscriptionRenewalTicks
-	subscriptionRenewalTicks = 5 * sweepIntervalTicks
-	// returnTicks is how long a peer that was dead may still be applying its backlog or reconnecting.
-	returnTicks = 100
-	// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
-	maxEnvelopeBytes = 4 << 20
-)
+// maxEnvelopeBytes starts a new envelope, well below the transport's frame limit.
+const maxEnvelopeBytes = 4 << 20
 
 // PeerStatus is the state of a store that shares a group with this one.
 type PeerStatus struct {
@@ -44,24 +38,14 @@ func (h *Host) SetLivenessPayload(payload []byte) { h.livenessPayload.Store(&pay
 
 // peer is another node's store.
 type peer struct {
+	liveness.Peer
 	nodeID  uint32
 	storeID uint64
 	runID   uint64
-	isLive  bool
 	payload []byte
-	peerLatency
 	peerEvidence
-	peerResponsiveness
-	// isMonitored is set from the peer's activity as a leader until it has answered a ping.
-	isMonitored        bool
 	declinesLeadership bool
 	lastSequence       uint64
-	returnEndTick      uint64
-	// lastHeardTick is when the last envelope arrived.
-	lastHeardTick uint64
-	// This store needs the peer's heartbeats until localSubscriptionEnd, and the peer needs this
-	// store's until remoteSubscriptionEnd.
-	localSubscriptionEnd, remoteSubscriptionEnd uint64
 
 	outbox      pb.Envelope
 	outboxBytes int
@@ -73,7 +57,7 @@ type peer struct {
 func (h *Host) findOrAddPeer(nodeID uint32) *peer {
 	p := h.peers[nodeID]
 	if p == nil {
-		p = &peer{nodeID: nodeID}
+		p = &peer{Peer: liveness.NewPeer(nodeID, h.config.Transport), nodeID: nodeID}
 		p.outbox.Sender = h.identity
 		h.peers[nodeID] = p
 	}
@@ -82,7 +66,7 @@ func (h *Host) findOrAddPeer(nodeID uint32) *peer {
 
 func (h *Host) subscribeToPeer(nodeID uint32) {
 	if nodeID != h.nodeID {
-		h.findOrAddPeer(nodeID).localSubscriptionEnd = h.tickCount + subscriptionTicks
+		h.findOrAddPeer(nodeID).Subscribe(h.tickCount)
 	}
 }
 
@@ -97,7 +81,7 @@ func (h *Host) findLiveStoreID(nodeID uint32) uint64 {
 	if nodeID == h.nodeID {
 		return h.store.id
 	}
-	if p := h.peers[nodeID]; p != nil && p.isLive {
+	if p := h.peers[nodeID]; p != nil && p.IsLive() {
 		return p.storeID
 	}
 	return 0
@@ -114,17 +98,15 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 		return nil
 	}
 	p := h.findOrAddPeer(nodeID)
-	p.lastHeardTick = h.tickCount
-	p.recordResponse()
-	if p.isLive && p.runID != sender.RunId {
+	p.RecordEnvelope(h.tickCount)
+	if p.IsLive() && p.runID != sender.RunId {
 		h.markPeerDead(p)
 	}
-	if !p.isLive {
-		if p.runID != 0 {
-			p.returnEndTick = h.tickCount + returnTicks
-		}
-		p.isLive, p.storeID, p.runID = true, sender.StoreId, sender.RunId
-		p.declinesLeadership, p.peerLatency = false, peerLatency{}
+	if !p.IsLive() {
+		p.MarkLive(h.tickCount)
+		p.storeID = sender.StoreId
+		p.runID = sender.RunId
+		p.declinesLeadership = false
 		p.peerEvidence = peerEvidence{witnessedTick: h.tickCount}
 		h.queueLivenessHeartbeat(p)
 		for _, r := range h.replicaTable.ordered {
@@ -135,7 +117,7 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 }
 
 func (h *Host) markPeerDead(p *peer) {
-	p.isLive = false
+	p.MarkDead()
 	h.abandonSnapshots(p.nodeID)
 	for _, r := range h.replicaTable.ordered {
 		r.handlePeerLoss(p.nodeID)
@@ -146,16 +128,16 @@ func (h *Host) expirePeers() {
 	var expiredPeers []*peer
 	for nodeID, p := range h.peers {
 		switch {
-		case p.isLive && h.hasPeerTimedOut(p, livenessTimeoutTicks):
+		case p.HasExpired(h.tickCount):
 			// All are marked before any replica reacts, so that it ranks only live candidates.
-			p.isLive = false
+			p.MarkDead()
 			expiredPeers = append(expiredPeers, p)
-		case !p.isLive && !p.hasOutput && h.tickCount > max(p.localSubscriptionEnd, p.remoteSubscriptionEnd):
+		case p.IsObsolete(h.tickCount) && !p.hasOutput:
 			delete(h.peers, nodeID)
 		}
 	}
 	for _, p := range expiredPeers {
-		if h.tickCount < min(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
+		if p.HasMutualSubscription(h.tickCount) {
 			h.config.Logger.Warn("peer store is silent", "peer_node_id", p.nodeID)
 		}
 		h.markPeerDead(p)
@@ -165,23 +147,16 @@ func (h *Host) expirePeers() {
 // isPeerSilent reports whether nodeID has missed enough heartbeats, or a ping, to be suspected.
 func (h *Host) isPeerSilent(nodeID uint32) bool {
 	p := h.peers[nodeID]
-	return nodeID != h.nodeID && (p == nil || !p.isLive || p.isSuspected || h.hasPeerTimedOut(p, voteSilenceTicks))
-}
-
-// hasPeerTimedOut reports whether p has been silent for timeoutTicks, or for a fraction of that if it
-// refuses connections.
-func (h *Host) hasPeerTimedOut(p *peer, timeoutTicks uint64) bool {
-	silentTicks := h.tickCount - p.lastHeardTick
-	return silentTicks > timeoutTicks || silentTicks > timeoutTicks/refusalTimeoutDivisor && h.config.Transport.IsRefusingConnections(p.nodeID)
+	return nodeID != h.nodeID && (p == nil || p.IsSilent(h.tickCount))
 }
 
 func (h *Host) sendLivenessHeartbeats() {
 	statuses := make([]PeerStatus, 0, len(h.peers))
 	for _, p := range h.peers {
-		if h.tickCount < max(p.localSubscriptionEnd, p.remoteSubscriptionEnd) {
+		if p.HasAnySubscription(h.tickCount) {
 			h.queueLivenessHeartbeat(p)
 			statuses = append(statuses, PeerStatus{
-				NodeID: p.nodeID, IsLive: p.isLive, DeclinesLeadership: p.declinesLeadership, HasJustReturned: h.tickCount < p.returnEndTick, Payload: p.payload,
+				NodeID: p.nodeID, IsLive: p.IsLive(), DeclinesLeadership: p.declinesLeadership, HasJustReturned: p.HasJustReturned(h.tickCount), Payload: p.payload,
 			})
 		}
 	}
@@ -190,7 +165,7 @@ func (h *Host) sendLivenessHeartbeats() {
 }
 
 func (h *Host) queueLivenessHeartbeat(p *peer) {
-	p.outbox.Liveness = &pb.Liveness{IsSubscribed: h.tickCount < p.localSubscriptionEnd, DeclinesLeadership: h.declinesLeadership()}
+	p.outbox.Liveness = &pb.Liveness{IsSubscribed: p.HasLocalSubscription(h.tickCount), DeclinesLeadership: h.declinesLeadership()}
 	p.outbox.Liveness.Evidence = h.makeEvidenceMessage(p)
 	if payload := h.livenessPayload.Load(); payload != nil {
 		p.outbox.Liveness.Payload = *payload
@@ -206,12 +181,13 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if envelope.IsPing {
 		h.markUrgentOutput(p)
 	}
-	if liveness := envelope.Liveness; liveness != nil {
-		p.declinesLeadership, p.payload = liveness.DeclinesLeadership, liveness.Payload
-		h.readLatencyFields(p, liveness)
-		h.handleEvidence(p, liveness.Evidence)
-		if liveness.IsSubscribed {
-			p.remoteSubscriptionEnd = h.tickCount + subscriptionTicks
+	if heartbeat := envelope.Liveness; heartbeat != nil {
+		p.declinesLeadership = heartbeat.DeclinesLeadership
+		p.payload = heartbeat.Payload
+		p.ReadLatencyFields(heartbeat, time.Since(h.startTime))
+		h.handleEvidence(p, heartbeat.Evidence)
+		if heartbeat.IsSubscribed {
+			p.RecordRemoteSubscription(h.tickCount)
 		}
 	}
 	h.observeSyncCount(p, envelope.SyncCount)
@@ -279,7 +255,7 @@ func (h *Host) sendEnvelopes() {
 
 func (h *Host) sendEnvelope(p *peer) {
 	if p.outbox.Liveness != nil {
-		h.writeLatencyFields(p, p.outbox.Liveness)
+		p.WriteLatencyFields(p.outbox.Liveness, time.Since(h.startTime), h.slowness.Latency())
 	}
 	p.lastSendTime = time.Now()
 	p.outbox.Sequence++

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/tristore/tristore/internal/replication/liveness"
 )
 
 // readRound is one ReadIndex exchange, shared by all reads that arrived before it started.
@@ -133,7 +135,7 @@ func (r *replica) failReads(err error) {
 func (r *replica) retryReads() {
 	now := r.host.tickCount
 	r.finishReadRounds(&NotLeaderError{GroupID: r.groupID}, func(round *readRound) bool { return now >= round.startTick+requestTimeoutTicks })
-	if count := len(r.readRounds); count > 0 && r.readRounds[count-1].index == 0 && now >= r.readRounds[count-1].startTick+livenessIntervalTicks {
+	if count := len(r.readRounds); count > 0 && r.readRounds[count-1].index == 0 && now >= r.readRounds[count-1].startTick+liveness.HeartbeatIntervalTicks {
 		r.requestReadIndex()
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+
+	"github.com/tristore/tristore/internal/replication/liveness"
 )
 
 // A new group starts as if its log had been truncated after entry initialIndex of initialTerm, and
@@ -142,7 +144,7 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 	default:
 		r.startNode()
 		r.stepLocalHeartbeat(leaderID, initialIndex)
-		r.suspicionTicks = livenessTimeoutTicks
+		r.suspicionTicks = liveness.TimeoutTicks
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/liveness"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -125,7 +126,7 @@ func (h *Host) rememberCounter(counter *pb.SyncCounter) {
 }
 
 func (h *Host) isPeerWitnessing(p *peer) bool {
-	return p.isLive && h.tickCount-p.witnessedTick <= witnessTimeoutTicks
+	return p.IsLive() && h.tickCount-p.witnessedTick <= witnessTimeoutTicks
 }
 
 // recordAbsentPeers updates the absent peers while the store can acknowledge entries. Without a quorum
@@ -136,7 +137,7 @@ func (h *Host) recordAbsentPeers() {
 	for nodeID, p := range h.peers {
 		isRecorded := slices.Contains(e.state.AbsentNodeIds, nodeID)
 		switch isWitnessing := h.isPeerWitnessing(p); {
-		case !isWitnessing && !isRecorded && h.tickCount > livenessTimeoutTicks:
+		case !isWitnessing && !isRecorded && h.tickCount > liveness.TimeoutTicks:
 			lostNodeIDs = append(lostNodeIDs, nodeID)
 		case isWitnessing && isRecorded && e.isCurrent():
 			returnedNodeIDs = append(returnedNodeIDs, nodeID)

@@ -1,0 +1,98 @@
+package liveness
+
+import "time"
+
+const (
+	// PingTickInterval separates two calls of TickPing, and is the resolution of the timeouts in this file.
+	PingTickInterval = 20 * time.Millisecond
+	// pingDelayTicks after the last envelope of a monitored peer, it is sent a ping.
+	pingDelayTicks = 3
+	// The timeout of a ping is pingTimeoutMargin plus pingTimeoutFactor times the peer's peak round trip,
+	// and at least minPingTimeout.
+	minPingTimeout    = 100 * time.Millisecond
+	pingTimeoutMargin = 50 * time.Millisecond
+	pingTimeoutFactor = 2
+)
+
+// PingAction is what the host must do after CheckPing.
+type PingAction int
+
+const (
+	// NoAction leaves the peer as it is.
+	NoAction PingAction = iota
+	// SendPing is due when a monitored peer has become silent.
+	SendPing
+	// ShareSuspicion is due once, when half of the timeout of a monitored peer's ping has passed.
+	ShareSuspicion
+	// FailOver is due once, when the whole timeout has passed.
+	FailOver
+)
+
+// pingState is reset by every envelope of the peer.
+type pingState struct {
+	silentPingTicks int
+	// pingTime is zero unless a ping is unanswered. It has been so for pingAge, in whole ticks.
+	pingTime           time.Time
+	pingAge            time.Duration
+	isSuspected        bool
+	isUnresponsive     bool
+	hasSharedSuspicion bool
+}
+
+// Monitor makes the peer's next silence cause a ping. The response to a ping ends the monitoring.
+func (p *Peer) Monitor() { p.isMonitored = true }
+
+// IsMonitored reports whether Monitor was called after the peer's last response to a ping.
+func (p *Peer) IsMonitored() bool { return p.isMonitored }
+
+// IsUnresponsive reports whether a ping has timed out since the peer's last envelope.
+func (p *Peer) IsUnresponsive() bool { return p.isUnresponsive }
+
+// StartPing reports whether the caller must send a ping. A dead peer gets none, and a live peer one at a time.
+func (p *Peer) StartPing() bool {
+	if !p.isLive || p.hasPendingPing() {
+		return false
+	}
+	p.pingTime = time.Now()
+	return true
+}
+
+// TickPing advances the ping timeouts by PingTickInterval, and reports whether the peer needs another tick.
+func (p *Peer) TickPing() bool {
+	if !p.isLive || p.isUnresponsive || !p.isMonitored && !p.hasPendingPing() {
+		return false
+	}
+	p.silentPingTicks++
+	if p.hasPendingPing() {
+		p.pingAge += PingTickInterval
+		p.isSuspected = p.pingAge >= p.computePingTimeout()/2-PingTickInterval/2
+	}
+	return true
+}
+
+// CheckPing returns the action that is due after TickPing.
+func (p *Peer) CheckPing() PingAction {
+	switch {
+	case !p.isLive || p.isUnresponsive:
+		return NoAction
+	case p.pingAge >= p.computePingTimeout():
+		p.isUnresponsive = true
+		return FailOver
+	case p.isMonitored && p.isSuspected && !p.hasSharedSuspicion:
+		p.hasSharedSuspicion = true
+		return ShareSuspicion
+	case p.isMonitored && p.silentPingTicks >= pingDelayTicks:
+		return SendPing
+	default:
+		return NoAction
+	}
+}
+
+func (p *Peer) hasPendingPing() bool { return !p.pingTime.IsZero() }
+
+func (p *Peer) computePingTimeout() time.Duration {
+	if p.roundTrip == 0 {
+		return pingTimeoutFactor * maxPeakRoundTrip // nothing is measured yet
+	}
+	return max(minPingTimeout, pingTimeoutMargin+pingTimeoutFactor*p.peakRoundTrip)
+}
