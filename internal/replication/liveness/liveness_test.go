@@ -1,0 +1,158 @@
+package liveness
+
+import (
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+type fakeTransport struct{ isRefusing bool }
+
+func (f fakeTransport) IsRefusingConnections(uint32) bool { return f.isRefusing }
+
+// newLivePeer returns a peer that was last heard at tick 0.
+func newLivePeer(roundTrip, reportedLatency time.Duration) *Peer {
+	p := NewPeer(1, fakeTransport{})
+	p.MarkLive(0)
+	p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(reportedLatency), EchoTimeNanoseconds: int64(time.Second)}, time.Second+roundTrip)
+	return &p
+}
+
+// findFirstTick returns the first tick from startTick at which condition holds, or 0 if there is none below 1,000.
+func findFirstTick(startTick uint64, condition func(tick uint64) bool) uint64 {
+	for tick := startTick; tick < 1000; tick++ {
+		if condition(tick) {
+			return tick
+		}
+	}
+	return 0
+}
+
+func TestPeerIsSilentBeforeItExpires(t *testing.T) {
+	for isRefusing, expected := range map[bool][2]uint64{false: {106, 111}, true: {102, 104}} {
+		p := NewPeer(1, fakeTransport{isRefusing})
+		p.RecordEnvelope(100)
+		p.MarkLive(100)
+		if actual := [2]uint64{findFirstTick(100, p.IsSilent), findFirstTick(100, p.HasExpired)}; actual != expected {
+			t.Errorf("isRefusing=%v: the peer is silent and expired at ticks %v, expected %v", isRefusing, actual, expected)
+		}
+	}
+}
+
+func TestOnlyAPeerThatWasDeadHasJustReturned(t *testing.T) {
+	p := newLivePeer(time.Millisecond, 0)
+	if p.HasJustReturned(0) {
+		t.Error("HasJustReturned is true after the first contact")
+	}
+	p.MarkDead()
+	p.MarkLive(20)
+	endTick := findFirstTick(20, func(tick uint64) bool { return !p.HasJustReturned(tick) })
+	if endTick != 120 || p.ResponseTime() != 0 {
+		t.Errorf("the return ends at tick %d with response time %v, expected 120 and no measurement", endTick, p.ResponseTime())
+	}
+}
+
+func TestDeadPeerIsKeptUntilBothSubscriptionsEnd(t *testing.T) {
+	p := NewPeer(1, fakeTransport{})
+	p.Subscribe(10)
+	p.RecordRemoteSubscription(40)
+	if actual := findFirstTick(1, p.IsObsolete); actual != 141 {
+		t.Errorf("the peer is obsolete at tick %d, expected 141", actual)
+	}
+}
+
+func TestRoundTripExcludesClockOffsetAndHoldTime(t *testing.T) {
+	local, remote := newLivePeer(0, 0), newLivePeer(0, 0)
+	var request, response pb.Liveness
+	remote.WriteLatencyFields(&request, time.Second, 0)
+	local.ReadLatencyFields(&request, time.Hour)
+	local.WriteLatencyFields(&response, time.Hour+150*time.Millisecond, 3*time.Millisecond)
+	remote.ReadLatencyFields(&response, time.Second+170*time.Millisecond)
+	if actual := remote.ResponseTime(); actual != 23*time.Millisecond {
+		t.Errorf("the response time is %v, expected a round trip of 20 ms plus a latency of 3 ms", actual)
+	}
+}
+
+func TestPingActionsFollowTheRoundTrip(t *testing.T) {
+	for roundTripMs, expectedMs := range map[time.Duration]map[PingAction]int64{
+		0:   {SendPing: 60, ShareSuspicion: 560, FailOver: 1060}, // Not measured.
+		1:   {SendPing: 60, ShareSuspicion: 100, FailOver: 160},
+		70:  {SendPing: 60, ShareSuspicion: 160, FailOver: 260},
+		900: {SendPing: 60, ShareSuspicion: 580, FailOver: 1120},
+	} {
+		p := newLivePeer(roundTripMs*time.Millisecond, 0)
+		p.Monitor()
+		actualMs := map[PingAction]int64{}
+		for elapsed := PingTickInterval; elapsed < 2*time.Second; elapsed += PingTickInterval {
+			p.TickPing()
+			action := p.CheckPing()
+			if action == SendPing && !p.StartPing() || action == NoAction {
+				continue
+			}
+			actualMs[action] = elapsed.Milliseconds()
+		}
+		if !maps.Equal(actualMs, expectedMs) {
+			t.Errorf("round trip %d ms: the actions were last due at %v ms, expected %v", roundTripMs, actualMs, expectedMs)
+		}
+	}
+}
+
+func TestLateResponseEndsTheSuspicionAndRaisesTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newLivePeer(time.Millisecond, 0)
+		p.Monitor()
+		p.StartPing()
+		for range 15 {
+			time.Sleep(PingTickInterval)
+			p.TickPing()
+			p.CheckPing()
+		}
+		if !p.IsSilent(0) || !p.IsUnresponsive() {
+			t.Fatalf("300 ms after the ping the state is %+v, expected an unresponsive peer", p.pingState)
+		}
+		p.RecordEnvelope(3)
+		if p.IsSilent(3) || p.IsUnresponsive() || p.IsMonitored() || p.computePingTimeout() != 650*time.Millisecond {
+			t.Errorf("after the response the state is %+v, expected a responsive peer with a ping timeout of 650 ms", *p)
+		}
+	})
+}
+
+func TestSlownessIsRelativeToTheLivePeers(t *testing.T) {
+	const roundTrip, slowSync = 20 * time.Millisecond, 200 * time.Millisecond
+	fast, slow, dead := newLivePeer(roundTrip, roundTrip), newLivePeer(roundTrip, slowSync), newLivePeer(roundTrip, slowSync)
+	dead.MarkDead()
+	for name, test := range map[string]struct {
+		peers                            []*Peer
+		slowSyncTicks, expectedSlowTicks uint64
+		isSuppressed                     bool
+	}{
+		"short stall":      {peers: []*Peer{fast}, slowSyncTicks: 4},
+		"lasting stall":    {peers: []*Peer{fast, fast, slow}, slowSyncTicks: 5, expectedSlowTicks: 50},
+		"dead slow peers":  {peers: []*Peer{fast, dead, dead}, slowSyncTicks: 15, expectedSlowTicks: 60},
+		"slow cluster":     {peers: []*Peer{fast, slow, slow}, slowSyncTicks: 40},
+		"no live peer":     {peers: []*Peer{dead}, slowSyncTicks: 40},
+		"suppressed stall": {peers: []*Peer{fast}, slowSyncTicks: 40, isSuppressed: true},
+	} {
+		var detector SlownessDetector
+		if test.isSuppressed {
+			detector.Suppress(0)
+		}
+		var slowTicks uint64
+		for tick := range uint64(200) {
+			syncDuration := time.Millisecond
+			if tick < test.slowSyncTicks {
+				syncDuration = slowSync
+			}
+			detector.Update(tick, syncDuration, test.peers)
+			if detector.IsSlow(tick) {
+				slowTicks++
+			}
+		}
+		if slowTicks != test.expectedSlowTicks {
+			t.Errorf("%s: the store was slow for %d ticks, expected %d", name, slowTicks, test.expectedSlowTicks)
+		}
+	}
+}
