@@ -10,7 +10,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +26,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/seal"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 const (
@@ -69,7 +67,7 @@ type openExtent struct {
 	row      *clusterpb.Extent
 	geometry erasure.Geometry
 	encoder  *erasure.Encoder
-	shards   []drive.Shard
+	appender extent.Appender
 	openTime time.Time
 	// unavailable holds the slots that were so at openTime, and missing those that lack a stripe.
 	unavailable, missing erasure.SlotSet
@@ -118,83 +116,32 @@ func (w *Writer) appendFragments(ctx context.Context, label string, fragments []
 	return nil
 }
 
-type appendResult struct {
-	slot int
-	err  error
-}
-
 func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
 	e := w.current
 	records := []format.Record{record}
 	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.blockCount, records)
 	units := format.EncodeStripe(e.encoder, header, entries, records)
-	targets := e.geometry.Slots().Subtract(e.missing)
-	results := make(chan appendResult, len(units))
-	for slot := range targets.All() {
-		shard := e.shards[slot]
-		startTime := w.health.StartRequest(shard.DriveID)
-		payload := rpc.Payload{Buffer: units[slot], Bytes: units[slot].Bytes}
-		// The client class leaves the drive's reserve to the rewrites that free space.
-		w.config.Drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, e.blockCount, payload, appendTimeout, func(err error) {
-			w.health.FinishRequest(shard.DriveID, startTime, err)
-			results <- appendResult{slot, err}
-		})
-	}
-	for _, unit := range units {
-		unit.Release()
-	}
-	synced, err := waitForSlots(ctx, e.geometry, results, targets.Count())
-	if err != nil {
-		return fmt.Errorf("append the stripe at block %d of extent %#x: %w", e.blockCount, e.row.Id, err)
+	synced, err := e.appender.AppendStripe(ctx, e.blockCount, units, e.geometry.Slots().Subtract(e.missing))
+	if !e.geometry.CanAcknowledge(synced) {
+		return fmt.Errorf("append the stripe at block %d of extent %#x: %w: only slots %v synced it: %w", e.blockCount, e.row.Id, extent.ErrUnavailable, synced, err)
 	}
 	e.missing = e.geometry.Slots().Subtract(synced)
 	e.blockCount += header.BlockCount
 	return nil
 }
 
-// waitForSlots returns the slots that have synced a stripe, or an error if they cannot acknowledge it.
-func waitForSlots(ctx context.Context, geometry erasure.Geometry, results <-chan appendResult, resultCount int) (synced erasure.SlotSet, err error) {
-	var stragglerDeadline <-chan time.Time
-	for range resultCount {
-		select {
-		case result := <-results:
-			err = cmp.Or(err, result.err)
-			if result.err == nil {
-				synced = synced.With(result.slot)
-			}
-		case <-stragglerDeadline:
-			return synced, nil
-		case <-ctx.Done():
-			return synced, ctx.Err()
-		}
-		if stragglerDeadline == nil && geometry.CanAcknowledge(synced) {
-			stragglerDeadline = time.After(stragglerTimeout)
-		}
-	}
-	if !geometry.CanAcknowledge(synced) {
-		return synced, fmt.Errorf("%w: only slots %v synced it: %w", extent.ErrUnavailable, synced, err)
-	}
-	return synced, nil
-}
-
 // selectGeometry returns the preferred geometry that group can take now, or zero, and its unavailable slots.
 func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group) (erasure.Geometry, erasure.SlotSet) {
-	width := len(group.DriveIds)
-	unavailable, full := w.health.AssessSlots(clusterMap, group.DriveIds, erasure.AllSlots(width))
-	full = full.Union(cluster.SelectSlots(group, func(driveID uint64) bool { return clusterMap.Drives[driveID].GetFull() }).Subtract(unavailable))
-	for _, geometry := range clusterMap.ListWriteGeometries(width) {
-		if geometry.CanAcknowledge(geometry.Slots().Subtract(unavailable)) && geometry.Slots().Intersect(full).IsEmpty() {
-			return geometry, unavailable
-		}
-	}
-	return 0, unavailable
+	geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds)
+	unavailable, _ := w.health.AssessGroup(clusterMap, group.DriveIds)
+	return geometry, unavailable
 }
 
 func (w *Writer) openExtent(ctx context.Context) error {
 	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups}
 	clusterMap := w.config.Source.Map()
 	for _, group := range clusterMap.Groups {
-		if geometry, _ := w.selectGeometry(clusterMap, group); geometry == 0 || cluster.IsWideGroup(group) {
+		if geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds); geometry == 0 || cluster.IsWideGroup(group) {
 			request.AvoidedGroups = append(request.AvoidedGroups, group.Id)
 		}
 	}
@@ -210,9 +157,15 @@ func (w *Writer) openExtent(ctx context.Context) error {
 	// If a slot was replaced since the allocation, the group's fence rejects the appends.
 	clusterMap = w.config.Source.Map()
 	group := clusterMap.Groups[cluster.ExtentGroupID(rows[0].Id)]
-	e := &openExtent{row: rows[0], shards: extent.LocateShards(clusterMap, rows[0].Id), openTime: time.Now()}
+	e := &openExtent{row: rows[0], openTime: time.Now()}
 	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group)
 	e.missing = e.geometry.Slots().Intersect(e.unavailable)
+	e.appender = extent.Appender{
+		Drives: w.config.Drives, Health: w.health, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
+		Geometry: e.geometry, Shards: extent.LocateShards(clusterMap, e.row.Id), GroupGeneration: e.row.GroupGeneration,
+		// The client class leaves the drive's reserve to the rewrites that free space.
+		Class: drive.ClassClient,
+	}
 	w.current = e
 	if e.geometry == 0 {
 		w.retireExtent()

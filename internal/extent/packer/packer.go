@@ -4,7 +4,6 @@ package packer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/seal"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // driveTimeout allows for the wait behind all other classes.
@@ -107,21 +105,11 @@ func (e *Extent) AppendStripe(ctx context.Context, records []format.Record) erro
 	if err != nil {
 		return err
 	}
-	results := make(chan error, len(units))
-	for slot, unit := range units {
-		payload := rpc.Payload{Buffer: unit, Bytes: unit.Bytes}
-		e.Drives.Append(drive.ClassRepack, e.shards[slot], e.row.GroupGeneration, header.StripeBlock, payload, driveTimeout, func(err error) { results <- err })
-		unit.Release()
+	appender := extent.Appender{
+		Drives: e.Drives, Class: drive.ClassRepack, Timeout: driveTimeout, StragglerTimeout: driveTimeout,
+		Geometry: e.geometry, Shards: e.shards, GroupGeneration: e.row.GroupGeneration,
 	}
-	for range units {
-		select {
-		case result := <-results:
-			err = errors.Join(err, result)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	if err != nil {
+	if _, err := appender.AppendStripe(ctx, header.StripeBlock, units, e.geometry.Slots()); err != nil {
 		return fmt.Errorf("append the stripe at block %d: %w", header.StripeBlock, err)
 	}
 	e.headers = append(e.headers, header)

@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -71,9 +72,9 @@ func (e *openExtent) hasReachedLimit(clusterMap *cluster.Map, factor int64) bool
 
 // selectTargetsLocked returns the slots to which the next stripe would be sent, and whether they suffice.
 func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotSet, bool) {
-	unavailable, full := e.writer.selector.assessGroup(clusterMap, e.driveIDs)
+	unavailable, full := e.writer.health.AssessGroup(clusterMap, e.driveIDs)
 	targets := e.geometry.Slots().Subtract(unavailable.Union(e.missing))
-	return targets, hasSpace(e.geometry, full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
+	return targets, extent.HasSpace(e.geometry, full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
 }
 
 // findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability.
@@ -93,25 +94,25 @@ func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.Sl
 // until it needs another check.
 func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	w := e.writer
-	unavailable, full := w.selector.assessGroup(clusterMap, e.driveIDs)
+	unavailable, full := w.health.AssessGroup(clusterMap, e.driveIDs)
 	if len(e.inFlight) > 0 {
 		// Without an alternative, waiting is better than writing again: all drives may be overloaded.
 		first := e.inFlight[0]
-		if !e.geometry.CanAcknowledge(first.synced.Union(first.pending.Subtract(unavailable))) && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+		if !e.geometry.CanAcknowledge(first.synced.Union(first.pending.Subtract(unavailable))) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {
 			e.failOverLocked(errors.New("drives are unreachable or stalled"), first.pending.Intersect(unavailable))
 			return 0
 		}
 	}
-	penalty := computePenalty(e.geometry, unavailable.Union(e.missing))
+	penalty := extent.ComputePenalty(e.geometry, unavailable.Union(e.missing))
 	switch {
 	case e.isRetired:
-	case !hasSpace(e.geometry, full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
+	case !extent.HasSpace(e.geometry, full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
 		e.retireLocked()
-	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, unwritablePenalty):
+	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty):
 		e.retireLocked()
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
-		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, unwritablePenalty) {
+		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {
 			e.retireLocked()
 		}
 	}

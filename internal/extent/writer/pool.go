@@ -48,7 +48,7 @@ func (a allocation) isObsolete(clusterMap *cluster.Map) bool {
 // extentPool keeps allocated, unwritten extents, so that no write waits for control.
 type extentPool struct {
 	config    Config
-	selector  geometrySelector
+	health    *extent.DriveHealth
 	onChange  func()           // Called without the mutex when take may give another answer.
 	onDiscard func(allocation) // Seals an extent that will not be used.
 	wakeup    chan struct{}
@@ -69,12 +69,12 @@ type extentPool struct {
 
 // findBestLocked returns the index of the spare with the lowest penalty, which is the oldest among equals.
 func (p *extentPool) findBestLocked(clusterMap *cluster.Map) (index int, geometry erasure.Geometry, penalty int) {
-	penalty = unwritablePenalty
+	penalty = extent.UnwritablePenalty
 	for candidate, spare := range p.spares {
 		if penalty == 0 || spare.isObsolete(clusterMap) {
 			continue
 		}
-		if candidateGeometry, candidatePenalty := p.selector.selectGeometry(clusterMap, spare.driveIDs); candidatePenalty < penalty {
+		if candidateGeometry, candidatePenalty := p.health.SelectGeometry(clusterMap, spare.driveIDs); candidatePenalty < penalty {
 			index, geometry, penalty = candidate, candidateGeometry, candidatePenalty
 		}
 	}
@@ -86,7 +86,7 @@ func (p *extentPool) findBestLocked(clusterMap *cluster.Map) (index int, geometr
 func (p *extentPool) offerLocked(clusterMap *cluster.Map, limit int) (index int, geometry erasure.Geometry, ok bool) {
 	index, geometry, penalty := p.findBestLocked(clusterMap)
 	if penalty >= limit || penalty > 0 {
-		if time.Since(p.demandTime) >= allocationRetryInterval || penalty == unwritablePenalty && p.offeredPenalty < penalty {
+		if time.Since(p.demandTime) >= allocationRetryInterval || penalty == extent.UnwritablePenalty && p.offeredPenalty < penalty {
 			p.offeredPenalty = penalty
 			p.demandTime = time.Now()
 			timing.Notify(p.wakeup)
@@ -107,7 +107,7 @@ func (p *extentPool) hasSpare(clusterMap *cluster.Map, limit int) bool {
 func (p *extentPool) take(clusterMap *cluster.Map) (allocation, erasure.Geometry, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index, geometry, ok := p.offerLocked(clusterMap, unwritablePenalty)
+	index, geometry, ok := p.offerLocked(clusterMap, extent.UnwritablePenalty)
 	if !ok {
 		return allocation{}, 0, false
 	}
@@ -183,11 +183,11 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	p.mutex.Lock()
 	hasDemand := time.Since(p.demandTime) < demandPeriod
 	var useful []allocation
-	bestPenalty := unwritablePenalty
+	bestPenalty := extent.UnwritablePenalty
 	for _, spare := range p.spares {
 		if !spare.isObsolete(clusterMap) && time.Since(spare.allocationTime) < refreshAge {
 			useful = append(useful, spare)
-			_, penalty := p.selector.selectGeometry(clusterMap, spare.driveIDs)
+			_, penalty := p.health.SelectGeometry(clusterMap, spare.driveIDs)
 			bestPenalty = min(bestPenalty, penalty)
 		}
 	}
@@ -201,9 +201,9 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	}
 	p.discard(func(spare allocation) bool { return isOld(spare) && (isFilled || spare.isObsolete(clusterMap)) })
 	searchInterval := groupSearchInterval
-	if bestPenalty < unwritablePenalty {
+	if bestPenalty < extent.UnwritablePenalty {
 		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)
-	} else if p.searchedPenalty < unwritablePenalty { // Records wait for this search, which may find every group full.
+	} else if p.searchedPenalty < extent.UnwritablePenalty { // Records wait for this search, which may find every group full.
 		searchInterval = 0
 	}
 	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < searchInterval) {
@@ -211,11 +211,11 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	}
 	p.searchedPenalty = bestPenalty
 	request, penalty := p.chooseGroups(clusterMap)
-	p.setFull(penalty == noSpacePenalty)
-	if penalty == noSpacePenalty {
+	p.setFull(penalty == extent.NoSpacePenalty)
+	if penalty == extent.NoSpacePenalty {
 		p.discard(isOld) // No replacement exists before the collector, which their epochs hold back, frees space.
 	}
-	if penalty >= unwritablePenalty || isFilled && penalty >= bestPenalty {
+	if penalty >= extent.UnwritablePenalty || isFilled && penalty >= bestPenalty {
 		return nil, delay
 	}
 	return &request, 0
@@ -227,9 +227,9 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 	request := cluster.AllocationRequest{WriterID: p.config.WriterID, Count: 1}
 	rateGroup := func(group *clusterpb.Group) int {
 		if group == nil || !cluster.AcceptsExtents(group) || cluster.IsWideGroup(group) {
-			return unwritablePenalty
+			return extent.UnwritablePenalty
 		}
-		_, penalty := p.selector.selectGeometry(clusterMap, group.DriveIds)
+		_, penalty := p.health.SelectGeometry(clusterMap, group.DriveIds)
 		return penalty
 	}
 	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
@@ -240,13 +240,13 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 
 	p.searchTime = time.Now()
 	penalties := make(map[uint32]int, len(clusterMap.Groups))
-	bestPenalty, isAnyFull := unwritablePenalty, false
+	bestPenalty, isAnyFull := extent.UnwritablePenalty, false
 	for id, group := range clusterMap.Groups {
 		penalties[id] = rateGroup(group)
-		bestPenalty, isAnyFull = min(bestPenalty, penalties[id]), isAnyFull || penalties[id] == noSpacePenalty
+		bestPenalty, isAnyFull = min(bestPenalty, penalties[id]), isAnyFull || penalties[id] == extent.NoSpacePenalty
 	}
-	if bestPenalty == unwritablePenalty && isAnyFull {
-		return request, noSpacePenalty
+	if bestPenalty == extent.UnwritablePenalty && isAnyFull {
+		return request, extent.NoSpacePenalty
 	}
 	for id, penalty := range penalties {
 		if penalty > bestPenalty {

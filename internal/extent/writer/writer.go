@@ -34,11 +34,10 @@ type Config struct {
 // its own. The drives' answers acknowledge stripes in order. If a stripe can no longer be acknowledged,
 // its records and those of all later stripes return to the queue, and the extent is sealed before it.
 type Writer struct {
-	config   Config
-	health   *extent.DriveHealth
-	selector geometrySelector
-	pool     *extentPool
-	metrics  writerMetrics
+	config  Config
+	health  *extent.DriveHealth
+	pool    *extentPool
+	metrics writerMetrics
 
 	sealContext context.Context // Of seals, which continue during Close.
 	cancelSeals context.CancelFunc
@@ -70,10 +69,9 @@ func New(config Config) *Writer {
 		encoders:     map[erasure.Geometry]*erasure.Encoder{},
 	}
 	w.metrics = newWriterMetrics(config.Registerer)
-	w.selector = geometrySelector{health: w.health}
 	w.pool = &extentPool{
 		config:    config,
-		selector:  w.selector,
+		health:    w.health,
 		onChange:  func() { timing.Notify(w.wakeup) },
 		onDiscard: w.sealUnusedExtent,
 		wakeup:    make(chan struct{}, 1),
