@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,12 +19,10 @@ import (
 const (
 	scanPageSize      = 1000
 	maxDamagedObjects = 10_000
-	maxCountedUploads = 1000
-	maxPartsPerUpload = 10_000
 )
 
 func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.AuditReport, error) {
-	result, err := audit.Run(ctx, s.Index, s.Control, nil, nil)
+	result, err := audit.RunAll(ctx, s.Index, s.Control)
 	if err == nil {
 		err = audit.Record(ctx, s.Control, result)
 	}
@@ -132,35 +129,4 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 		}
 		return nil
 	})
-}
-
-func (s *Service) countUploads(ctx context.Context, _ adminapi.Empty) (usage adminapi.UploadUsage, err error) {
-	for _, bucket := range s.Control.Map().Buckets {
-		if bucket.State == clusterpb.Bucket_DELETED {
-			continue
-		}
-		if usage.UploadCount >= maxCountedUploads {
-			usage.Truncated = true
-			break
-		}
-		uploads, isTruncated, err := s.Index.ListUploads(ctx, index.ListQuery{BucketID: bucket.Id, Limit: maxCountedUploads - usage.UploadCount}, nil)
-		if errors.Is(err, index.ErrBucketDeleted) {
-			continue
-		}
-		if err != nil {
-			return usage, fmt.Errorf("list the uploads of bucket %q: %w", bucket.Name, err)
-		}
-		usage.Truncated = usage.Truncated || isTruncated
-		for _, upload := range uploads {
-			_, parts, err := s.Index.GetUpload(ctx, index.Key{BucketID: bucket.Id, Name: upload.Key}, upload.Upload.GetUploadId(), 0, maxPartsPerUpload)
-			if err != nil && !errors.Is(err, index.ErrNoSuchUpload) && !errors.Is(err, index.ErrBucketDeleted) {
-				return usage, fmt.Errorf("list the parts of %q in bucket %q: %w", upload.Key, bucket.Name, err)
-			}
-			usage.UploadCount++
-			for _, part := range parts {
-				usage.Bytes += part.Size
-			}
-		}
-	}
-	return usage, nil
 }

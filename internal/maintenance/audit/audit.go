@@ -3,10 +3,14 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -26,6 +30,8 @@ const (
 	maxReportedEntries = 1000
 	// maxRecordedSpans bounds Header.DanglingEntries. Beyond it, their sum is a lower bound.
 	maxRecordedSpans = 64
+	// maxConcurrentRanges bounds the ranges that RunAll audits at a time.
+	maxConcurrentRanges = 8
 )
 
 // DanglingEntry is a locator that addresses no record of a live extent.
@@ -62,6 +68,64 @@ func Run(ctx context.Context, indexClient *index.Client, table cluster.ExtentTab
 			return audit.report, nil
 		}
 	}
+}
+
+// RunAll is Run for the whole index, with several ranges at a time. The listed ranges only divide the key
+// space, so the keys of a range that is missing from the list are audited with its predecessor.
+func RunAll(ctx context.Context, indexClient *index.Client, table cluster.ExtentTable) (Report, error) {
+	ranges, err := indexClient.ListRanges(ctx)
+	if err != nil {
+		return Report{}, fmt.Errorf("list ranges: %w", err)
+	}
+	return auditSpans(ctx, partitionKeySpace(ranges), func(ctx context.Context, span indexkey.Span) (Report, error) {
+		return Run(ctx, indexClient, table, span.Start, span.End)
+	})
+}
+
+// partitionKeySpace divides all keys at the start keys of ranges, which are distinct and ascending.
+func partitionKeySpace(ranges []*indexpb.RangeStatus) []indexkey.Span {
+	spans := []indexkey.Span{{}}
+	for _, status := range ranges {
+		if startKey := status.Route.GetStartKey(); len(startKey) > 0 {
+			spans[len(spans)-1].End = startKey
+			spans = append(spans, indexkey.Span{Start: startKey})
+		}
+	}
+	return spans
+}
+
+// auditSpans returns the sum of the reports of spans. The first error cancels the other audits.
+func auditSpans(ctx context.Context, spans []indexkey.Span, auditSpan func(context.Context, indexkey.Span) (Report, error)) (Report, error) {
+	var total Report
+	var mutex sync.Mutex
+	audits, ctx := errgroup.WithContext(ctx)
+	audits.SetLimit(maxConcurrentRanges)
+	for _, span := range spans {
+		audits.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			report, err := auditSpan(ctx, span)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.addReport(report)
+			return err
+		})
+	}
+	err := audits.Wait()
+	return total, err
+}
+
+// addReport adds the counts of other, and keeps the dangling entries with the lowest keys.
+func (r *Report) addReport(other Report) {
+	r.KeyCount += other.KeyCount
+	r.ReferencedBytes += other.ReferencedBytes
+	r.DanglingCount += other.DanglingCount
+	r.Dangling = append(r.Dangling, other.Dangling...)
+	slices.SortStableFunc(r.Dangling, func(a, b DanglingEntry) int {
+		return cmp.Or(cmp.Compare(a.BucketID, b.BucketID), cmp.Compare(a.Key, b.Key))
+	})
+	r.Dangling = r.Dangling[:min(len(r.Dangling), maxReportedEntries)]
 }
 
 type auditPass struct {
