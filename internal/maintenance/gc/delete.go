@@ -26,11 +26,12 @@ const (
 	actionEndQuarantine
 )
 
-// planAction chooses the step for row, which is nil if the extent does not exist.
-func planAction(row *clusterpb.Extent, now time.Time, quarantinePeriod time.Duration) action {
+// planAction chooses the step for row, which is nil if the extent does not exist. An extent that was renewed
+// after it was listed is above collectableEpoch. Its proof would raise a floor that rejects the commits of live writers.
+func planAction(row *clusterpb.Extent, collectableEpoch uint64, now time.Time, quarantinePeriod time.Duration) action {
 	age := now.Sub(time.UnixMilli(row.GetQuarantinedMs()))
 	switch {
-	case row.GetState() == clusterpb.Extent_SEALED && !cluster.IsRecoveryExtent(row.Id):
+	case row.GetState() == clusterpb.Extent_SEALED && row.Epoch <= collectableEpoch && !cluster.IsRecoveryExtent(row.Id):
 		return actionReclaim
 	case row.GetState() != clusterpb.Extent_QUARANTINED:
 		return actionNone
@@ -55,7 +56,7 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		// The newest recovery point still refers to the extent if it lacks the relocation of its records.
 		period = max(period, cluster.MaxRecoveryPointAge)
 	}
-	return row, planAction(row, c.Clock.Now(), period), nil
+	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period), nil
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.
