@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,12 +23,13 @@ func newUndeleteCommand(flags *adminFlags) *cobra.Command {
 		Use: "undelete BUCKET", Short: "Copy back the objects that were deleted since a time", Args: cobra.ExactArgs(1),
 		Long: `Copy back the objects that were deleted since a time.
 
-Each key gets the object that its last deletion removed, with its ETag and metadata, and a new
-modification time. The time is within quarantine_period. If the bucket was deleted too, create it
-again first. Multipart uploads that were aborted do not return.
+A deleted object returns with its ETag and metadata, and a new modification time. A permanently
+deleted version returns to its position, with its version ID and time; first correct any lifecycle
+rule that would expire it again. The time is within quarantine_period. If the bucket was deleted
+too, create it again first. Multipart uploads that were aborted do not return.
 
 It uses the admin certificate in the security directory, and sorts the log in $TMPDIR.
-With --json it prints one JSON object for each key.`,
+With --json it prints one JSON object for each object or version.`,
 		Example: "  tristore admin undelete photos --prefix 2027/01/ --time 30m --dry-run",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			request.Bucket = arguments[0]
@@ -71,14 +73,20 @@ func undeleteObjects(command *cobra.Command, flags *adminFlags, client *recovery
 	var restoredCount, skippedCount, failedCount int
 	var outputErr error
 	gaps, err := client.Undelete(command.Context(), request, func(outcome recovery.UndeletedObject) {
-		line := fmt.Sprintf("%s %q, %s, deleted at %s", verb, outcome.Key, formatBytes(outcome.Size), outcome.DeletedAt.Format(time.RFC3339))
+		name := strconv.Quote(outcome.Key)
+		if outcome.IsDeleteMarker {
+			name += " delete marker " + outcome.VersionID
+		} else if outcome.VersionID != "" {
+			name += " version " + outcome.VersionID
+		}
+		line := fmt.Sprintf("%s %s, %s, deleted at %s", verb, name, formatBytes(outcome.Size), outcome.DeletedAt.Format(time.RFC3339))
 		switch {
 		case outcome.Error != "":
 			failedCount++
-			line = fmt.Sprintf("failed %q: %s", outcome.Key, outcome.Error)
+			line = fmt.Sprintf("failed %s: %s", name, outcome.Error)
 		case outcome.IsSkipped:
 			skippedCount++
-			line = fmt.Sprintf("skipped %q, which exists; --overwrite replaces it", outcome.Key)
+			line = fmt.Sprintf("skipped %s: the key exists; --overwrite replaces it", name)
 		default:
 			restoredCount++
 		}

@@ -3,47 +3,30 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
 // HasObject reports whether the key has a current object.
 func (s *Store) HasObject(ctx context.Context, address Address) (bool, error) {
-	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
-		_, err := s.config.Index.Get(ctx, address.toKey())
-		return err
-	})
-	if errors.Is(err, ErrNoSuchKey) {
-		return false, nil
-	}
-	return err == nil, err
+	current, err := s.findVersion(ctx, address, nil)
+	return current != nil && !current.IsDeleteMarker, err
 }
 
 // Undelete stores a copy of the deleted object of row, with its ETag, checksum and metadata. It reports false if
-// the key exists and overwrites is false. The old records cannot be referenced again, because the collector may
-// have proved them unreferenced.
+// the key exists and overwrites is false.
 func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) (isStored bool, err error) {
 	row = row.CloneVT()
 	row.VersionId = rand.Uint64()
-	owner := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: row.VersionId}
 	upload := s.config.Writer.NewUpload()
 	defer upload.Release()
-	for position, locator := range row.Locators {
-		record, err := s.config.Reader.ReadRecord(ctx, format.RecordEntry{Owner: owner, Locator: locator})
-		if err != nil {
-			return false, err
-		}
-		pending := upload.Append(record)
-		record.Data.Release()
-		row.Locators[position], err = pending.Wait(ctx)
-		if err != nil {
-			return false, err
-		}
-	}
-	epoch, err := upload.PrepareCommit(ctx)
+	epoch, err := s.copyRecords(ctx, upload, address, row)
 	if err != nil {
 		return false, err
 	}
@@ -62,4 +45,80 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 		return err
 	})
 	return isStored, err
+}
+
+// copyRecords replaces the locators of row by those of copies, and returns the epoch for its commit. The old records
+// cannot be referenced again, because the collector may have proved them unreferenced.
+func (s *Store) copyRecords(ctx context.Context, upload *writer.Upload, address Address, row *indexpb.Object) (epoch uint64, err error) {
+	owner := format.Owner{BucketID: address.BucketID, Key: address.Key, VersionID: row.VersionId}
+	for position, locator := range row.Locators {
+		record, err := s.config.Reader.ReadRecord(ctx, format.RecordEntry{Owner: owner, Locator: locator})
+		if err != nil {
+			return 0, err
+		}
+		pending := upload.Append(record)
+		record.Data.Release()
+		row.Locators[position], err = pending.Wait(ctx)
+		if err != nil {
+			return 0, err
+		}
+	}
+	return upload.PrepareCommit(ctx)
+}
+
+// VersionPosition relates a version that may have been deleted to the present versions of its key.
+type VersionPosition struct {
+	// Exists reports that the key has a version with the same S3 version ID.
+	Exists bool
+	// IsCurrent reports that the version is current, or would be after RestoreVersion.
+	IsCurrent bool
+	// IsBlocked reports that it would supersede a current version, and may not.
+	IsBlocked bool
+}
+
+// LocateVersion returns the position of row, for a RestoreVersion with the same overwrites.
+func (s *Store) LocateVersion(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) (VersionPosition, error) {
+	current, err := s.findVersion(ctx, address, nil)
+	if current == nil || err != nil {
+		return VersionPosition{IsCurrent: true}, err
+	}
+	existing, err := s.findVersion(ctx, address, row.Selector())
+	if existing != nil || err != nil || current.VersionNumber > row.VersionNumber {
+		return VersionPosition{Exists: existing != nil, IsCurrent: current.VersionId == row.VersionId}, err
+	}
+	// A bucket that was created again can have newer versions with lower numbers.
+	isOutOfOrder := current.VersionNumber == row.VersionNumber || time.UnixMilli(current.ModifiedMs).Unix() > time.UnixMilli(row.ModifiedMs).Unix()
+	isAllowed := !isOutOfOrder && (current.IsDeleteMarker || overwrites && !row.IsDeleteMarker)
+	return VersionPosition{IsCurrent: isAllowed, IsBlocked: !isAllowed}, nil
+}
+
+// findVersion returns nil if the key lacks the version. A nil selector names the current one.
+func (s *Store) findVersion(ctx context.Context, address Address, selector *indexpb.VersionSelector) (version *indexpb.Object, err error) {
+	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
+		version, err = s.config.Index.GetVersion(ctx, address.toKey(), selector)
+		return err
+	})
+	if errors.Is(err, ErrNoSuchKey) {
+		return nil, nil
+	}
+	return version, err
+}
+
+// RestoreVersion stores a copy of the permanently deleted version of row, with its ID, time and position.
+func (s *Store) RestoreVersion(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) error {
+	row = row.CloneVT()
+	row.MetadataVersionId++ // An expiry that examined the version before its deletion must fail.
+	upload := s.config.Writer.NewUpload()
+	defer upload.Release()
+	epoch, err := s.copyRecords(ctx, upload, address, row)
+	if err != nil {
+		return err
+	}
+	return s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
+		err := s.config.Index.RestoreVersion(ctx, address.toKey(), epoch, row, overwrites)
+		if errors.Is(err, index.ErrConditionFailed) {
+			return fmt.Errorf("%w: another version of the key has the position of version %s", ErrConflict, row.FormatVersionID())
+		}
+		return err
+	})
 }

@@ -44,6 +44,8 @@ type history struct {
 	// rowSpans is sorted, and selects the rows of interest.
 	rowSpans []baseRowSpan
 	scratch  *pebble.DB
+	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
+	visitDeletion deletionVisitor
 
 	mutex sync.Mutex // Guards the following fields while the log is read.
 	// links holds those that end after the position of a base that they overlap.

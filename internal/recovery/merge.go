@@ -20,9 +20,6 @@ import (
 type rowState struct {
 	key, value []byte
 	exists     bool
-	// deletedValue is what the row's last deletion removed at deletedMs, which is zero if there was none.
-	deletedValue []byte
-	deletedMs    int64
 	// order is that of the last change, and empty if the base has the last value.
 	order []byte
 }
@@ -40,6 +37,8 @@ type rowMerger struct {
 	deletions []spanDeletion
 	row       rowState
 	visit     func(*rowState) error
+	// visitDeletion is that of the history.
+	visitDeletion deletionVisitor
 }
 
 // scanRows visits, in key order, each row of span that base or a later change has.
@@ -48,7 +47,7 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 	if err != nil {
 		return err
 	}
-	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit}
+	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit, visitDeletion: h.visitDeletion}
 	err = m.decodeNext(changes.First())
 	if err == nil {
 		err = h.scanBase(ctx, base, span, m.addBaseRow)
@@ -107,8 +106,9 @@ func (m *rowMerger) mergeRow(key, value []byte, exists bool) error {
 		case m.next.Kind == replication.ChangeDeleteSpan:
 			m.deletions = append(m.deletions, spanDeletion{bytes.Clone(m.next.Value), bytes.Clone(order)})
 		case row.exists:
-			row.deletedValue = bytes.Clone(row.value)
-			row.deletedMs = int64(binary.BigEndian.Uint64(m.changes.Value()))
+			if err := m.reportDeletion(); err != nil {
+				return err
+			}
 			row.exists = false
 		}
 		if err := m.decodeNext(m.changes.Next()); err != nil {
@@ -120,6 +120,17 @@ func (m *rowMerger) mergeRow(key, value []byte, exists bool) error {
 		row.exists = false
 	}
 	return m.visit(row)
+}
+
+// deletionVisitor receives a row that was deleted at timeMs. Its slices are valid until it returns.
+type deletionVisitor func(key, value []byte, timeMs int64) error
+
+// reportDeletion reports that the change at the iterator deletes the current row.
+func (m *rowMerger) reportDeletion() error {
+	if m.visitDeletion == nil {
+		return nil
+	}
+	return m.visitDeletion(m.row.key, m.row.value, int64(binary.BigEndian.Uint64(m.changes.Value())))
 }
 
 // scanLatest visits, in key order, the rows of span that exist at the end of the history. They belong to the

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +17,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
-	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -42,17 +39,20 @@ type UndeleteRequest struct {
 	ScratchDirectory string
 }
 
-// UndeletedObject is the outcome for one key.
+// UndeletedObject is the outcome for one object or version.
 type UndeletedObject struct {
-	Key       string    `json:"key"`
-	Size      uint64    `json:"size"`
-	DeletedAt time.Time `json:"deleted_at"`
+	Key string `json:"key"`
+	// VersionID is that of a permanently deleted version. It is empty for an object that returns as a new one.
+	VersionID      string    `json:"version_id,omitempty"`
+	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
+	Size           uint64    `json:"size"`
+	DeletedAt      time.Time `json:"deleted_at"`
 	// IsSkipped reports that the key exists, and was not replaced.
 	IsSkipped bool   `json:"skipped"`
 	Error     string `json:"error,omitempty"`
 }
 
-// Undelete stores a copy of the object that the last deletion of each selected key removed. It includes the
+// Undelete restores the deleted objects and versions of the selected keys, as undeleteKey describes. It includes the
 // deleted buckets of the same name. It calls visit serially, and returns the keys of which the log lacks changes.
 func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit func(UndeletedObject)) (gaps []string, err error) {
 	clusterMap, err := c.readMap(ctx)
@@ -71,7 +71,7 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
 		return nil, err
 	}
-	u := &undeletion{Client: c, request: request, bucketID: bucket.Id, found: found, visit: visit}
+	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit}
 	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
 		u.gatewayIDs = append(u.gatewayIDs, member.Id)
 	}
@@ -85,7 +85,7 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	}
 	for _, sourceID := range sourceIDs {
 		if clusterMap.Buckets[sourceID].Name == request.Bucket && err == nil {
-			err = u.undeleteBucket(ctx, sourceID)
+			err = u.undeleteBucket(ctx, clusterMap.Buckets[sourceID])
 		}
 	}
 	return u.gaps, err
@@ -108,7 +108,7 @@ func (c *Client) checkUndeleteTime(ctx context.Context, since time.Time) error {
 type undeletion struct {
 	*Client
 	request    UndeleteRequest
-	bucketID   uint64
+	bucket     *clusterpb.Bucket
 	found      catalog
 	gatewayIDs []uint32
 	gaps       []string
@@ -132,58 +132,113 @@ func (u *undeletion) listBases() []*recoverypb.Base {
 	return listCheckpointBases(append(earlier, later...))
 }
 
-func (u *undeletion) undeleteBucket(ctx context.Context, sourceID uint64) error {
-	prefix := indexkey.Encode(sourceID, u.request.Prefix)
+func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket) error {
+	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
 	bases, err := assignBases([]*backuppb.KeySpan{{Start: prefix, End: indexkey.PrefixEnd(prefix)}}, u.listBases())
 	if err != nil {
 		return err
 	}
-	listRowSpans := func(keys *backuppb.KeySpan) []replication.Span {
-		return []replication.Span{{Start: rangestate.MakeObjectKey(keys.Start), End: rangestate.MakeObjectKey(keys.End)}}
-	}
 	var copies errgroup.Group
 	copies.SetLimit(copiesPerGateway * len(u.gatewayIDs))
-	startCopy := func(row *rowState) error {
-		if row.deletedMs >= u.request.Since.UnixMilli() {
-			request := &recoverypb.UndeleteRequest{
-				BucketId: u.bucketID, Key: bytes.Clone(row.key[1+indexkey.BucketIDSize:]), Row: row.deletedValue,
-				Overwrites: u.request.Overwrites, IsDryRun: u.request.IsDryRun,
-			}
-			deletedAt := time.UnixMilli(row.deletedMs).UTC()
-			copies.Go(func() error { return u.copyObject(ctx, request, deletedAt) })
+	startKey := func(rows []deletedRow) error {
+		hasVersions := sourceBucket.Versioning != clusterpb.Versioning_VERSIONING_OFF || rows[0].object.VersionNumber > 0
+		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
+			return fmt.Errorf("the deleted bucket %q had versions; enable versioning on the new one first", u.bucket.Name)
 		}
+		copies.Go(func() error {
+			u.undeleteKey(ctx, rows, hasVersions)
+			return nil
+		})
 		return ctx.Err()
 	}
 	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
-	err = withHistory(ctx, source, bases, listRowSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
+	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
 		for _, gap := range h.findGaps() {
 			u.gaps = append(u.gaps, FormatSpan(gap))
 		}
-		for _, base := range bases {
-			if err := h.scanRows(ctx, base, listRowSpans(base.Span)[0], startCopy); err != nil {
-				return err
-			}
-		}
-		return nil
+		return h.visitDeletedRows(ctx, u.request.Since, startKey)
 	})
 	return errors.Join(err, copies.Wait())
 }
 
-// copyObject reports the failure of one copy to visit, so that the others continue.
-func (u *undeletion) copyObject(ctx context.Context, request *recoverypb.UndeleteRequest, deletedAt time.Time) error {
-	row := &indexpb.Object{}
-	if err := indexpb.DecodeRow(request.Row, row); err != nil {
-		return err
+// undeleteKey takes the deleted rows of one key, newest first. It reports a failure to visit, so that other keys continue.
+//
+// Each version that the key no longer has returns to its position. The newest is first, and a failure ends the work
+// on the key, so that an older version is never current by mistake. If the newest row was the current object and is
+// not current after that, for example because a delete marker hides it, a copy of it becomes a new object.
+func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVersions bool) {
+	isNewestCurrent := false
+	if hasVersions {
+		selected, err := u.dropUnneededMarkers(ctx, rows)
+		if err != nil {
+			u.reportOutcome(rows[0].describeVersion(), false, err)
+			return
+		}
+		rows = selected
+		for index, row := range rows {
+			response, err := u.callGateway(ctx, row, true, u.request.IsDryRun)
+			isNewestCurrent = isNewestCurrent || index == 0 && response.GetIsCurrent()
+			isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || index == 0 && row.wasCurrent)
+			if !response.GetVersionExists() && !isSkippedSilently {
+				u.reportOutcome(row.describeVersion(), response.GetIsSkipped(), err)
+			}
+			if err != nil {
+				return
+			}
+		}
 	}
-	response, err := undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[rand.IntN(len(u.gatewayIDs))], rpc.LaneMetadata, request)
-	outcome := UndeletedObject{Key: string(request.Key), Size: row.Size, DeletedAt: deletedAt, IsSkipped: response.GetIsSkipped()}
+	if len(rows) > 0 && rows[0].wasCurrent && !isNewestCurrent {
+		response, err := u.callGateway(ctx, rows[0], false, u.request.IsDryRun)
+		u.reportOutcome(rows[0].describeObject(), response.GetIsSkipped(), err)
+	}
+}
+
+// dropUnneededMarkers keeps a delete marker only if it is older than the deletions to undo, and either hid a version
+// that will be restored or was restored by an earlier run.
+func (u *undeletion) dropUnneededMarkers(ctx context.Context, rows []deletedRow) ([]deletedRow, error) {
+	isOldMarker := func(row deletedRow) bool {
+		return row.object.IsDeleteMarker && row.object.ModifiedMs < u.request.Since.UnixMilli()
+	}
+	hasOldMarker := slices.ContainsFunc(rows, isOldMarker)
+	hasMissingVersion := false
+	var selected []deletedRow
+	for _, row := range slices.Backward(rows) {
+		isMarker := row.object.IsDeleteMarker
+		if isMarker && !isOldMarker(row) {
+			continue
+		}
+		exists := false
+		if hasOldMarker && !hasMissingVersion {
+			response, err := u.callGateway(ctx, row, true, true)
+			if err != nil {
+				return nil, err
+			}
+			exists = response.VersionExists
+			hasMissingVersion = !exists && !isMarker
+		}
+		if exists || hasMissingVersion || !isMarker {
+			selected = append(selected, row)
+		}
+	}
+	slices.Reverse(selected)
+	return selected, nil
+}
+
+func (u *undeletion) callGateway(ctx context.Context, row deletedRow, restoresVersion, isDryRun bool) (*recoverypb.UndeleteResponse, error) {
+	return undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[rand.IntN(len(u.gatewayIDs))], rpc.LaneMetadata, &recoverypb.UndeleteRequest{
+		BucketId: u.bucket.Id, Key: []byte(row.key), Row: indexpb.EncodeRow(row.object),
+		Overwrites: u.request.Overwrites, IsDryRun: isDryRun, RestoresVersion: restoresVersion,
+	})
+}
+
+func (u *undeletion) reportOutcome(outcome UndeletedObject, isSkipped bool, err error) {
+	outcome.IsSkipped = isSkipped
 	if err != nil {
 		outcome.Error = err.Error()
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.visit(outcome)
-	return nil
 }
 
 func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.UndeleteRequest) (*recoverypb.UndeleteResponse, error) {
@@ -192,6 +247,9 @@ func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.Undele
 		return nil, err
 	}
 	address := object.Address{BucketID: request.BucketId, Key: string(request.Key)}
+	if request.RestoresVersion {
+		return s.restoreVersion(ctx, request, address, row)
+	}
 	if !request.Overwrites {
 		exists, err := s.config.Objects.HasObject(ctx, address)
 		if exists || err != nil {
@@ -206,4 +264,18 @@ func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.Undele
 		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key)
 	}
 	return &recoverypb.UndeleteResponse{IsSkipped: !isStored}, err
+}
+
+func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.UndeleteRequest, address object.Address, row *indexpb.Object) (*recoverypb.UndeleteResponse, error) {
+	position, err := s.config.Objects.LocateVersion(ctx, address, row, request.Overwrites)
+	if err != nil {
+		return nil, err
+	}
+	if !position.Exists && !position.IsBlocked && !request.IsDryRun {
+		if err := s.config.Objects.RestoreVersion(ctx, address, row, request.Overwrites); err != nil {
+			return nil, err
+		}
+		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key, "version_id", row.FormatVersionID())
+	}
+	return &recoverypb.UndeleteResponse{IsSkipped: position.IsBlocked, VersionExists: position.Exists, IsCurrent: position.IsCurrent}, nil
 }

@@ -1,6 +1,23 @@
 package rangestate
 
-import "github.com/tristore/tristore/internal/index/indexpb"
+import (
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// ListVersionSpans returns the spans of the object rows and of the history rows of keys.
+func ListVersionSpans(keys indexkey.Span) []replication.Span {
+	return []replication.Span{makeObjectSpan(keys), makeTerminatedSpan(prefixHistory, keys)}
+}
+
+// ParseVersionRowKey returns the index key of a row in ListVersionSpans.
+func ParseVersionRowKey(rowKey []byte) (key []byte, isObjectRow bool) {
+	if rowKey[0] == prefixObject {
+		return rowKey[1:], true
+	}
+	return parseTerminatedKey(rowKey), false
+}
 
 // restoreVersion inserts a permanently deleted version at the position that its number gives it. It supersedes the
 // key's current object only without the argument IfAbsent, and never if it is a delete marker.

@@ -642,14 +642,15 @@ func (x *SurvivorPage) GetNextKey() []byte {
 }
 
 type UndeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Row           []byte                 `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"` // The index row of the deleted object.
-	Overwrites    bool                   `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
-	IsDryRun      bool                   `protobuf:"varint,5,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	BucketId        uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key             []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Row             []byte                 `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"` // The index row of the deleted object.
+	Overwrites      bool                   `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
+	IsDryRun        bool                   `protobuf:"varint,5,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	RestoresVersion bool                   `protobuf:"varint,6,opt,name=restores_version,json=restoresVersion,proto3" json:"restores_version,omitempty"` // The row returns to its position among the versions. Otherwise it becomes a new object.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UndeleteRequest) Reset() {
@@ -717,9 +718,19 @@ func (x *UndeleteRequest) GetIsDryRun() bool {
 	return false
 }
 
+func (x *UndeleteRequest) GetRestoresVersion() bool {
+	if x != nil {
+		return x.RestoresVersion
+	}
+	return false
+}
+
 type UndeleteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsSkipped     bool                   `protobuf:"varint,1,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"` // The key exists.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsSkipped bool                   `protobuf:"varint,1,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"` // The row would replace the key's current version.
+	// The remaining fields are for restores_version.
+	VersionExists bool `protobuf:"varint,2,opt,name=version_exists,json=versionExists,proto3" json:"version_exists,omitempty"`
+	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"` // The row is, or would become, the current version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +768,20 @@ func (*UndeleteResponse) Descriptor() ([]byte, []int) {
 func (x *UndeleteResponse) GetIsSkipped() bool {
 	if x != nil {
 		return x.IsSkipped
+	}
+	return false
+}
+
+func (x *UndeleteResponse) GetVersionExists() bool {
+	if x != nil {
+		return x.VersionExists
+	}
+	return false
+}
+
+func (x *UndeleteResponse) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
 	}
 	return false
 }
@@ -817,7 +842,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\aend_key\x18\x05 \x01(\fR\x06endKey\"=\n" +
 	"\fSurvivorPage\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"\x90\x01\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\"\xbb\x01\n" +
 	"\x0fUndeleteRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -826,10 +851,14 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"overwrites\x18\x04 \x01(\bR\n" +
 	"overwrites\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\x05 \x01(\bR\bisDryRun\"1\n" +
+	"is_dry_run\x18\x05 \x01(\bR\bisDryRun\x12)\n" +
+	"\x10restores_version\x18\x06 \x01(\bR\x0frestoresVersion\"w\n" +
 	"\x10UndeleteResponse\x12\x1d\n" +
 	"\n" +
-	"is_skipped\x18\x01 \x01(\bR\tisSkippedB;Z9github.com/tristore/tristore/internal/recovery/recoverypbb\x06proto3"
+	"is_skipped\x18\x01 \x01(\bR\tisSkipped\x12%\n" +
+	"\x0eversion_exists\x18\x02 \x01(\bR\rversionExists\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrentB;Z9github.com/tristore/tristore/internal/recovery/recoverypbb\x06proto3"
 
 var (
 	file_internal_recovery_recoverypb_recovery_proto_rawDescOnce sync.Once

@@ -315,6 +315,7 @@ func (m *UndeleteRequest) CloneVT() *UndeleteRequest {
 	r.BucketId = m.BucketId
 	r.Overwrites = m.Overwrites
 	r.IsDryRun = m.IsDryRun
+	r.RestoresVersion = m.RestoresVersion
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -342,6 +343,8 @@ func (m *UndeleteResponse) CloneVT() *UndeleteResponse {
 	}
 	r := new(UndeleteResponse)
 	r.IsSkipped = m.IsSkipped
+	r.VersionExists = m.VersionExists
+	r.IsCurrent = m.IsCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -740,6 +743,9 @@ func (this *UndeleteRequest) EqualVT(that *UndeleteRequest) bool {
 	if this.IsDryRun != that.IsDryRun {
 		return false
 	}
+	if this.RestoresVersion != that.RestoresVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -757,6 +763,12 @@ func (this *UndeleteResponse) EqualVT(that *UndeleteResponse) bool {
 		return false
 	}
 	if this.IsSkipped != that.IsSkipped {
+		return false
+	}
+	if this.VersionExists != that.VersionExists {
+		return false
+	}
+	if this.IsCurrent != that.IsCurrent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1492,6 +1504,16 @@ func (m *UndeleteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoresVersion {
+		i--
+		if m.RestoresVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsDryRun {
 		i--
 		if m.IsDryRun {
@@ -1563,6 +1585,26 @@ func (m *UndeleteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCurrent {
+		i--
+		if m.IsCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.VersionExists {
+		i--
+		if m.VersionExists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.IsSkipped {
 		i--
@@ -1889,6 +1931,9 @@ func (m *UndeleteRequest) SizeVT() (n int) {
 	if m.IsDryRun {
 		n += 2
 	}
+	if m.RestoresVersion {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1900,6 +1945,12 @@ func (m *UndeleteResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.IsSkipped {
+		n += 2
+	}
+	if m.VersionExists {
+		n += 2
+	}
+	if m.IsCurrent {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3578,6 +3629,26 @@ func (m *UndeleteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDryRun = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3649,6 +3720,46 @@ func (m *UndeleteResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSkipped = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionExists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VersionExists = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
