@@ -1,8 +1,11 @@
 package object
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
@@ -51,4 +54,22 @@ func (s *Store) ApplyConfiguration(ctx context.Context, bucket *clusterpb.Bucket
 		return fmt.Errorf("record configuration version %d as applied: %w", bucket.ConfigurationVersion, err)
 	}
 	return nil
+}
+
+// ApplyPendingConfigurations completes the changes whose requests have failed, because no lifecycle rule of such a
+// bucket runs. The gateways in service divide the buckets, and nodeID is the caller's.
+func (s *Store) ApplyPendingConfigurations(ctx context.Context, nodeID uint32) error {
+	clusterMap := s.config.Source.Map()
+	var failures []error
+	for _, bucket := range clusterMap.Buckets {
+		if bucket.State == clusterpb.Bucket_DELETED || bucket.AppliedConfigurationVersion == bucket.ConfigurationVersion {
+			continue
+		}
+		gateways := clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway)
+		slices.SortFunc(gateways, func(a, b *clusterpb.Node) int { return cmp.Compare(a.Id, b.Id) })
+		if len(gateways) > 0 && gateways[bucket.Id%uint64(len(gateways))].Id == nodeID {
+			failures = append(failures, s.ApplyConfiguration(ctx, bucket))
+		}
+	}
+	return errors.Join(failures...)
 }

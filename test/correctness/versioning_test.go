@@ -174,6 +174,21 @@ func TestReportedVersioningIsInEffect(t *testing.T) {
 	})
 }
 
+// Control has the rule and the ranges do not, as after a failed PutBucketLifecycleConfiguration. No client reads it.
+func TestRuleOfAFailedRequestTakesEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, Settings: map[string]string{"collection_interval": "2s"}})
+		f.requireSuccess(http.MethodPut, "key", "content")
+		_, err := f.Node(1).Control.ModifyBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) {
+			bucket.LifecycleRules = []*clusterpb.LifecycleRule{{Enabled: true, ExpirationDateMs: new(int64(0))}}
+			bucket.ConfigurationVersion = 1
+		})
+		requireNoError(t, err)
+		time.Sleep(10 * time.Second)
+		f.requireEntries("")
+	})
+}
+
 // I17.
 func TestVersioningWaitsForItsClusterVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
