@@ -176,7 +176,7 @@ func (s *Server) startTask(task func(ctx context.Context)) {
 type application struct{ server *Server }
 
 func (application) NewStateMachine(view *replication.View) (replication.StateMachine, error) {
-	return rangestate.Load(view)
+	return rangestate.NewStateMachine(view)
 }
 
 func (application) RowSpans(startKey, endKey []byte) []replication.Span {

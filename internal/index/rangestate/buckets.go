@@ -54,7 +54,7 @@ func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.
 		return 0, err
 	}
 	keys := GetSpan(r.view.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
-	for _, span := range []replication.Span{makeObjectSpan(keys), makeTerminatedSpan(prefixHistory, keys)} {
+	for _, span := range []replication.Span{makeObjectSpan(keys), makeHistorySpan(keys)} {
 		iterator, err := r.view.NewIterator(span)
 		if err != nil {
 			return 0, err

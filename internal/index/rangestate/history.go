@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
 const maxSplitHistoryLength = 8
@@ -29,7 +28,7 @@ func (c *change) recordSplit() (indexpb.Status, error) {
 }
 
 // ReadSplitHistory returns the latest splits of the range and its ancestors, oldest first.
-func ReadSplitHistory(view *replication.View) ([]*indexpb.SplitRecord, error) {
+func ReadSplitHistory(view View) ([]*indexpb.SplitRecord, error) {
 	return loadSplitHistory(view)
 }
 

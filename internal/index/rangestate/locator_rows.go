@@ -1,10 +1,10 @@
 package rangestate
 
 import (
-	"slices"
-
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -15,90 +15,58 @@ type locatorRow struct {
 	locators *[]*clusterpb.Locator // The field of message.
 }
 
-// visitLocatorRows calls visit for every row of key that can hold locators. The collector's proofs and the
-// repacker's relocations both use it, so a new kind of such row is added here, and to scanReferences.
-// If the sorted extentIDs is not empty, it may skip rows that refer to none of them.
+// locatorRowKind is one kind of row that can hold locators.
+type locatorRowKind struct {
+	// makeSpan returns the row keys of this kind that belong to keys.
+	makeSpan func(keys indexkey.Span) replication.Span
+	// visitRows is visitLocatorRows for this kind.
+	visitRows func(reader rowReader, key []byte, extentIDs []uint64, visit func(locatorRow)) error
+	// addToPage adds the rows in span to page, or returns errPageFull. It is a sequential scan, which
+	// saves the seek of visitRows for each key.
+	addToPage func(page *referencePage, reader rowReader, span replication.Span) error
+}
+
+// locatorRowKinds is the only list of the rows that hold locators. The collector's proofs, the audit, the
+// repacker's relocations and the usage scan iterate over it. The collector would delete the data of a
+// kind that is missing here.
+var locatorRowKinds = []locatorRowKind{
+	{makeObjectSpan, visitObjectRow, (*referencePage).addObjects},
+	{makeHistorySpan, visitHistoryRows, (*referencePage).addHistories},
+	{makeUploadSpan, visitPartRows, (*referencePage).addUploads},
+}
+
+// visitLocatorRows calls visit for every row of key that can hold locators. If the sorted extentIDs is
+// not empty, it may skip rows that refer to none of them.
 func visitLocatorRows(reader rowReader, key []byte, extentIDs []uint64, visit func(locatorRow)) error {
+	for _, kind := range locatorRowKinds {
+		if err := kind.visitRows(reader, key, extentIDs, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func visitObjectRow(reader rowReader, key []byte, _ []uint64, visit func(locatorRow)) error {
 	object, err := loadObject(reader, key)
-	if err != nil {
+	if object == nil || err != nil {
 		return err
 	}
-	if object != nil {
-		visit(locatorRow{MakeObjectKey(key), object, &object.Locators})
-	}
-	err = visitHistory(reader, key, extentIDs, func(version *indexpb.Object) error {
+	visit(locatorRow{MakeObjectKey(key), object, &object.Locators})
+	return nil
+}
+
+func visitHistoryRows(reader rowReader, key []byte, extentIDs []uint64, visit func(locatorRow)) error {
+	return visitHistory(reader, key, extentIDs, func(version *indexpb.Object) error {
 		visit(locatorRow{makeHistoryKey(key, version.VersionNumber), version, &version.Locators})
 		return nil
 	})
-	if err != nil {
-		return err
-	}
+}
+
+func visitPartRows(reader rowReader, key []byte, _ []uint64, visit func(locatorRow)) error {
 	return scanUploadRows(reader, makePrefixSpan(makeUploadsPrefix(key)), func(rowKey []byte, part *indexpb.Part) error {
 		if part != nil {
 			visit(locatorRow{rowKey, part, &part.Locators})
 		}
 		return nil
 	})
-}
-
-// relocate applies each relocation whose old locators a row holds, and fails if there is none.
-func (c *change) relocate() (indexpb.Status, error) {
-	arguments := c.mutation.Arguments
-	relocations := arguments.GetRelocations()
-	if arguments.GetOldLocator() != nil {
-		relocations = []*indexpb.Relocation{{OldLocators: []*clusterpb.Locator{arguments.OldLocator}, NewLocator: arguments.NewLocator}}
-	}
-	if len(relocations) == 0 || slices.ContainsFunc(relocations, isMalformedRelocation) {
-		return indexpb.Status_INVALID, nil
-	}
-	status := indexpb.Status_CONDITION_FAILED
-	var firstLocators []*clusterpb.Locator
-	for _, relocation := range relocations {
-		firstLocators = append(firstLocators, relocation.OldLocators[0])
-	}
-	err := visitLocatorRows(c.batch, c.mutation.Key, listExtentIDs(firstLocators), func(row locatorRow) {
-		previousLocators := slices.Clone(*row.locators)
-		isChanged := false
-		for _, relocation := range relocations {
-			isChanged = row.replaceLocators(relocation) || isChanged
-		}
-		if isChanged {
-			c.saveLocatorRow(row, previousLocators)
-			status = indexpb.Status_OK
-		}
-	})
-	return status, err
-}
-
-// saveLocatorRow writes a row whose locators were previousLocators, with its lookup rows.
-func (c *change) saveLocatorRow(row locatorRow, previousLocators []*clusterpb.Locator) {
-	version, isObject := row.message.(*indexpb.Object)
-	if !isObject || row.rowKey[0] != prefixHistory {
-		c.batch.Set(row.rowKey, indexpb.EncodeRow(row.message))
-		return
-	}
-	previous := version.CloneVT()
-	previous.Locators = previousLocators
-	c.deleteHistoryRow(previous)
-	c.setHistoryRow(version)
-}
-
-func isMalformedRelocation(relocation *indexpb.Relocation) bool {
-	var oldBytes uint64
-	for _, locator := range relocation.OldLocators {
-		oldBytes += uint64(locator.Length)
-	}
-	return len(relocation.OldLocators) == 0 || relocation.NewLocator == nil || oldBytes != uint64(relocation.NewLocator.Length)
-}
-
-// replaceLocators applies relocation if the row holds its old locators consecutively, and reports whether it does.
-func (r locatorRow) replaceLocators(relocation *indexpb.Relocation) bool {
-	locators := *r.locators
-	start := slices.IndexFunc(locators, relocation.OldLocators[0].EqualVT)
-	end := start + len(relocation.OldLocators)
-	if start < 0 || end > len(locators) || !slices.EqualFunc(locators[start:end], relocation.OldLocators, (*clusterpb.Locator).EqualVT) {
-		return false
-	}
-	*r.locators = slices.Replace(locators, start, end, relocation.NewLocator)
-	return true
 }

@@ -21,10 +21,9 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
-// Machine implements replication.StateMachine for one replica.
+// Machine applies the commands of one replica, under the rules of replication.StateMachine.
 type Machine struct {
 	epochFloor uint64
 	timeFloor  indexpb.TimeFloor
@@ -38,7 +37,7 @@ type Machine struct {
 }
 
 // Load returns the state machine of the replica in view.
-func Load(view *replication.View) (*Machine, error) {
+func Load(view View) (*Machine, error) {
 	floor, err := loadEpochFloor(view)
 	if err != nil {
 		return nil, err
@@ -57,9 +56,8 @@ func Load(view *replication.View) (*Machine, error) {
 	})
 }
 
-// Apply implements replication.StateMachine. The proposer's result is a []indexpb.Result with one
-// element per mutation.
-func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
+// Apply executes a command. It returns one result per mutation on the proposer, and none elsewhere.
+func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 	command, err := parseCommand(encoded)
 	if err != nil {
 		return nil, err
@@ -94,19 +92,18 @@ func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 	return results, nil
 }
 
-// Flush implements replication.StateMachine.
-func (m *Machine) Flush(batch *replication.Batch) error {
+// Flush writes the rows that the machine caches in memory. It precedes the commit of batch.
+func (m *Machine) Flush(batch Batch) {
 	if m.results != nil {
 		m.results.saveChanges(batch)
 	}
 	m.versions.finishBatch(batch)
-	return nil
 }
 
 // change is the application of one mutation.
 type change struct {
 	machine  *Machine
-	batch    *replication.Batch
+	batch    Batch
 	mutation *indexpb.Mutation
 	result   *indexpb.Result
 }

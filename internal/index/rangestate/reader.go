@@ -13,7 +13,7 @@ const maxScanLimit = 16384
 
 // Reader serves reads from one view.
 type Reader struct {
-	view   *replication.View
+	view   View
 	rowKey []byte // Scratch space.
 	// The last bucket that was found not to be deleted.
 	liveBucketID  uint64
@@ -21,7 +21,7 @@ type Reader struct {
 }
 
 // NewReader returns a reader whose results remain valid after view is closed.
-func NewReader(view *replication.View) *Reader { return &Reader{view: view} }
+func NewReader(view View) *Reader { return &Reader{view: view} }
 
 // Read fills in result. An error is a failure of the store.
 func (r *Reader) Read(read *indexpb.Read, result *indexpb.Result) (err error) {

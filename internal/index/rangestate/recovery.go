@@ -6,7 +6,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
 // IsResultRow reports whether the group-local row with localKey holds results of writers.
@@ -17,13 +16,13 @@ func IsResultRow(localKey []byte) bool {
 // WriteRecoveredFloor sets the epoch floor of a recovered range. floor exceeds every epoch that was used before the
 // recovery, so the range rejects the retries whose results it has lost (I7), and the commits that its lost
 // floor would have rejected (I4).
-func WriteRecoveredFloor(batch *replication.Batch, floor uint64) {
+func WriteRecoveredFloor(batch Batch, floor uint64) {
 	batch.SetLocal([]byte{localEpochFloor}, indexpb.EncodeRow(&indexpb.EpochFloor{Epoch: floor}))
 }
 
 // WriteRecoveredConfigurations gives a recovered range the configurations of its buckets that the change log lacked.
 // Control has them recorded as applied, so the range would otherwise overwrite the objects of a versioned bucket.
-func WriteRecoveredConfigurations(batch *replication.Batch, buckets map[uint64]*clusterpb.Bucket) error {
+func WriteRecoveredConfigurations(batch Batch, buckets map[uint64]*clusterpb.Bucket) error {
 	for bucketID, bucket := range buckets {
 		keys := GetSpan(batch.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
 		if bytes.Compare(keys.Start, keys.End) >= 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // maxScannedBytes bounds the rows that one page of references decodes, apart from its last key, and the
@@ -118,9 +119,16 @@ func (p *referencePage) addPartRow(key, row []byte) error {
 	return err
 }
 
-// addHistories adds the history rows of the keys in the page's span.
-func (p *referencePage) addHistories(reader rowReader) error {
-	iterator, err := reader.NewIterator(makeTerminatedSpan(prefixHistory, p.span))
+func (p *referencePage) addObjects(reader rowReader, span replication.Span) error {
+	return reader.Scan(span, p.addObjectRow)
+}
+
+func (p *referencePage) addUploads(reader rowReader, span replication.Span) error {
+	return reader.Scan(span, p.addUploadRow)
+}
+
+func (p *referencePage) addHistories(reader rowReader, span replication.Span) error {
+	iterator, err := reader.NewIterator(span)
 	if err != nil {
 		return err
 	}
@@ -163,13 +171,9 @@ func (r *Reader) scanReferences(read *indexpb.Read, details *indexpb.Details) er
 		span: indexkey.Span{Start: read.Key, End: r.view.Descriptor().EndKey}, extentIDs: read.ExtentIds,
 		keys: make(map[string]*indexpb.KeyReferences), limit: max(1, getLimit(read)),
 	}
-	for _, runPass := range []func() error{
-		func() error { return r.view.Scan(makeObjectSpan(page.span), page.addObjectRow) },
-		func() error { return page.addHistories(r.view) },
-		func() error { return r.view.Scan(makeUploadSpan(page.span), page.addUploadRow) },
-	} {
+	for _, kind := range locatorRowKinds {
 		page.lastKey, page.keyCount, page.byteCount = nil, 0, 0
-		if err := runPass(); err != nil && !errors.Is(err, errPageFull) {
+		if err := kind.addToPage(&page, r.view, kind.makeSpan(page.span)); err != nil && !errors.Is(err, errPageFull) {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
 const (
@@ -84,7 +83,7 @@ func (t *resultTable) insertResult(writer *indexpb.WriterResults, sequence uint6
 }
 
 // beginCommand starts the changes of one command, and returns the results of its writer.
-func (t *resultTable) beginCommand(batch *replication.Batch, writerID, watermark uint64) *indexpb.WriterResults {
+func (t *resultTable) beginCommand(batch Batch, writerID, watermark uint64) *indexpb.WriterResults {
 	if batch.Index() != t.logIndex {
 		t.saveChanges(batch)
 		t.logIndex = batch.Index()
@@ -118,7 +117,7 @@ func (t *resultTable) recordResult(writer *indexpb.WriterResults, mutation *inde
 }
 
 // saveChanges writes the one row that makes the changes of a log entry durable.
-func (t *resultTable) saveChanges(batch *replication.Batch) {
+func (t *resultTable) saveChanges(batch Batch) {
 	if len(t.changes.Writers) == 0 {
 		return
 	}
@@ -133,7 +132,7 @@ func (t *resultTable) saveChanges(batch *replication.Batch) {
 
 // dropWritersBelow drops the writers all of whose results have an epoch below floor. The floor
 // rejects every duplicate of those mutations.
-func (t *resultTable) dropWritersBelow(batch *replication.Batch, floor uint64) {
+func (t *resultTable) dropWritersBelow(batch Batch, floor uint64) {
 	for writerID, writer := range t.writers {
 		if writer.MaxEpoch < floor {
 			t.resultCount -= len(writer.Sequences)
@@ -143,7 +142,7 @@ func (t *resultTable) dropWritersBelow(batch *replication.Batch, floor uint64) {
 	t.saveCheckpoint(batch)
 }
 
-func (t *resultTable) saveCheckpoint(batch *replication.Batch) {
+func (t *resultTable) saveCheckpoint(batch Batch) {
 	t.changes.CheckpointNumber++
 	t.changes.Writers, t.journalLength = t.changes.Writers[:0], 0
 	checkpoint := indexpb.ResultRecord{CheckpointNumber: t.changes.CheckpointNumber}

@@ -38,15 +38,6 @@ const (
 	escapeZero       = 0xff
 )
 
-// rowReader is the common part of replication.Batch and replication.View.
-type rowReader interface {
-	Descriptor() *replication.Descriptor
-	Get(key []byte) (value []byte, found bool, err error)
-	GetLocal(key []byte) (value []byte, found bool, err error)
-	NewIterator(span replication.Span) (*replication.Iterator, error)
-	Scan(span replication.Span, visit func(key, value []byte) error) error
-}
-
 // GetSpan returns the index keys that descriptor owns.
 func GetSpan(descriptor *replication.Descriptor) indexkey.Span {
 	return indexkey.Span{Start: descriptor.StartKey, End: descriptor.EndKey}
@@ -54,7 +45,7 @@ func GetSpan(descriptor *replication.Descriptor) indexkey.Span {
 
 // GetRowSpans returns the Pebble spans that hold the rows of keys.
 func GetRowSpans(keys indexkey.Span) []replication.Span {
-	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys), makeTerminatedSpan(prefixHistory, keys), makeTerminatedSpan(prefixLookup, keys)}
+	return []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys), makeHistorySpan(keys), makeTerminatedSpan(prefixLookup, keys)}
 }
 
 func makeObjectSpan(keys indexkey.Span) replication.Span {
@@ -63,6 +54,10 @@ func makeObjectSpan(keys indexkey.Span) replication.Span {
 		span.End = MakeObjectKey(keys.End)
 	}
 	return span
+}
+
+func makeHistorySpan(keys indexkey.Span) replication.Span {
+	return makeTerminatedSpan(prefixHistory, keys)
 }
 
 func makeUploadSpan(keys indexkey.Span) replication.Span {

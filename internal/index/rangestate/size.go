@@ -16,13 +16,13 @@ const sizeToleranceDivisor = 256
 
 // FindKeyAtSize returns a prefix of the key of an object or of a history, above the first of its kind, below which
 // the range has about targetBytes, or nil. estimateBytesBelow returns the size of the range below a key.
-func FindKeyAtSize(view *replication.View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+func FindKeyAtSize(view View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	keys := GetSpan(view.Descriptor())
 	var bestKey []byte
 	var bestDistance uint64
 	for _, rows := range []keyedRows{
 		{makeObjectSpan(keys), MakeObjectKey, func(rowKey []byte) []byte { return bytes.Clone(rowKey[1:]) }},
-		{makeTerminatedSpan(prefixHistory, keys), makeHistoryPrefix, parseTerminatedKey},
+		{makeHistorySpan(keys), makeHistoryPrefix, parseTerminatedKey},
 	} {
 		key, err := rows.bisectBySize(view, targetBytes, estimateBytesBelow)
 		if err != nil {
@@ -49,7 +49,7 @@ type keyedRows struct {
 	makeRowKey, parseKey func([]byte) []byte
 }
 
-func (r keyedRows) bisectBySize(view *replication.View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
+func (r keyedRows) bisectBySize(view View, targetBytes uint64, estimateBytesBelow func(key []byte) (uint64, error)) ([]byte, error) {
 	iterator, err := view.NewIterator(r.span)
 	if err != nil {
 		return nil, err

@@ -18,17 +18,18 @@ type UsageScan struct {
 
 // NewUsageScan returns a scan of the objects, noncurrent versions and parts of keys.
 func NewUsageScan(keys indexkey.Span) *UsageScan {
-	return &UsageScan{
-		Buckets:        map[uint64]*indexpb.BucketUsage{},
-		remainingSpans: []replication.Span{makeObjectSpan(keys), makeUploadSpan(keys), makeTerminatedSpan(prefixHistory, keys)},
+	scan := &UsageScan{Buckets: map[uint64]*indexpb.BucketUsage{}}
+	for _, kind := range locatorRowKinds {
+		scan.remainingSpans = append(scan.remainingSpans, kind.makeSpan(keys))
 	}
+	return scan
 }
 
 // IsComplete reports whether every row has been added.
 func (s *UsageScan) IsComplete() bool { return len(s.remainingSpans) == 0 }
 
 // AddPage adds at most rowLimit rows of view, which must own the scan's keys, to an incomplete scan.
-func (s *UsageScan) AddPage(view *replication.View, rowLimit int) error {
+func (s *UsageScan) AddPage(view View, rowLimit int) error {
 	iterator, err := view.NewIterator(s.remainingSpans[0])
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func (r *Reader) listVersions(read *indexpb.Read, details *indexpb.Details) erro
 		return err
 	}
 	defer objects.Close()
-	history, err := r.view.NewIterator(makeTerminatedSpan(prefixHistory, keys))
+	history, err := r.view.NewIterator(makeHistorySpan(keys))
 	if err != nil {
 		return err
 	}

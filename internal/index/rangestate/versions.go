@@ -7,7 +7,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/replication"
 )
 
 // versionState is the part of a Machine that versioned buckets need.
@@ -22,7 +21,7 @@ type versionState struct {
 
 var keyHashSeed = maphash.MakeSeed()
 
-func (s *versionState) load(view *replication.View) error {
+func (s *versionState) load(view View) error {
 	if _, err := loadRow(view.GetLocal, []byte{localVersionNumber}, &s.lastNumber); err != nil {
 		return err
 	}
@@ -34,7 +33,7 @@ func (s *versionState) load(view *replication.View) error {
 	})
 }
 
-func (s *versionState) finishBatch(batch *replication.Batch) {
+func (s *versionState) finishBatch(batch Batch) {
 	if s.isNumberChanged {
 		batch.SetLocal([]byte{localVersionNumber}, indexpb.EncodeRow(&s.lastNumber))
 	}

@@ -1,0 +1,70 @@
+package rangestate
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// relocate applies each relocation whose old locators a row holds, and fails if there is none.
+func (c *change) relocate() (indexpb.Status, error) {
+	arguments := c.mutation.Arguments
+	relocations := arguments.GetRelocations()
+	if arguments.GetOldLocator() != nil {
+		relocations = []*indexpb.Relocation{{OldLocators: []*clusterpb.Locator{arguments.OldLocator}, NewLocator: arguments.NewLocator}}
+	}
+	if len(relocations) == 0 || slices.ContainsFunc(relocations, isMalformedRelocation) {
+		return indexpb.Status_INVALID, nil
+	}
+	status := indexpb.Status_CONDITION_FAILED
+	var firstLocators []*clusterpb.Locator
+	for _, relocation := range relocations {
+		firstLocators = append(firstLocators, relocation.OldLocators[0])
+	}
+	err := visitLocatorRows(c.batch, c.mutation.Key, listExtentIDs(firstLocators), func(row locatorRow) {
+		previousLocators := slices.Clone(*row.locators)
+		isChanged := false
+		for _, relocation := range relocations {
+			isChanged = row.replaceLocators(relocation) || isChanged
+		}
+		if isChanged {
+			c.saveLocatorRow(row, previousLocators)
+			status = indexpb.Status_OK
+		}
+	})
+	return status, err
+}
+
+// saveLocatorRow writes a row whose locators were previousLocators, with its lookup rows.
+func (c *change) saveLocatorRow(row locatorRow, previousLocators []*clusterpb.Locator) {
+	version, isObject := row.message.(*indexpb.Object)
+	if !isObject || row.rowKey[0] != prefixHistory {
+		c.batch.Set(row.rowKey, indexpb.EncodeRow(row.message))
+		return
+	}
+	previous := version.CloneVT()
+	previous.Locators = previousLocators
+	c.deleteHistoryRow(previous)
+	c.setHistoryRow(version)
+}
+
+func isMalformedRelocation(relocation *indexpb.Relocation) bool {
+	var oldBytes uint64
+	for _, locator := range relocation.OldLocators {
+		oldBytes += uint64(locator.Length)
+	}
+	return len(relocation.OldLocators) == 0 || relocation.NewLocator == nil || oldBytes != uint64(relocation.NewLocator.Length)
+}
+
+// replaceLocators applies relocation if the row holds its old locators consecutively, and reports whether it does.
+func (r locatorRow) replaceLocators(relocation *indexpb.Relocation) bool {
+	locators := *r.locators
+	start := slices.IndexFunc(locators, relocation.OldLocators[0].EqualVT)
+	end := start + len(relocation.OldLocators)
+	if start < 0 || end > len(locators) || !slices.EqualFunc(locators[start:end], relocation.OldLocators, (*clusterpb.Locator).EqualVT) {
+		return false
+	}
+	*r.locators = slices.Replace(locators, start, end, relocation.NewLocator)
+	return true
+}
