@@ -14,6 +14,9 @@ import (
 // windowSize is the number of unread bytes at which a write blocks.
 const windowSize = 4 << 20
 
+// packetSize is the unit in which connections share a limited bandwidth.
+const packetSize = 64 << 10
+
 type segment struct {
 	pooled       *buffer.Buffer
 	unread       []byte
@@ -111,6 +114,22 @@ func (p *pipe) consumeLocked(destination []byte) int {
 }
 
 func (c *conn) Write(data []byte) (int, error) {
+	p := c.output
+	for writtenCount := 0; ; {
+		packet := data[writtenCount:]
+		if delay := p.network.reserveTransfer(p.from, p.to, min(len(packet), packetSize)); delay > 0 {
+			packet = packet[:min(len(packet), packetSize)]
+			time.Sleep(delay)
+		}
+		count, err := c.writeSegment(packet)
+		writtenCount += count
+		if err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
+	}
+}
+
+func (c *conn) writeSegment(data []byte) (int, error) {
 	p := c.output
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()

@@ -34,12 +34,14 @@ type Network struct {
 	jitter  time.Duration
 	// serviceTime is nil if receivers have unlimited capacity.
 	serviceTime func(from, to uint32) time.Duration
-	busyUntil   map[uint32]time.Time
-	partitions  map[direction]bool
-	isolated    map[uint32]bool
-	paused      map[uint32]bool
-	listeners   map[string]*listener
-	pipes       map[*pipe]struct{}
+	// bandwidths has the bytes per second of the hosts that are limited.
+	bandwidths map[uint32]int64
+	busyUntil  map[uint32]time.Time
+	partitions map[direction]bool
+	isolated   map[uint32]bool
+	paused     map[uint32]bool
+	listeners  map[string]*listener
+	pipes      map[*pipe]struct{}
 }
 
 // New returns a network whose one-way latency is 200 to 400 microseconds, drawn from seed.
@@ -49,6 +51,7 @@ func New(seed uint64) *Network {
 		latency:    func(_, _ uint32) time.Duration { return defaultLatency },
 		jitter:     defaultJitter,
 		busyUntil:  make(map[uint32]time.Time),
+		bandwidths: make(map[uint32]int64),
 		partitions: make(map[direction]bool),
 		isolated:   make(map[uint32]bool),
 		paused:     make(map[uint32]bool),
@@ -96,6 +99,27 @@ func (n *Network) SetLatency(base func(from, to uint32) time.Duration, jitter ti
 // connections from one queue, and each write occupies it for serviceTime, which must not call the network.
 func (n *Network) SetServiceTime(serviceTime func(from, to uint32) time.Duration) {
 	n.update(func() { n.serviceTime = serviceTime })
+}
+
+// SetBandwidth limits the bytes per second that each of nodes sends and receives together. Its connections share them equally.
+func (n *Network) SetBandwidth(bytesPerSecond int64, nodes ...uint32) {
+	n.update(func() {
+		for _, node := range nodes {
+			n.bandwidths[node] = bytesPerSecond
+		}
+	})
+}
+
+// reserveTransfer occupies the hosts that have a bandwidth limit, and returns the time until they have passed byteCount bytes.
+func (n *Network) reserveTransfer(from, to uint32, byteCount int) (delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, node := range [...]uint32{from, to} {
+		if bandwidth := n.bandwidths[node]; bandwidth > 0 && from != to {
+			delay = max(delay, n.occupyLocked(node, time.Duration(byteCount)*time.Second/time.Duration(bandwidth)))
+		}
+	}
+	return delay
 }
 
 // Stall keeps node from receiving for duration, after which it works off its queue. It needs SetServiceTime.
