@@ -118,3 +118,13 @@ func (c *Cluster) ListWrittenSizes() (map[string]int64, error) {
 	}
 	return sizes, err
 }
+
+// ListSmallKeys returns the keys of the objects of at most 1 MiB, in random order.
+func ListSmallKeys(sizes map[string]int64) (keys []string) {
+	for key, size := range sizes {
+		if size <= 1<<20 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

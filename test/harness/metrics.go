@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/node"
@@ -33,4 +34,22 @@ func SumMetrics(ctx context.Context, nodes []devcluster.NodeDescription) (map[st
 		response.Body.Close()
 	}
 	return totals, nil
+}
+
+// MeasureMetrics returns the growth of every metric while action runs.
+func MeasureMetrics(ctx context.Context, nodes []devcluster.NodeDescription, action func() error) (map[string]float64, time.Duration, error) {
+	initial, err := SumMetrics(ctx, nodes)
+	if err != nil {
+		return nil, 0, err
+	}
+	start := time.Now()
+	if err := action(); err != nil {
+		return nil, 0, err
+	}
+	duration := time.Since(start)
+	growth, err := SumMetrics(ctx, nodes)
+	for name := range growth {
+		growth[name] -= initial[name]
+	}
+	return growth, duration, err
 }

@@ -46,6 +46,11 @@ func (s *scenario) preload(ctx context.Context) error {
 			return err
 		}
 	}
+	sizes, err := s.ListWrittenSizes()
+	if err != nil {
+		return err
+	}
+	s.preloadKeys = harness.ListSmallKeys(sizes)
 	p, err := s.measureProgress(ctx, nil)
 	if err != nil {
 		return err

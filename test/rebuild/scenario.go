@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tristore/tristore/internal/bench"
-	"github.com/tristore/tristore/internal/bench/result"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/test/harness"
@@ -36,6 +34,9 @@ type scenario struct {
 	*harness.Cluster
 	isDeleted map[uint64]bool
 	samples   []sample
+	// preloadKeys are the preload's objects of at most 1 MiB, in random order.
+	preloadKeys      []string
+	preloadReadCount int
 }
 
 // sample is the number of bytes that had been rebuilt at some time.
@@ -82,7 +83,7 @@ func (s *scenario) run(ctx context.Context) error {
 			return err
 		}
 		if measured != nil {
-			harness.LogLatencies("outage without repair", measured, time.Second, s.window)
+			measured.logLatencies("outage without repair", time.Second, s.window)
 		}
 		if s.diskSlowdown == 0 {
 			readBackErr = s.CheckReadBack(ctx, s.listNodes(false))
@@ -115,26 +116,9 @@ func (s *scenario) computeRoofline() float64 {
 	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(erasure.DefaultGeometry(cmp.Or(s.repackWidth, s.width)).DataShards()+1) * operationSeconds)
 }
 
-// runClients sends a workload to the gateways of the two live sites.
-func (s *scenario) runClients(ctx context.Context, name string, step bench.Step, maxBytes int64) (*result.Result, error) {
-	nodes := s.listNodes(false)
-	if name == preloadWorkload {
-		nodes = nodes[:min(len(nodes), s.preloadGatewayCount)]
-	}
-	return s.RunLoad(ctx, harness.Load{Nodes: nodes, Workload: name, SizeScale: s.sizeScale, Step: step, MaxBytes: maxBytes})
-}
-
-// runLoad runs the main workload for one window. It returns nil without client load.
-func (s *scenario) runLoad(ctx context.Context) (*result.Result, error) {
-	if s.putRate == 0 {
-		return nil, nil
-	}
-	return s.runClients(ctx, "main", bench.Step{Rate: s.putRate, Duration: s.window}, 0)
-}
-
 // measureRepair calls start one second into a window of client load, and follows the repair to its end.
 func (s *scenario) measureRepair(ctx context.Context, start func() error) error {
-	var measured *result.Result
+	var measured *loadResult
 	var load errgroup.Group
 	load.Go(func() (err error) {
 		measured, err = s.runLoad(ctx)
@@ -161,9 +145,9 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
 	}
 	if measured != nil {
-		harness.LogLatencies("whole window", measured, time.Second, s.window)
+		measured.logLatencies("whole window", time.Second, s.window)
 		if first := firstTime.Sub(measured.Start); first < s.window {
-			harness.LogLatencies("outage with repair", measured, max(first, 0), endTime.Sub(measured.Start))
+			measured.logLatencies("outage with repair", max(first, 0), endTime.Sub(measured.Start))
 		}
 	}
 	return nil

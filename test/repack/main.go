@@ -82,11 +82,7 @@ func (s *scenario) writeObjects(ctx context.Context) error {
 	if s.objectSizes, err = s.ListWrittenSizes(); err != nil {
 		return err
 	}
-	for key, size := range s.objectSizes { // The order is random.
-		if size <= 1<<20 {
-			s.readKeys = append(s.readKeys, key)
-		}
-	}
+	s.readKeys = harness.ListSmallKeys(s.objectSizes)
 	timing.Sleep(ctx, sealTime)
 	return s.WaitUntilNoExtent(ctx, harness.IsUnassessed)
 }
@@ -98,14 +94,14 @@ func (s *scenario) startRepacking(ctx context.Context) error {
 // measureRepacking includes the merges of outputs, and the collection of the inputs.
 func (s *scenario) measureRepacking(ctx context.Context) error {
 	const idleWindow = 5 * time.Second
-	idle, _, err := s.measureMetrics(ctx, func() error {
+	idle, _, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
 		timing.Sleep(ctx, idleWindow)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	used, duration, err := s.measureMetrics(ctx, func() error {
+	used, duration, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
 		return errors.Join(s.startRepacking(ctx), s.waitUntilSettled(ctx))
 	})
 	movedBytes := used[rewrittenBytesMetric]
@@ -119,7 +115,7 @@ func (s *scenario) measureRepacking(ctx context.Context) error {
 // waitUntilSettled returns once the inputs are deleted, and no merge of outputs has begun for three collection intervals.
 func (s *scenario) waitUntilSettled(ctx context.Context) error {
 	for {
-		used, _, err := s.measureMetrics(ctx, func() error {
+		used, _, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
 			err := s.WaitUntilNoExtent(ctx, func(class *clusterpb.ExtentClass) bool {
 				return harness.MayAwaitRepacking(class) || class.State == clusterpb.Extent_QUARANTINED
 			})
@@ -134,7 +130,7 @@ func (s *scenario) waitUntilSettled(ctx context.Context) error {
 
 func (s *scenario) measureClients(ctx context.Context) error {
 	runWindow := func(name string) error {
-		used, duration, err := s.measureMetrics(ctx, func() error {
+		used, duration, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
 			measured, err := s.RunLoad(ctx, harness.Load{Nodes: s.nodes, Workload: "main", SizeScale: 1, Step: bench.Step{Rate: s.clientRate, Duration: s.window}})
 			if err == nil {
 				harness.LogLatencies(name, measured, 0, s.window)

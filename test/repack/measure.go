@@ -26,24 +26,6 @@ const (
 	clientLabels         = `{class="client",origin="client"}`
 )
 
-// measureMetrics returns the growth of every metric while action runs.
-func (s *scenario) measureMetrics(ctx context.Context, action func() error) (map[string]float64, time.Duration, error) {
-	initial, err := harness.SumMetrics(ctx, s.nodes)
-	if err != nil {
-		return nil, 0, err
-	}
-	start := time.Now()
-	if err := action(); err != nil {
-		return nil, 0, err
-	}
-	duration := time.Since(start)
-	growth, err := harness.SumMetrics(ctx, s.nodes)
-	for name := range growth {
-		growth[name] -= initial[name]
-	}
-	return growth, duration, err
-}
-
 // logSpace counts the allocated blocks of everything on the data drives.
 func (s *scenario) logSpace(ctx context.Context) error {
 	const statBlockSize = 512
@@ -102,7 +84,7 @@ func (s *scenario) readObjects(ctx context.Context, keyCount, concurrency int) e
 	defer client.Close()
 	keys, latencies, objectBytes := s.readKeys[:keyCount], make([]time.Duration, keyCount), 0.0
 	s.readKeys = s.readKeys[keyCount:]
-	used, duration, err := s.measureMetrics(ctx, func() error {
+	used, duration, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
 		var reads errgroup.Group
 		reads.SetLimit(concurrency)
 		for index, key := range keys {

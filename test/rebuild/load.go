@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/bench"
+	"github.com/tristore/tristore/internal/bench/result"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/test/harness"
+)
+
+const (
+	shardReadBytesMetric = `tristore_extent_shard_read_bytes_total{class="client",origin="client"}`
+	sentBytesMetric      = "tristore_s3_sent_bytes_total"
+
+	// getsPerPut is the ratio of the main workload.
+	getsPerPut = 27.0 / 65
+)
+
+// loadResult describes one window of client load.
+type loadResult struct {
+	*result.Result
+	// preloadLatencies has, by second, those of the GETs of objects from before the faults.
+	preloadLatencies [][]time.Duration
+}
+
+// runClients sends a workload to the gateways of the two live sites.
+func (s *scenario) runClients(ctx context.Context, name string, step bench.Step, maxBytes int64) (*result.Result, error) {
+	nodes := s.listNodes(false)
+	if name == preloadWorkload {
+		nodes = nodes[:min(len(nodes), s.preloadGatewayCount)]
+	}
+	return s.RunLoad(ctx, harness.Load{Nodes: nodes, Workload: name, SizeScale: s.sizeScale, Step: step, MaxBytes: maxBytes})
+}
+
+// runLoad runs the main workload for one window. That reads only its own objects, so as many GETs
+// go to the preload. It returns nil without client load.
+func (s *scenario) runLoad(ctx context.Context) (*loadResult, error) {
+	if s.putRate == 0 {
+		return nil, nil
+	}
+	var measured loadResult
+	growth, _, err := harness.MeasureMetrics(ctx, s.listNodes(false), func() (err error) {
+		var reads errgroup.Group
+		reads.Go(func() (err error) {
+			measured.preloadLatencies, err = s.readPreload()
+			return err
+		})
+		measured.Result, err = s.runClients(ctx, "main", bench.Step{Rate: s.putRate, Duration: s.window}, 0)
+		return errors.Join(err, reads.Wait())
+	})
+	log.Printf("during the load: %.2f bytes read per byte returned, %.0f MB rebuilt",
+		growth[shardReadBytesMetric]/growth[sentBytesMetric], growth[writtenBytesMetric]/1e6)
+	return &measured, err
+}
+
+// readPreload sends GETs in an open loop for one window, and returns their latencies by second.
+func (s *scenario) readPreload() ([][]time.Duration, error) {
+	client, err := s.NewS3Client(s.listNodes(false))
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	getsPerSecond := max(int(s.putRate*getsPerPut), 1)
+	latencies := make([]time.Duration, getsPerSecond*int(s.window/time.Second))
+	startTime := time.Now()
+	var reads errgroup.Group
+	for index := range latencies {
+		key := s.preloadKeys[s.preloadReadCount%len(s.preloadKeys)]
+		s.preloadReadCount++
+		sendTime := startTime.Add(time.Duration(index) * time.Second / time.Duration(getsPerSecond))
+		time.Sleep(time.Until(sendTime))
+		reads.Go(func() error {
+			if response := client.Get(key); response.Outcome != history.OK {
+				return errors.Join(fmt.Errorf("GET %s has the outcome %v", key, response.Outcome), response.Err)
+			}
+			latencies[index] = time.Since(sendTime)
+			return nil
+		})
+	}
+	err = reads.Wait()
+	return slices.Collect(slices.Chunk(latencies, getsPerSecond)), err
+}
+
+func (r *loadResult) logLatencies(period string, first, end time.Duration) {
+	harness.LogLatencies(period, r.Result, first, end)
+	endSecond := min(int((end+time.Second-1)/time.Second), len(r.preloadLatencies))
+	latencies := slices.Concat(r.preloadLatencies[min(int(first/time.Second), endSecond):endSecond]...)
+	slices.Sort(latencies)
+	if count := len(latencies); count > 0 {
+		log.Printf("%s: GET of the preload: %d succeeded, p50 %d ms, p99 %d ms", period, count, latencies[count/2].Milliseconds(), latencies[count*99/100].Milliseconds())
+	}
+}
