@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/drive"
 )
 
 const (
@@ -12,6 +12,8 @@ const (
 	pacingFactor = 4
 	// maxReadInterval guarantees progress on a link that clients saturate.
 	maxReadInterval = 100 * time.Millisecond
+	// sampleCount is the number of transfers over which the link's speed is averaged.
+	sampleCount = 8
 )
 
 // readPacer spaces the source reads of a node that also serves clients.
@@ -22,26 +24,39 @@ const (
 // reads pacingFactor times that far apart. Client traffic lengthens the transfers, so repair gets a fixed share of the
 // capacity that clients leave, without a model of the link's speed.
 type readPacer struct {
-	mutex           sync.Mutex
-	averageDuration time.Duration // Of one transfer.
-	lastArrivalTime time.Time
-	nextReadTime    time.Time
+	mutex sync.Mutex
+	// The duration and the size of recent transfers, as sums with exponentially decaying weights.
+	transferDuration time.Duration
+	transferBytes    int64
+	lastArrivalTime  time.Time
+	nextReadTime     time.Time
 }
 
-// reserveRead returns the delay after which the caller may start one read.
-func (p *readPacer) reserveRead(now time.Time) time.Duration {
+// newReadPacer assumes a slow link, because all rebuilds start together, before the first response.
+func newReadPacer() *readPacer {
+	return &readPacer{
+		transferDuration: sampleCount * maxReadInterval / pacingFactor,
+		transferBytes:    sampleCount * windowBlocks * drive.BlockSize,
+	}
+}
+
+// reserveRead returns the delay after which the caller may start a read of byteCount bytes.
+func (p *readPacer) reserveRead(now time.Time, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay := max(p.nextReadTime.Sub(now), 0)
-	p.nextReadTime = now.Add(delay + min(pacingFactor*p.averageDuration, maxReadInterval))
+	expectedDuration := p.transferDuration * time.Duration(byteCount) / time.Duration(p.transferBytes)
+	p.nextReadTime = now.Add(delay + min(pacingFactor*expectedDuration, maxReadInterval))
 	return delay
 }
 
 // recordTransfer reports a response that has arrived after duration in the network. The time that it shared
-// with the previous response is not counted again, so a burst of reads does not inflate the average.
-func (p *readPacer) recordTransfer(now time.Time, duration time.Duration) {
+// with the previous response is not counted again, so a burst of reads does not inflate the estimate.
+func (p *readPacer) recordTransfer(now time.Time, byteCount int, duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.averageDuration = flow.UpdateAverage(p.averageDuration, max(min(duration, now.Sub(p.lastArrivalTime)), 0))
+	duration = max(min(duration, now.Sub(p.lastArrivalTime), maxReadInterval), 0)
+	p.transferDuration += duration - p.transferDuration/sampleCount
+	p.transferBytes += int64(byteCount) - p.transferBytes/sampleCount
 	p.lastArrivalTime = now
 }

@@ -110,18 +110,14 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 		if subset.IsEmpty() {
 			continue
 		}
-		// This node combines its own site. Elsewhere the node of a source does, which saves one transfer.
+		// The node of a source combines each site, which spreads the received bytes over the whole group.
 		slots := slices.Collect(subset.All())
 		combinerSlot := slots[r.ExtentId%uint64(len(slots))]
-		nodeID, failedWithNode := r.NodeIds[combinerSlot], erasure.SlotSetOf(combinerSlot)
-		if site == erasure.SlotSite(r.slot) {
-			nodeID, failedWithNode = r.destination.NodeID, subset
-		}
 		requests.Go(func() {
 			request := &repairpb.PartialSumRequest{Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(len(blocks) / drive.BlockSize)}
 			request.SetSourceSlots(r.sources)
 			request.SetSubsetSlots(subset)
-			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, nodeID, rpc.LaneRepair, request, rpc.Payload{})
+			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, r.NodeIds[combinerSlot], rpc.LaneRepair, request, rpc.Payload{})
 			defer sum.Release()
 			r.countInterSiteBytes(erasure.SlotSetOf(combinerSlot), len(sum.Bytes))
 			mutex.Lock()
@@ -130,8 +126,9 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 			case !failedSources.IsEmpty():
 				failed = failed.Union(failedSources)
 			case err != nil || len(sum.Bytes) != len(blocks):
-				// If the site is dark, trying its other nodes would cost one connection timeout each.
-				failed, r.suspectedSources = failed.Union(failedWithNode), r.suspectedSources.Union(r.online.InSite(site))
+				failed = failed.With(combinerSlot)
+				// If another site is unreachable, trying its other nodes would cost one connection timeout each.
+				r.suspectedSources = r.suspectedSources.Union(r.online.InSite(site).OutsideSite(erasure.SlotSite(r.slot)))
 			default:
 				subtle.XORBytes(blocks, blocks, sum.Bytes)
 			}

@@ -96,8 +96,7 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 // rebuildUnits proceeds from position until the end of the file or of the time slice.
 func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
 	for endTime, firstPosition := time.Now().Add(timeSlice), position; position < r.blockCount; {
-		// A slice ends with the last unit that is decoded in whole. Completing the next would cost a seek on every source.
-		if position > firstPosition && !time.Now().Before(endTime) && !r.decoded.hasUnit(position) {
+		if !time.Now().Before(endTime) && r.canEndSlice(firstPosition, position) {
 			break
 		}
 		unit, err := r.existing.readUnit(ctx, position, r.blockCount)
@@ -116,6 +115,14 @@ func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
 	}
 	r.response.NextBlock = position
 	return r.writePending(ctx)
+}
+
+// canEndSlice reports whether a time slice may end at position. It ends with the last unit that is decoded in whole,
+// because completing the next would cost a seek on every source. The next slice transfers the remainder
+// again, so that may be at most a quarter of the progress.
+func (r *rebuild) canEndSlice(firstPosition, position uint32) bool {
+	repeatedCount := max(r.decoded.getBufferEnd(), position) - position
+	return position > firstPosition && !r.decoded.hasUnit(position) && 4*repeatedCount <= position-firstPosition
 }
 
 // recoverUnit returns the verified unit at position, or nil if it is undecodable, and the next position.

@@ -2,8 +2,8 @@
 // copies slots that move, and deletes the files that a move or replacement leaves behind.
 //
 // A group's maintainer orders its extents by margin and asks the node of each destination drive to
-// rebuild one shard file. That node reads the sources in its own site, and obtains one partial sum from
-// another site in place of that site's shards. All progress is in shard files and extent rows.
+// rebuild one shard file. That node obtains one partial sum from its own site and one from
+// another, in place of those sites' shards. All progress is in shard files and extent rows.
 //
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
@@ -89,7 +89,7 @@ type Service struct {
 	drives                        *drive.Client
 	metrics                       *metrics
 	rebuildLimit, partialSumLimit *prioritySemaphore
-	pacer                         readPacer
+	pacer                         *readPacer
 	workers                       *worker.Group
 	maintained                    atomic.Pointer[maintainedGroups]
 }
@@ -106,6 +106,7 @@ func Start(config Config) *Service {
 	s := &Service{
 		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
 		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), workers: worker.NewGroup(),
+		pacer: newReadPacer(),
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)
 	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)

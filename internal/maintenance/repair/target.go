@@ -52,7 +52,7 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
 		if isPaced {
-			timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now()))
+			timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), int(blockCount)*drive.BlockSize))
 		}
 		if ctx.Err() != nil {
 			break
@@ -67,9 +67,10 @@ func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCoun
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	blocks, transferDuration, err := t.service.drives.ReadTimed(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
-	if err == nil {
-		t.service.pacer.recordTransfer(time.Now(), transferDuration)
-	} else if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
+	if err == nil && t.NodeIds[slot] != t.service.config.Transport.NodeID() {
+		t.service.pacer.recordTransfer(time.Now(), len(blocks.Bytes), transferDuration)
+	}
+	if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
 	}
 	return blocks

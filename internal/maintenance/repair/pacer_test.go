@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+const windowBytes = windowBlocks * drive.BlockSize
+
+func TestReadIntervalFollowsTransferTime(t *testing.T) {
+	const transferTime = 2 * time.Millisecond
+	for name, test := range map[string]struct {
+		transferCount           int
+		arrivalPeriod, duration time.Duration
+		expected                time.Duration
+	}{
+		"no sample":             {expected: maxReadInterval},
+		"separate transfers":    {200, time.Second, transferTime, pacingFactor * transferTime},
+		"overlapping transfers": {200, transferTime, 20 * transferTime, pacingFactor * transferTime},
+		"saturated link":        {200, time.Second, time.Second, maxReadInterval},
+	} {
+		pacer, now := newReadPacer(), time.Unix(1e9, 0)
+		for range test.transferCount {
+			now = now.Add(test.arrivalPeriod)
+			pacer.recordTransfer(now, windowBytes, test.duration)
+		}
+		first := pacer.reserveRead(now, windowBytes)
+		second := pacer.reserveRead(now, windowBytes).Round(time.Millisecond)
+		if first != 0 || second != test.expected {
+			t.Errorf("%s: delays are %v and %v, expected 0 and %v", name, first, second, test.expected)
+		}
+	}
+}
+
+// measureRebuild returns the virtual time from the first write of a rebuild of 6 MB to its end.
+func measureRebuild(t *testing.T, hasClients bool, linkBytesPerSecond int64, speed drivefs.Speed) (duration time.Duration) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 12)...)
+		if !hasClients {
+			time.Sleep(time.Minute)
+		}
+		for _, node := range f.Nodes {
+			f.Network.SetBandwidth(linkBytesPerSecond, node.ID)
+			node.Throttled.SetSpeed(speed)
+		}
+		f.replaceSlots(1, 0)
+		resume := f.pauseAt(PointAfterWrite)
+		startTime := time.Now()
+		resume()
+		resume = f.pauseAt(PointBeforeRecord)
+		duration = time.Since(startTime)
+		resume()
+		f.requireRestored(stored, erasure.SlotSet{})
+	})
+	return duration
+}
+
+func TestRepairYieldsLinkOnlyToClients(t *testing.T) {
+	alone, besideClients := measureRebuild(t, false, 50e6, drivefs.Speed{}), measureRebuild(t, true, 50e6, drivefs.Speed{})
+	if besideClients < 2*alone || besideClients > 2*pacingFactor*alone {
+		t.Errorf("the rebuild takes %v beside clients, expected 2 to %d times %v", besideClients, 2*pacingFactor, alone)
+	}
+}
+
+func TestShortTimeSlicesStayWithinInterSiteBudget(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, slices.Repeat([]int{3_200_000}, 8)...) // A window holds almost two units.
+		for _, node := range f.Nodes[1:] {
+			node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice})
+		}
+		f.replaceSlots(1, 0)
+		f.requireRestored(stored, erasure.SlotSet{})
+		if written, interSite := f.sumBytes(); interSite > written*5/4 {
+			f.Errorf("%d bytes between sites for %d written, expected at most 1.25 times", interSite, written)
+		}
+	})
+}
+
+func TestTransferTimeExcludesTimeAtDrive(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 1000)
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: time.Second})
+		blocks, duration, err := f.Client.ReadTimed(f.Context(), drive.ClassRepair, drive.LocateShard(f.Source.Map(), stored.Id, 0), 0, 1)
+		f.requireNoError(err)
+		blocks.Release()
+		if duration <= 0 || duration > 10*time.Millisecond {
+			f.Errorf("transfer time is %v, expected only the network's round trips", duration)
+		}
+	})
+}
