@@ -1,15 +1,19 @@
 package extent_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/extenttest"
+	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/release"
 )
@@ -52,6 +56,29 @@ func TestHedgeReadsTwoUnitsAndThenOtherSlots(t *testing.T) {
 		extenttest.RequireEqual(t, "sources of the hedge", findReadSlots(counts).Without(0), erasure.SlotSetOf(1, 2))
 		f.Nodes[1].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
 		f.requireReadableWithin(reader, record, 120*time.Millisecond)
+	})
+}
+
+func TestWideHedgeWithoutTripleWaitsForSecondTimeout(t *testing.T) {
+	runWithCluster(t, 63, 1, func(t *testing.T, f *fixture) {
+		input := f.makeRecord(100)
+		record := storedRecord{data: bytes.Clone(input.Data.Bytes)}
+		output, err := packer.New(f.dependencies, 1).Open(t.Context(), cluster.AllocationRequest{RepackWidth: 63})
+		extenttest.RequireNoError(t, err)
+		defer output.Close(t.Context())
+		extenttest.RequireNoError(t, output.AppendStripe(t.Context(), []format.Record{input}))
+		extenttest.RequireNoError(t, output.Seal(t.Context()))
+		extenttest.RequireNoError(t, output.Verify(t.Context(), func(entry format.RecordEntry, _ []byte) error {
+			record.RecordEntry = entry
+			return nil
+		}))
+		reader, counts := f.startReader(readerConfig{}), f.countDriveReads()
+		f.markDrivesFailed([]drive.Address{f.Nodes[1].Address()})
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 40 * time.Millisecond})
+		f.requireReadable(reader, record)
+		extenttest.RequireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(0))
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 900 * time.Millisecond})
+		f.requireReadableWithin(reader, record, 400*time.Millisecond)
 	})
 }
 

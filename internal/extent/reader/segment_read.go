@@ -108,6 +108,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	startTime, hasHedgeToken := time.Now(), false
+	timeoutCount := 0
 	for {
 		s.receiveResponses()
 		if err := s.resolveSegments(); err != nil {
@@ -131,7 +132,10 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
 			outstanding := s.findOutstandingSlots()
-			hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
+			timeoutCount++
+			if timeoutCount > 1 || !s.needsWideHedge(outstanding) {
+				hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
+			}
 			isOutlier := r.hedger.IsOutlier(time.Since(startTime)) && !r.limiter.IsOverloaded(time.Now())
 			if !hasHedgeToken && !r.config.Background && !isOutlier {
 				outstanding, _ = r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding) // Only stalled drives are replaced.
@@ -153,6 +157,20 @@ func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
 		}
 	}
 	return slots
+}
+
+// needsWideHedge reports whether only k slots of a wide stripe can replace one of slots, as in a site outage. Such a
+// hedge waits for the second timeout, as it does if the triple is asked first.
+func (s *segmentRead) needsWideHedge(slots erasure.SlotSet) bool {
+	if s.geometry.Width() <= erasure.MaxIngestWidth {
+		return false
+	}
+	var sources erasure.SlotSet
+	for slot := range slots.All() {
+		sources = sources.Union(s.geometry.LocalSources(slot))
+	}
+	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, sources)
+	return !sources.Intersect(unavailable.Union(s.rebuilding)).IsEmpty()
 }
 
 // hedgeSlots stops relying on the outstanding fetches of slots.
