@@ -69,7 +69,9 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	if c.countOperations(lossTime.Add(-time.Second), lossTime, isAcknowledgedMutation) == 0 {
 		t.Error("no write was acknowledged in the last second before the loss")
 	}
-	c.allowLostWrites(lossTime.Add(-recoveryLossWindow), restartTime)
+	for index, recorded := range c.histories {
+		c.histories[index] = recorded.AllowLostWrites(lossTime.Add(-recoveryLossWindow).UnixNano(), restartTime.UnixNano())
+	}
 	c.verifyHistory()
 	c.logLostObjects(lossTime)
 
@@ -77,24 +79,6 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	c.runRecoverCommand("--release")
 	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
-}
-
-// allowLostWrites changes the record of the operations that overlap [start, end): an acknowledged mutation
-// gets an unknown outcome, and a read, which may have seen such a mutation, is removed unless it was corrupt.
-func (c *testCluster) allowLostWrites(start, end time.Time) {
-	overlaps := func(operation history.Operation) bool {
-		return operation.End >= start.UnixNano() && operation.Start < end.UnixNano()
-	}
-	for historyIndex, recorded := range c.histories {
-		for index, operation := range recorded.Operations {
-			if overlaps(operation) && isAcknowledgedMutation(&operation) {
-				recorded.Operations[index].Outcome = history.Unknown
-			}
-		}
-		c.histories[historyIndex].Operations = slices.DeleteFunc(recorded.Operations, func(operation history.Operation) bool {
-			return overlaps(operation) && !operation.Kind.IsMutation() && operation.Outcome != history.Corrupt
-		})
-	}
 }
 
 // logLostObjects reports the PUTs with status 200 whose key was never deleted, and is absent from the read-back.

@@ -10,6 +10,9 @@
 //  5. No status was better than what the stores held, and health ends as ok.
 //  6. After all keys are deleted, no drive holds a shard file.
 //
+// Some schedules end their faults with the loss of all index disks, or of a majority of one group's, and a
+// recovery. Their history may lack writes of the 10 s before that loss, and no others.
+//
 // A seed fixes the faults and the requests. It does not fix the order in which goroutines run, so a
 // failure may need several runs of its seed to recur.
 //

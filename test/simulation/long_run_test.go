@@ -39,7 +39,7 @@ func TestLongRun(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
 			command := exec.Command(os.Args[0], "-test.run=^TestSchedules$", "-test.v", "-test.timeout=10m", "-stall-timeout=30s",
-				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug))
+				fmt.Sprint("-first-seed=", seed), "-seed-count=1", fmt.Sprint("-debug-log=", *isDebug), fmt.Sprint("-lose-metadata=", *losesMetadata))
 			// One thread is cheapest. Every fourth schedule has two, for other interleavings.
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=400")
 			start := time.Now()

@@ -42,6 +42,7 @@ type simulation struct {
 	witnesses     witnessTracker
 	progress      checkProgress
 	clusterID     uint64
+	lossWindow    lossWindow
 }
 
 func TestSchedules(t *testing.T) {
@@ -155,6 +156,10 @@ func runSchedule(t *testing.T, seed uint64) {
 	if plan.operator != nil {
 		s.waitUntil("the operator's drains and removals are taken back", plan.operator.Finish)
 	}
+	if hasMetadataLoss(seed) {
+		s.readBack(checkOptions)
+		s.loseAndRecoverMetadata(rand.New(rand.NewPCG(seed, 9)))
+	}
 	s.verify(checkOptions)
 }
 
@@ -184,7 +189,7 @@ func (s *simulation) verify(checkOptions history.Options) {
 
 func (s *simulation) readBack(checkOptions history.Options) *history.Report {
 	s.waitUntil("every key reads back", s.workload.readAllKeys)
-	report := history.Check(checkOptions, s.workload.recorder.History())
+	report := history.Check(checkOptions, s.workload.recorder.History().AllowLostWrites(s.lossWindow.start, s.lossWindow.end))
 	if err := report.Err(); err != nil {
 		s.t.Fatalf("FAILURE: %v", err)
 	}
