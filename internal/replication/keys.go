@@ -1,6 +1,10 @@
 package replication
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/tristore/tristore/internal/keyspan"
+)
 
 // The first byte of each kind of host key; see docs/formats/replication.md.
 const (
@@ -53,12 +57,7 @@ func makeLogKey(groupID, index uint64) []byte {
 
 // makePrefixSpan returns the keys that start with prefix, whose first byte is below 0xff.
 func makePrefixSpan(prefix []byte) Span {
-	end := append([]byte(nil), prefix...)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return Span{Start: prefix, End: end}
+	return Span{Start: prefix, End: keyspan.PrefixEnd(prefix)}
 }
 
 func makeGroupSpan(prefix byte, groupID uint64) Span {

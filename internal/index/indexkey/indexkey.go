@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/tristore/tristore/internal/keyspan"
 )
 
 // BucketIDSize is the length of the bucket ID at the start of every index key.
@@ -34,16 +36,6 @@ func Format(key []byte) string {
 // Successor returns the smallest key above key.
 func Successor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 
-// PrefixEnd returns the smallest key above every key with prefix, or nil if there is none.
-func PrefixEnd(prefix []byte) []byte {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] != 0xff {
-			return append(prefix[:i:i], prefix[i]+1)
-		}
-	}
-	return nil
-}
-
 // CommonPrefix returns key up to and including the first delimiter after prefixLength bytes,
 // or nil if there is none.
 func CommonPrefix(key []byte, prefixLength int, delimiter []byte) []byte {
@@ -57,27 +49,14 @@ func CommonPrefix(key []byte, prefixLength int, delimiter []byte) []byte {
 	return key[:prefixLength+offset+len(delimiter)]
 }
 
-// Span is the keys from Start up to but excluding End. An empty End is unbounded.
-type Span struct{ Start, End []byte }
+// Span is an interval of index keys.
+type Span = keyspan.Span
+
+// PrefixEnd returns the smallest key above every key with prefix, or nil if there is none.
+func PrefixEnd(prefix []byte) []byte { return keyspan.PrefixEnd(prefix) }
 
 // PrefixSpan returns the keys that have prefix.
 func PrefixSpan(prefix []byte) Span { return Span{Start: prefix, End: PrefixEnd(prefix)} }
 
 // BucketSpan returns the keys of a bucket.
 func BucketSpan(bucketID uint64) Span { return PrefixSpan(Encode(bucketID, "")) }
-
-// Contains reports whether key is in s.
-func (s Span) Contains(key []byte) bool {
-	return bytes.Compare(key, s.Start) >= 0 && (len(s.End) == 0 || bytes.Compare(key, s.End) < 0)
-}
-
-// Intersect returns the keys that are in both s and other.
-func (s Span) Intersect(other Span) Span {
-	if bytes.Compare(other.Start, s.Start) > 0 {
-		s.Start = other.Start
-	}
-	if len(s.End) == 0 || (len(other.End) > 0 && bytes.Compare(other.End, s.End) < 0) {
-		s.End = other.End
-	}
-	return s
-}

@@ -1,21 +1,15 @@
 // Package replicationpb holds the disk and wire messages of package replication.
 package replicationpb
 
-import "bytes"
+import "github.com/tristore/tristore/internal/keyspan"
+
+func (d *Descriptor) keys() keyspan.Span { return keyspan.Span{Start: d.StartKey, End: d.EndKey} }
 
 // ContainsKey reports whether the group owns key.
-func (d *Descriptor) ContainsKey(key []byte) bool {
-	return bytes.Compare(key, d.StartKey) >= 0 && d.endsAfter(key)
-}
+func (d *Descriptor) ContainsKey(key []byte) bool { return d.keys().Contains(key) }
 
 // Overlaps reports whether the key spans of the two descriptors intersect.
-func (d *Descriptor) Overlaps(other *Descriptor) bool {
-	return d.endsAfter(other.StartKey) && other.endsAfter(d.StartKey)
-}
-
-func (d *Descriptor) endsAfter(key []byte) bool {
-	return len(d.EndKey) == 0 || bytes.Compare(key, d.EndKey) < 0
-}
+func (d *Descriptor) Overlaps(other *Descriptor) bool { return d.keys().Overlaps(other.keys()) }
 
 // FindReplica returns the replica with replicaID, or nil.
 func (d *Descriptor) FindReplica(replicaID uint64) *Replica {

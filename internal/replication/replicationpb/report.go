@@ -1,10 +1,11 @@
 package replicationpb
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sort"
+
+	"github.com/tristore/tristore/internal/keyspan"
 )
 
 // ComputeBoundaryDigest returns the hash of the start key minus the hash of the end key. The digests of
@@ -24,7 +25,7 @@ func hashKey(key []byte) uint64 {
 
 // EndsAfter reports whether key is below the span's end.
 func (s *GroupSpan) EndsAfter(key []byte) bool {
-	return len(s.EndKey) == 0 || bytes.Compare(key, s.EndKey) < 0
+	return keyspan.Span{Start: s.StartKey, End: s.EndKey}.EndsAfter(key)
 }
 
 // OverlapsAny reports whether the span intersects one of spans, which are sorted and disjoint.

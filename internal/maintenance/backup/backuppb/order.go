@@ -2,8 +2,9 @@
 package backuppb
 
 import (
-	"bytes"
 	"cmp"
+
+	"github.com/tristore/tristore/internal/keyspan"
 )
 
 // Compare orders two positions of one key. A nil position is the lowest.
@@ -22,17 +23,13 @@ func SelectLater(a, b *Position) *Position {
 	return a
 }
 
+func (s *KeySpan) keys() keyspan.Span { return keyspan.Span{Start: s.GetStart(), End: s.GetEnd()} }
+
 // EndsAfter reports whether the end of the span is above key.
-func (s *KeySpan) EndsAfter(key []byte) bool {
-	return len(s.GetEnd()) == 0 || bytes.Compare(key, s.GetEnd()) < 0
-}
+func (s *KeySpan) EndsAfter(key []byte) bool { return s.keys().EndsAfter(key) }
 
 // Contains reports whether key is in the span.
-func (s *KeySpan) Contains(key []byte) bool {
-	return bytes.Compare(key, s.GetStart()) >= 0 && s.EndsAfter(key)
-}
+func (s *KeySpan) Contains(key []byte) bool { return s.keys().Contains(key) }
 
 // Overlaps reports whether the spans have a key in common.
-func (s *KeySpan) Overlaps(other *KeySpan) bool {
-	return s.EndsAfter(other.GetStart()) && other.EndsAfter(s.GetStart())
-}
+func (s *KeySpan) Overlaps(other *KeySpan) bool { return s.keys().Overlaps(other.keys()) }
