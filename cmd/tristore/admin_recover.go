@@ -102,9 +102,9 @@ func recoverMetadata(command *cobra.Command, flags *adminFlags, client *recovery
 	if err != nil {
 		return err
 	}
-	if report.Index != nil {
+	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
-		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.Index.Point)
+		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.IndexPoint)
 		report.UnindexedCount = len(report.unindexed)
 	}
 	if report.UnindexedCount > 0 {
@@ -121,12 +121,15 @@ func recoverMetadata(command *cobra.Command, flags *adminFlags, client *recovery
 }
 
 func printRecovery(output io.Writer, report recoveryReport) {
-	if report.Control == nil && report.Index == nil {
+	if !report.IsHeld {
 		fmt.Fprintln(output, "Control and every index range have a quorum of stores. Nothing was changed.")
 		return
 	}
 	printRecoveryResult(output, "Control", report.Control)
 	printRecoveryResult(output, "Index", report.Index)
+	if report.Index == nil && !report.IndexPoint.IsZero() {
+		fmt.Fprintf(output, "  An earlier run restored it; the recovery point is %s or later.\n", report.IndexPoint.Format(time.RFC3339))
+	}
 	if report.UnindexedCount > 0 {
 		fmt.Fprintf(output, "%d recent uploads have records and no index entry: they were lost, overwritten or deleted. %s lists them.\n", report.UnindexedCount, report.SalvagePath)
 	}
@@ -136,9 +139,7 @@ func printRecovery(output io.Writer, report recoveryReport) {
 	if report.UnscannedExtentCount > 0 {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
-	if report.Control != nil {
-		fmt.Fprintln(output, "Revocations of access keys and removals of nodes after the recovery point are lost: repeat them.")
-	}
+	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
 }
 

@@ -105,13 +105,20 @@ func (values devFlags) buildOptions(command *cobra.Command) (options devcluster.
 	return options, err
 }
 
+// slowStartDelay exceeds the usual start of a cluster.
+const slowStartDelay = 20 * time.Second
+
 func runDev(command *cobra.Command, values devFlags) error {
 	options, err := values.buildOptions(command)
 	if err != nil {
 		return err
 	}
 	ctx := command.Context()
+	notice := time.AfterFunc(slowStartDelay, func() {
+		fmt.Fprintf(command.ErrOrStderr(), "tristore: the cluster is not ready yet; see the logs in %s. If its index directories were lost, see 'tristore admin recover --help'.\n", options.DataDirectory)
+	})
 	cluster, err := devcluster.Start(ctx, options)
+	notice.Stop()
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil

@@ -32,7 +32,7 @@ var (
 	replicaContradicted = defineKind("REPLICA_CONTRADICTED", critical, "replicas hold committed writes that their leader lacks",
 		"Other voters were restored from copies. Keep the index drives of these nodes: they may hold the only copy of those writes.")
 	deletionsSuspended = defineKind("DELETIONS_SUSPENDED", critical, "committed metadata may have been lost, so no shard is deleted",
-		"Erase and remove no index drive, and follow the runbook for restored stores.")
+		"Erase and remove no index drive. After a recovery, run 'tristore admin audit'; otherwise follow the runbook for a contradicted replica.")
 	clusterTimeUnknown = defineKind("CLUSTER_TIME_UNKNOWN", critical, "no two sites agree on the time, and gateways without a cluster time refuse writes",
 		"Synchronize the clocks of all sites.")
 	indexFull = defineKind("INDEX_FULL", critical, "index drives are full, and a range refuses PUTs unless five of its live voters have space",

@@ -37,7 +37,7 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			return
 		}
 		if n.Control.Map().Version == 0 {
-			http.Error(w, "the node has no cluster map, and so no access keys, yet", http.StatusServiceUnavailable)
+			http.Error(w, "the node has no cluster map yet; if the index directories of control are lost, see 'tristore admin recover --help'", http.StatusServiceUnavailable)
 			return
 		}
 		if token, hasToken := parseBearerToken(r); hasToken {

@@ -232,6 +232,7 @@ func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 			header.DeletionsSuspendedReason = ""
 		}
 		header.RecoveryHold = ""
+		header.RecoveryPointMs = 0
 		header.RecoveredSpans = header.RecoveredSpans[max(0, len(header.RecoveredSpans)-maxKeptSpans):]
 	})
 }

@@ -35,9 +35,7 @@ func (s surveys) mayHaveStore(member *replicationpb.Replica) bool {
 	return s.hasStore(member) || !s.isOpen(member.NodeId) && !s[member.NodeId].GetIsAbsent()
 }
 
-// findLostSpans returns the keys without a replica, and those whose newest group cannot have a quorum. If that
-// depends on stores that have not answered, it also returns their nodes.
-func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []uint32) {
+func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Descriptor] {
 	var descriptors []*replication.Descriptor
 	for _, survey := range s {
 		for _, survivor := range survey.Replicas {
@@ -45,7 +43,13 @@ func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []u
 		}
 	}
 	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
-	for _, assignment := range backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan) {
+	return backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan)
+}
+
+// findLostSpans returns the keys without a replica, and those whose newest group cannot have a quorum. If that
+// depends on stores that have not answered, it also returns their nodes.
+func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []uint32) {
+	for _, assignment := range s.assignNewestDescriptors() {
 		switch descriptor := assignment.Candidate; {
 		case descriptor == nil || !election.HasQuorum(descriptor, s.mayHaveStore):
 			lost = append(lost, assignment.Span)

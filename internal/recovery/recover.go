@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +45,10 @@ type Result struct {
 type Report struct {
 	Control *Result `json:"control"`
 	Index   *Result `json:"index"`
+	// IsHeld reports that this recovery, or an earlier one that may have been interrupted, awaits its release.
+	IsHeld bool `json:"held"`
+	// IndexPoint is the recovery point of the index in that recovery, or zero.
+	IndexPoint time.Time `json:"index_point,omitzero"`
 }
 
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
@@ -59,8 +63,17 @@ func (c *Client) Recover(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
-	if report.Control == nil && report.Index == nil {
-		return report, c.reconfigureBuckets(ctx) // An earlier call may have failed before this step.
+	clusterMap, err := c.readMap(ctx)
+	if err != nil || clusterMap.Header.RecoveryHold == "" {
+		return report, err
+	}
+	// An earlier call may have been interrupted before the following steps.
+	report.IsHeld = true
+	if pointMs := clusterMap.Header.RecoveryPointMs; pointMs != 0 {
+		report.IndexPoint = time.UnixMilli(pointMs).UTC()
+	}
+	if err := c.recordRecoveredSpans(ctx); err != nil {
+		return report, err
 	}
 	err = c.runStep(func() string { return "waiting until every range has a quorum and a placement group accepts writes" }, func() error { return c.waitUntilServing(ctx) })
 	if err != nil {
@@ -220,6 +233,7 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
 		state.BeginIncarnation(header, job.incarnation, holdReason)
 		job.epochFloor = header.Epoch
+		header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findNewestStartMs(found.manifests)) // The log is not read yet.
 	})
 	if err != nil {
 		return nil, err
@@ -231,18 +245,40 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Until now, a repeated recovery could have needed the surviving replicas.
-	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, job.lost, job.incarnation) })
+	if result.Point.IsZero() { // Surviving replicas had every entry.
+		return result, nil
+	}
+	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { header.RecoveryPointMs = result.Point.UnixMilli() })
 }
 
-// addRecoveredSpans records spans, which are in key order, and joins the adjacent ones.
-func addRecoveredSpans(header *clusterpb.Header, spans []*backuppb.KeySpan, incarnation uint64) {
-	for position, span := range spans {
-		if position == 0 || !bytes.Equal(spans[position-1].End, span.Start) {
-			header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: span.Start, Incarnation: incarnation})
-		}
-		header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = span.End
+func findNewestStartMs(manifests []*backuppb.Manifest) (startMs int64) {
+	for _, manifest := range manifests {
+		startMs = max(startMs, manifest.StartMs)
 	}
+	return startMs
+}
+
+// recordRecoveredSpans retires the old replicas of the keys whose ranges have an incarnation that the header does not
+// list yet. Until no key is lost, a repeated recovery can need those replicas.
+func (c *Client) recordRecoveredSpans(ctx context.Context) error {
+	assignments := c.surveyStores(ctx, backup.IndexStore).assignNewestDescriptors()
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		var listedIncarnation uint64
+		for _, span := range header.RecoveredSpans {
+			listedIncarnation = max(listedIncarnation, span.Incarnation)
+		}
+		var previousIncarnation uint64
+		for _, assignment := range assignments {
+			incarnation := replication.GetIncarnation(assignment.Candidate.GetGeneration())
+			if incarnation > listedIncarnation {
+				if incarnation != previousIncarnation {
+					header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: assignment.Span.Start, Incarnation: incarnation})
+				}
+				header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = assignment.Span.End
+			}
+			previousIncarnation = incarnation
+		}
+	})
 }
 
 // restoreJob is the recovery of the lost keys of one kind of store.

@@ -2,6 +2,8 @@ package correctness
 
 import (
 	"bytes"
+	"context"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -82,6 +85,42 @@ func TestRecoveryFailsIfARestoringStoreCannotListTheLog(t *testing.T) {
 		}
 		_, err := f.recoverMetadata()
 		requireNoError(t, err)
+		f.requireKeys(0, keys, nil)
+	})
+}
+
+func TestRepeatedRecoveryFinishesAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		matcher := &logMatcher{text: "restoring the index rows"}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Log: matcher})
+		keys := f.putObjects(0, "photo", 1)
+		time.Sleep(maxLostWrites)
+		f.WipeIndexDisks(f.ListNodes()...)
+		f.Start(f.ListNodes()...)
+		ctx, interrupt := context.WithCancel(t.Context())
+		hasRange := func(nodeIndex int) bool {
+			host := f.findHost(nodeIndex, node.IndexStoreDirectory)
+			return host != nil && len(host.ListReplicas()) > 0
+		}
+		go func() {
+			defer interrupt()
+			for ctx.Err() == nil && (!matcher.hasMatched.Load() || !slices.ContainsFunc(f.ListNodes(), hasRange)) {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		if _, err := client.Recover(ctx); err == nil {
+			t.Fatal("the recovery was not interrupted")
+		}
+		report, err := f.recoverMetadata()
+		if err != nil || report.Index != nil || !report.IsHeld || report.IndexPoint.IsZero() {
+			t.Fatalf("the repeated recovery gave %+v and %v, expected the hold and the recovery point of the first", report, err)
+		}
+		if spans := f.Node(0).Control.Map().Header.RecoveredSpans; len(spans) != 1 {
+			t.Errorf("the recovered spans are %v, expected one that retires all old replicas", spans)
+		}
 		f.requireKeys(0, keys, nil)
 	})
 }

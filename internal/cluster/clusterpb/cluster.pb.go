@@ -591,7 +591,8 @@ type Header struct {
 	RecoveryHold string `protobuf:"bytes,41,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
 	// The highest incarnation that a metadata recovery has begun.
 	RecoveryIncarnation uint64           `protobuf:"varint,42,opt,name=recovery_incarnation,json=recoveryIncarnation,proto3" json:"recovery_incarnation,omitempty"`
-	RecoveredSpans      []*RecoveredSpan `protobuf:"bytes,43,rep,name=recovered_spans,json=recoveredSpans,proto3" json:"recovered_spans,omitempty"` // Oldest first.
+	RecoveredSpans      []*RecoveredSpan `protobuf:"bytes,43,rep,name=recovered_spans,json=recoveredSpans,proto3" json:"recovered_spans,omitempty"`       // Oldest first.
+	RecoveryPointMs     int64            `protobuf:"varint,44,opt,name=recovery_point_ms,json=recoveryPointMs,proto3" json:"recovery_point_ms,omitempty"` // Of the index, while recovery_hold is set.
 	// Whatever was deleted before this time is erased, whatever the period.
 	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -759,6 +760,13 @@ func (x *Header) GetRecoveredSpans() []*RecoveredSpan {
 		return x.RecoveredSpans
 	}
 	return nil
+}
+
+func (x *Header) GetRecoveryPointMs() int64 {
+	if x != nil {
+		return x.RecoveryPointMs
+	}
+	return 0
 }
 
 func (x *Header) GetErasureRequestedMs() int64 {
@@ -3180,7 +3188,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\xc0\a\n" +
+	" \x01(\bR\flacksSecrets\"\xec\a\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3202,7 +3210,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x17checkpoint_requested_ms\x18( \x01(\x03R\x15checkpointRequestedMs\x12#\n" +
 	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x121\n" +
 	"\x14recovery_incarnation\x18* \x01(\x04R\x13recoveryIncarnation\x12H\n" +
-	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x120\n" +
+	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x12*\n" +
+	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
 	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +

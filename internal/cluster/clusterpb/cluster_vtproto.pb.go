@@ -100,6 +100,7 @@ func (m *Header) CloneVT() *Header {
 	r.CheckpointRequestedMs = m.CheckpointRequestedMs
 	r.RecoveryHold = m.RecoveryHold
 	r.RecoveryIncarnation = m.RecoveryIncarnation
+	r.RecoveryPointMs = m.RecoveryPointMs
 	r.ErasureRequestedMs = m.ErasureRequestedMs
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
@@ -1063,6 +1064,9 @@ func (this *Header) EqualVT(that *Header) bool {
 				return false
 			}
 		}
+	}
+	if this.RecoveryPointMs != that.RecoveryPointMs {
+		return false
 	}
 	if this.ErasureRequestedMs != that.ErasureRequestedMs {
 		return false
@@ -2313,6 +2317,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RecoveryPointMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryPointMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.RecoveredSpans) > 0 {
 		for iNdEx := len(m.RecoveredSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -4704,6 +4715,9 @@ func (m *Header) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RecoveryPointMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointMs))
+	}
 	if m.ErasureRequestedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureRequestedMs))
 	}
@@ -6556,6 +6570,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryPointMs", wireType)
+			}
+			m.RecoveryPointMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryPointMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasureRequestedMs", wireType)
