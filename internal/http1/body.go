@@ -32,7 +32,7 @@ func (b *body) Read(output []byte) (byteCount int, err error) {
 	case b.remainingBytes < 0:
 		byteCount, b.err = b.readChunked(output)
 	default:
-		byteCount, b.err = b.connection.reader.Read(output[:min(int64(len(output)), b.remainingBytes)])
+		byteCount, b.err = b.readDeclaredBytes(output[:min(int64(len(output)), b.remainingBytes)])
 		b.remainingBytes -= int64(byteCount)
 	}
 	if b.remainingBytes == 0 {
@@ -54,6 +54,13 @@ func (b *body) sendContinue() error {
 	}
 	b.isContinuePending = false
 	return b.connection.stream.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), nil)
+}
+
+// readDeclaredBytes fills a part of output, which ends within the Content-Length.
+func (b *body) readDeclaredBytes(output []byte) (int, error) {
+	b.connection.stream.setAwaitedBytes(len(output))
+	defer b.connection.stream.setAwaitedBytes(0)
+	return b.connection.reader.Read(output)
 }
 
 func (b *body) readChunked(output []byte) (int, error) {

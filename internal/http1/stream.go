@@ -59,6 +59,19 @@ func moveDeadline(current *time.Time, deadline time.Time) bool {
 	return true
 }
 
+// setAwaitedBytes announces the plaintext that the following reads need.
+func (s *stream) setAwaitedBytes(byteCount int) {
+	socket := s.conn
+	if s.records != nil {
+		socket = s.records.Conn
+		// crypto/tls may already have taken most of a record from the socket.
+		byteCount -= maxRecordBytes + recordOverheadBytes
+	}
+	if direct, isDirect := socket.(*tcp.DirectConn); isDirect {
+		direct.SetAwaitedBytes(byteCount)
+	}
+}
+
 // Read implements io.Reader.
 func (s *stream) Read(output []byte) (int, error) {
 	startTime := time.Now()

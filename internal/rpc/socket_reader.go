@@ -21,16 +21,19 @@ type socketReader struct {
 	conn net.Conn
 	// onReceive, if set, is called whenever bytes arrive.
 	onReceive func()
+	// awaitedSize is the least that the peer is certain to send, counted from the start of unread.
+	awaitedSize int
 
 	rawConn    syscall.RawConn               // nil for an in-memory connection, whose reads are cheap
 	readSocket func(descriptor uintptr) bool // tryRead, bound once
+	threshold  *tcp.ReadThreshold
 	storage    *buffer.Buffer
 	unread     []byte // a part of storage
 	readError  error
 }
 
 func newSocketReader(conn net.Conn, rawConn syscall.RawConn) *socketReader {
-	r := &socketReader{conn: conn, rawConn: rawConn}
+	r := &socketReader{conn: conn, rawConn: rawConn, threshold: tcp.NewReadThreshold(rawConn)}
 	r.readSocket = r.tryRead
 	return r
 }
@@ -100,6 +103,7 @@ func (r *socketReader) tryRead(descriptor uintptr) bool {
 	r.releaseEmptyBuffer()
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
+		r.threshold.PrepareWait(descriptor, r.awaitedSize-len(r.unread))
 		return false
 	case err != nil:
 		r.readError = os.NewSyscallError("read", err)

@@ -187,7 +187,7 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 	writer.Go(func() { abort(queue.drain(ctx, s.writeFrames)) })
 	defer writer.Wait()
 	for {
-		received, err := readFrame(s.input, &s.readHeader)
+		received, err := readFrame(s, &s.readHeader)
 		if err == nil {
 			err = handle(received)
 		}
@@ -196,6 +196,12 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 			return
 		}
 	}
+}
+
+// Read returns plaintext. destination must end within the current frame, because the socket waits for all of it.
+func (s *stream) Read(destination []byte) (int, error) {
+	s.reader.awaitedSize = len(destination)
+	return s.input.Read(destination)
 }
 
 // enableDirectWrites applies to the data lane. On the others, one event often produces several frames

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -13,8 +14,10 @@ import (
 // network poller. It is safe for concurrent use.
 type DirectConn struct {
 	net.Conn
-	rawConn     syscall.RawConn
-	read, write transfer
+	rawConn      syscall.RawConn
+	read, write  transfer
+	threshold    *ReadThreshold
+	awaitedBytes atomic.Int64
 }
 
 // transfer holds the arguments and results of a callback of syscall.RawConn, so that a call allocates no closure.
@@ -33,11 +36,14 @@ func WrapDirect(conn net.Conn) net.Conn {
 		return conn
 	}
 	rawConn, _ := tcpConn.SyscallConn() // It fails only for a nil connection.
-	c := &DirectConn{Conn: conn, rawConn: rawConn}
-	c.read.callback = c.read.tryRead
+	c := &DirectConn{Conn: conn, rawConn: rawConn, threshold: NewReadThreshold(rawConn)}
+	c.read.callback = c.tryRead
 	c.write.callback = c.write.tryWrite
 	return c
 }
+
+// SetAwaitedBytes lets a Read that finds no bytes wait for byteCount of them, as ReadThreshold describes.
+func (c *DirectConn) SetAwaitedBytes(byteCount int) { c.awaitedBytes.Store(int64(byteCount)) }
 
 // Read implements net.Conn.
 func (c *DirectConn) Read(output []byte) (int, error) {
@@ -73,10 +79,12 @@ func (t *transfer) runCallback(callUntilDone func(func(uintptr) bool) error, fir
 	return t.count, t.err
 }
 
-func (t *transfer) tryRead(descriptor uintptr) bool {
+func (c *DirectConn) tryRead(descriptor uintptr) bool {
+	t := &c.read
 	count, err := ReadAvailable(descriptor, t.first)
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
+		c.threshold.PrepareWait(descriptor, int(c.awaitedBytes.Load()))
 		return false
 	case err != nil:
 		t.err = os.NewSyscallError("read", err)
