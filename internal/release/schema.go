@@ -3,6 +3,7 @@ package release
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -14,23 +15,69 @@ var ErrUnknownEncoding = errors.New("unknown to release " + Name)
 
 // CheckEncoding returns nil if encoded is a well-formed message of the type of message, which may be
 // a nil pointer, and has only known fields and enum values at every depth. A decoder skips the others,
-// so a replica that applied such a command would diverge from one that knows them. It does not allocate.
+// so a replica that applied such a command would diverge from one that knows them.
+// It allocates only at its first call for a type.
 func CheckEncoding(message proto.Message, encoded []byte) error {
-	return checkMessage(message.ProtoReflect().Descriptor(), encoded)
+	descriptor := message.ProtoReflect().Descriptor()
+	schema, isCached := schemasByDescriptor.Load(descriptor)
+	if !isCached {
+		schema = buildSchema(descriptor, map[protoreflect.MessageDescriptor]*messageSchema{})
+		schemasByDescriptor.Store(descriptor, schema)
+	}
+	return checkMessage(schema.(*messageSchema), encoded)
 }
 
-func checkMessage(descriptor protoreflect.MessageDescriptor, encoded []byte) error {
-	fields := descriptor.Fields()
+// messageSchema holds what the check needs from a descriptor. Every replica checks every row, and the
+// descriptor's methods are too slow for that.
+type messageSchema struct {
+	name protoreflect.FullName
+	// fieldsByNumber has nil for an unknown number.
+	fieldsByNumber []*fieldSchema
+}
+
+type fieldSchema struct {
+	protoreflect.FieldDescriptor
+	wireType   protowire.Type
+	message    *messageSchema                    // Nil unless the field is a message.
+	enumValues protoreflect.EnumValueDescriptors // Nil unless the field is an enum.
+}
+
+var schemasByDescriptor sync.Map
+
+// buildSchema records its results in visited, because a message type may contain itself.
+func buildSchema(descriptor protoreflect.MessageDescriptor, visited map[protoreflect.MessageDescriptor]*messageSchema) *messageSchema {
+	if schema := visited[descriptor]; schema != nil {
+		return schema
+	}
+	schema := &messageSchema{name: descriptor.FullName()}
+	visited[descriptor] = schema
+	for index := range descriptor.Fields().Len() {
+		field := &fieldSchema{FieldDescriptor: descriptor.Fields().Get(index)}
+		field.wireType = getWireType(field.Kind())
+		if field.Kind() == protoreflect.MessageKind {
+			field.message = buildSchema(field.Message(), visited)
+		}
+		if field.Kind() == protoreflect.EnumKind {
+			field.enumValues = field.Enum().Values()
+		}
+		for len(schema.fieldsByNumber) <= int(field.Number()) {
+			schema.fieldsByNumber = append(schema.fieldsByNumber, nil)
+		}
+		schema.fieldsByNumber[field.Number()] = field
+	}
+	return schema
+}
+
+func checkMessage(schema *messageSchema, encoded []byte) error {
 	for len(encoded) > 0 {
 		number, wireType, tagSize := protowire.ConsumeTag(encoded)
 		if tagSize < 0 {
-			return fmt.Errorf("decode %s: %w", descriptor.FullName(), protowire.ParseError(tagSize))
+			return fmt.Errorf("decode %s: %w", schema.name, protowire.ParseError(tagSize))
 		}
-		field := fields.ByNumber(number)
-		if field == nil {
-			return fmt.Errorf("field %d of %s is %w", number, descriptor.FullName(), ErrUnknownEncoding)
+		if int(number) >= len(schema.fieldsByNumber) || schema.fieldsByNumber[number] == nil {
+			return fmt.Errorf("field %d of %s is %w", number, schema.name, ErrUnknownEncoding)
 		}
-		valueSize, err := checkValue(field, wireType, encoded[tagSize:])
+		valueSize, err := checkValue(schema.fieldsByNumber[number], wireType, encoded[tagSize:])
 		if err != nil {
 			return err
 		}
@@ -40,32 +87,31 @@ func checkMessage(descriptor protoreflect.MessageDescriptor, encoded []byte) err
 }
 
 // checkValue checks the value of field at the start of encoded, and returns its size.
-func checkValue(field protoreflect.FieldDescriptor, wireType protowire.Type, encoded []byte) (int, error) {
-	kind := field.Kind()
-	expectedType := getWireType(kind)
-	isPacked := wireType != expectedType && wireType == protowire.BytesType && field.IsList()
-	if wireType != expectedType && !isPacked {
+func checkValue(field *fieldSchema, wireType protowire.Type, encoded []byte) (int, error) {
+	isPacked := wireType != field.wireType && wireType == protowire.BytesType && field.IsList()
+	if wireType != field.wireType && !isPacked {
 		return 0, fmt.Errorf("wire type %d of %s is %w", wireType, field.FullName(), ErrUnknownEncoding)
 	}
-	size := protowire.ConsumeFieldValue(field.Number(), wireType, encoded)
+	const groupNumber = 0 // No field has the wire type of a group.
+	size := protowire.ConsumeFieldValue(groupNumber, wireType, encoded)
 	switch {
 	case size < 0:
 		return 0, fmt.Errorf("decode %s: %w", field.FullName(), protowire.ParseError(size))
 	case isPacked:
 		elements, _ := protowire.ConsumeBytes(encoded)
 		for len(elements) > 0 {
-			elementSize, err := checkValue(field, expectedType, elements)
+			elementSize, err := checkValue(field, field.wireType, elements)
 			if err != nil {
 				return 0, err
 			}
 			elements = elements[elementSize:]
 		}
-	case kind == protoreflect.MessageKind:
+	case field.message != nil:
 		nested, _ := protowire.ConsumeBytes(encoded)
-		return size, checkMessage(field.Message(), nested)
-	case kind == protoreflect.EnumKind:
+		return size, checkMessage(field.message, nested)
+	case field.enumValues != nil:
 		value, _ := protowire.ConsumeVarint(encoded)
-		if field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)) == nil {
+		if field.enumValues.ByNumber(protoreflect.EnumNumber(value)) == nil {
 			return 0, fmt.Errorf("value %d of %s is %w", value, field.FullName(), ErrUnknownEncoding)
 		}
 	}
