@@ -40,7 +40,7 @@ func (o OS) open(name string, mode Mode, directFlag int) (File, error) {
 		ModeWrite:      unix.O_WRONLY | unix.O_DSYNC | directFlag,
 		ModeCreate:     unix.O_WRONLY | unix.O_DSYNC | unix.O_CREAT | directFlag,
 	}[mode]
-	file := &osFile{path: o.resolve(name)}
+	file := &osFile{path: o.resolve(name), isCached: mode == ModeReadCached}
 	err := file.call("open", func() (err error) {
 		file.descriptor, err = unix.Open(file.path, flags, 0o600)
 		if errors.Is(err, unix.EINVAL) {
@@ -136,6 +136,7 @@ func (o OS) Stat(directory string) (Volume, error) {
 type osFile struct {
 	path       string
 	descriptor int
+	isCached   bool
 }
 
 // call repeats an interrupted system call, and annotates its error.
@@ -156,7 +157,7 @@ func (f *osFile) ReadAt(data []byte, offset int64) (int, error) {
 	for total < len(data) && total%Alignment == 0 {
 		var count int
 		if err := f.call("read", func() (err error) {
-			count, err = transferVector(aioReadVector, f.descriptor, [][]byte{data[total:]}, offset+int64(total))
+			count, err = f.readOnce(data[total:], offset+int64(total))
 			return err
 		}); err != nil || count == 0 {
 			return total, err
@@ -164,6 +165,14 @@ func (f *osFile) ReadAt(data []byte, offset int64) (int, error) {
 		total += count
 	}
 	return total, nil
+}
+
+func (f *osFile) readOnce(data []byte, offset int64) (int, error) {
+	// io_submit performs a cached read synchronously too, and its completion event would wake another thread.
+	if f.isCached {
+		return unix.Pread(f.descriptor, data, offset)
+	}
+	return transferVector(aioReadVector, f.descriptor, [][]byte{data}, offset)
 }
 
 func (f *osFile) WriteAt(parts [][]byte, offset int64) error {
