@@ -23,10 +23,10 @@ const (
 //
 // The mutex represents the ownership. The timer never waits for it, and tries again later.
 type Transfer struct {
-	memory   *Memory
-	reclaim  func()
-	timer    atomic.Pointer[time.Timer]
-	isClosed atomic.Bool
+	memory         *Memory
+	reclaim        func()
+	timer          atomic.Pointer[time.Timer]
+	isTimerStopped atomic.Bool
 
 	mutex  sync.Mutex
 	isSlow bool
@@ -49,7 +49,7 @@ func (t *Transfer) StartBuffer() {
 
 func (t *Transfer) checkClient() {
 	timer := t.timer.Load()
-	if timer == nil || t.isClosed.Load() {
+	if timer == nil || t.isTimerStopped.Load() {
 		return
 	}
 	if !t.mutex.TryLock() {
@@ -87,12 +87,17 @@ func (t *Transfer) TryKeep(reservations ...*Reservation) bool {
 // TryReserveSlow returns size bytes of the pool for slow clients, or nil. size is at most Memory.SlowShare.
 func (t *Transfer) TryReserveSlow(size int) *Reservation { return t.memory.slow.TryReserve(size) }
 
-// Close ends the calls of reclaim. It releases no reservation.
-func (t *Transfer) Close() {
-	t.isClosed.Store(true)
+// StopTimer may follow the last WaitForClient. The timer would otherwise keep waking a thread until Close.
+func (t *Transfer) StopTimer() {
+	t.isTimerStopped.Store(true)
 	if timer := t.timer.Load(); timer != nil {
 		timer.Stop()
 	}
+}
+
+// Close ends the calls of reclaim. It releases no reservation.
+func (t *Transfer) Close() {
+	t.StopTimer()
 	if t.isSlow {
 		t.memory.slowTransferCount.Add(-1)
 	}

@@ -84,6 +84,7 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	if err != nil {
 		return storedContent{}, fmt.Errorf("verify body: %w", err)
 	}
+	w.transfer.StopTimer()
 	if err := w.waitForRecords(ctx); err != nil {
 		return storedContent{}, err
 	}
