@@ -18,3 +18,16 @@ A PUT of the main job, with its share of the reads, passes 400 KB through AES-GC
 The cipher makes two passes over a record, which stays in the L1 cache. One fused pass would be faster, but two short loops are easier to review,
 and `Open` can check the tag before it decrypts. Tests compare the cipher with `crypto/cipher` at every length up to 1,100 bytes, and run
 the record layer against `crypto/tls` in both roles. Neither has had an external security review. The build tag `purego` and FIPS 140 mode select Go's cipher.
+
+## Measurements
+
+Two clusters of `test/cost` ran side by side on 12 cores, twice: three gateways at 167 PUT/s each, 36 storage nodes, 18+18, ext4. The builds closed a stripe
+every 100 ms and injected no delay, so that frames took the path that they take between machines. Figures are µs per PUT, for both changes together.
+
+| Role | `crypto/tls` | Own record layer and cipher |
+| --- | --- | --- |
+| Gateway | 2,069; 1,930 | 1,790; 1,728 |
+| Storage | 1,959; 1,791 | 1,587; 1,533 |
+| Units per PUT | 2.60; 2.53 | 2.35; 2.44 |
+
+The newer build happened to get fewer videos, so the table overstates its gain. The profiles suggest about 7% on gateways and 9% on storage nodes.

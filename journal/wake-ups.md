@@ -86,6 +86,36 @@ write, so there are no messages left to merge.
 An idle storage node took 0.4% of a core. Nine directory locks were checked on timers that drifted apart, and the version four times a second. They now
 take two wake-ups per second in place of thirteen.
 
+## Hand-offs: not kept
+
+Two clusters ran side by side, twice for each row, as in [node-encryption.md](node-encryption.md#measurements). Figures are µs per PUT.
+
+| Change | Role | Before | After |
+| --- | --- | --- | --- |
+| The stripe's goroutine encrypts and writes its 36 units itself | gateway | 1,608; 1,567; 1,867; 1,818 | 1,582; 1,608; 1,925; 1,895 |
+| Appends and reads reuse goroutines, which wait on channels | storage | 1,469; 1,508 | 1,459; 1,515 |
+| Those of appends wait on an eventfd, so the hand-off wakes no second thread | storage | 1,664; 1,633 | 1,582; 1,543 |
+| `GOMAXPROCS=1`, one run after the other | gateway; storage | 1,955; 1,861 | 1,748; 1,948 |
+
+I expected 18% from the eventfd and got 5%. The thread that it saves also polls the network while the first one blocks in `io_submit`, so
+other requests could wait for the monitor's 10 ms. One processor cut a gateway's context switches from 15.2 to 5.8 per PUT, and raised GET p99 from 9 to 35 ms.
+
+Cached reads use `pread` again. `io_submit` performs them synchronously, and its completion event woke the polling thread for nothing.
+
+## One wake-up per message
+
+A reader woke for every burst of packets. `SO_RCVLOWAT` now lets it sleep until the rest of a frame or a request body has arrived. One process received a message
+every 3 ms over 30 loopback connections, paced at 150 MB/s. Three alternating runs, without and with the threshold:
+
+| MTU, burst | Message | Context switches | Receiver's µs without | With | Packets, both ways |
+| --- | --- | --- | --- | --- | --- |
+| 1,500, 16 KB | 123 KB | 6.3 to 2.4 | 240; 258; 257 | 200; 184; 202 | 19.3 to 20.1 |
+| 1,500, 16 KB | 233 KB | 13.5 to 2.4 | 424; 381; 358 | 221; 186; 272 | 33.9 to 35.3 |
+| 60,000 | 123 KB | 2.0 to 2.1 | 122; 128; 109 | 145; 128; 118 | 6.3 to 6.3 |
+| 60,000 | 233 KB | 2.9 to 2.2 | 159; 156; 173 | 132; 155; 150 | 7.6 to 8.4 |
+
+It gains nothing at the reference cluster's MTU, nor in `test/cost` on loopback, so it applies only to segments of at most 9,000 bytes.
+
 ## TCP
 
 With CUBIC, a connection restarts slow start after one retransmission timeout without traffic, and shrinks its window on every loss. No socket option

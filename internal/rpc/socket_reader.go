@@ -33,8 +33,11 @@ type socketReader struct {
 }
 
 func newSocketReader(conn net.Conn, rawConn syscall.RawConn) *socketReader {
-	r := &socketReader{conn: conn, rawConn: rawConn, threshold: tcp.NewReadThreshold(rawConn)}
-	r.readSocket = r.tryRead
+	r := &socketReader{conn: conn, rawConn: rawConn}
+	if rawConn != nil {
+		r.readSocket = r.tryRead
+		r.threshold = tcp.NewReadThreshold(rawConn)
+	}
 	return r
 }
 

@@ -5,14 +5,29 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
 
 func connectDirectPair(t *testing.T) (client, server *DirectConn) {
-	listener, err := Listen("127.0.0.1:0")
+	return connectWithSegmentSize(t, 0)
+}
+
+// connectWithSegmentSize limits the TCP segments of both directions, unless segmentSize is zero.
+func connectWithSegmentSize(t *testing.T, segmentSize int) (client, server *DirectConn) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			if err := syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, segmentSize); err != nil {
+				t.Error(err)
+			}
+		})
+	}}
+	config.SetMultipathTCP(false) // Older kernels refuse TCP_MAXSEG on a multipath socket.
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}

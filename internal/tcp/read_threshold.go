@@ -4,6 +4,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	minReadThreshold = 2 << 10
 	// maxReadThreshold lets the processing of a large message overlap its transfer.
 	maxReadThreshold = 232 << 10
+	// With segments above maxThresholdSegmentSize, a message has few packets. A threshold then saves no
+	// processor time, and causes more acknowledgments.
+	maxThresholdSegmentSize = 9000
 	// maxThresholdDelay bounds the time for which received bytes wait for further ones.
 	maxThresholdDelay = 50 * time.Millisecond
 )
@@ -23,8 +28,9 @@ const (
 // threshold is raised, and then lowers them all. The kernel signals a socket that has enough bytes for
 // its new threshold, and a threshold that is lowered early costs only a wake-up.
 type ReadThreshold struct {
-	socket   syscall.RawConn
-	isRaised bool // Used only by the reader. The timer does not clear it.
+	socket    syscall.RawConn
+	isEnabled bool
+	isRaised  bool // Used only by the reader. The timer does not clear it.
 }
 
 var raisedThresholds = struct {
@@ -34,12 +40,20 @@ var raisedThresholds = struct {
 }{members: map[*ReadThreshold]struct{}{}}
 
 // NewReadThreshold returns the threshold of a socket, which is initially one byte.
-func NewReadThreshold(socket syscall.RawConn) *ReadThreshold { return &ReadThreshold{socket: socket} }
+func NewReadThreshold(socket syscall.RawConn) *ReadThreshold {
+	t := &ReadThreshold{socket: socket}
+	// The calls fail only on a closed socket, as does its next use.
+	_ = socket.Control(func(descriptor uintptr) {
+		segmentSize, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		t.isEnabled = err == nil && segmentSize <= maxThresholdSegmentSize
+	})
+	return t
+}
 
 // PrepareWait must precede every wait of the socket's reader. The peer is certain to send awaitedBytes more.
 func (t *ReadThreshold) PrepareWait(descriptor uintptr, awaitedBytes int) {
 	switch {
-	case awaitedBytes >= minReadThreshold:
+	case t.isEnabled && awaitedBytes >= minReadThreshold:
 		setLowWaterMark(descriptor, min(awaitedBytes, maxReadThreshold))
 		t.setRaised(true)
 	case t.isRaised:

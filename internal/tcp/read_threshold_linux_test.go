@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// callWithDescriptor runs action on the descriptor of conn.
+const ethernetSegmentSize = 1460
+
 func callWithDescriptor(t *testing.T, conn *DirectConn, action func(descriptor uintptr)) {
 	if err := conn.rawConn.Control(action); err != nil {
 		t.Fatal(err)
@@ -15,7 +16,7 @@ func callWithDescriptor(t *testing.T, conn *DirectConn, action func(descriptor u
 }
 
 func TestReadThresholdFollowsTheAwaitedBytes(t *testing.T) {
-	_, server := connectDirectPair(t)
+	_, server := connectWithSegmentSize(t, ethernetSegmentSize)
 	for _, test := range []struct{ awaitedBytes, expected int }{
 		{100_000, 100_000}, {minReadThreshold - 1, 1}, {64 << 20, maxReadThreshold}, {5000, 5000}, {-1, 1},
 	} {
@@ -35,8 +36,18 @@ func TestReadThresholdFollowsTheAwaitedBytes(t *testing.T) {
 	}
 }
 
+func TestReadThresholdIsDisabledWithLargeSegments(t *testing.T) {
+	_, server := connectWithSegmentSize(t, 30_000)
+	callWithDescriptor(t, server, func(descriptor uintptr) {
+		server.threshold.PrepareWait(descriptor, 100_000)
+		if actual, err := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT); err != nil || actual != 1 {
+			t.Errorf("SO_RCVLOWAT is %d with error %v, expected 1", actual, err)
+		}
+	})
+}
+
 func TestBytesBelowTheThresholdStillWakeTheReader(t *testing.T) {
-	client, server := connectDirectPair(t)
+	client, server := connectWithSegmentSize(t, ethernetSegmentSize)
 	if err := server.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
 		t.Fatal(err)
 	}
