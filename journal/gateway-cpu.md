@@ -53,12 +53,16 @@ A default development cluster on tmpfs, without added latency, in alternating cl
 In the second row, a PUT took 2,031 to 2,256 µs of all roles before, and 1,759 to 1,960 after. PUTs of 4 KiB were slower in four of the five pairs on a contended machine,
 and two overloaded photo runs had 492 and 74 refusals, against none before. I did not find the cause of either.
 
+## Built and removed
+
+- A custom TLS record layer and cipher ([node-encryption.md](node-encryption.md)).
+- CRC32C with 512-bit multiplication (commit `1d4313c`). It reached 17.4 against 15.5 GB/s on blocks and 27.8 against 14.5 on chunks. In one profile each, checksums
+  fell from 4.4 to 1.8% of a gateway and from 3.8 to 2.1% of a storage node. That does not justify assembly beside `hash/crc32`.
+
 ## Not built
 
 | Idea | Share that it could save, from the profile |
 | --- | --- |
-| A TLS record layer that encrypts into the socket's buffer | 2.6%, the two copies that `crypto/tls` causes |
 | Unit checksums combined from those of the blocks | about 1% |
-| CRC32C with 512-bit multiplication | under 3% |
 
 The largest remaining part is waking threads, once or more for each request, drive response and index response.

@@ -11,7 +11,7 @@ import (
 
 func encodeFrame(t testing.TB, source frame) []byte {
 	var encoded bytes.Buffer
-	s := &stream{output: &plaintextWriter{destination: &encoded}}
+	s := &stream{socket: &bufferedSocket{output: &writeBuffer{}}, records: writeBuffer{destination: &encoded, capacity: 32}}
 	if err := s.writeFrames([]frame{source}); err != nil {
 		t.Fatal(err)
 	}

@@ -60,14 +60,14 @@ func (t *Transport) serveConnection(conn net.Conn) {
 		<-ctx.Done()
 		return
 	}
-	if s.sendHello(request.buildResponse(t.config.Versions)) != nil {
+	if writeHello(s.plaintext, request.buildResponse(t.config.Versions)) != nil {
 		return
 	}
 	handshakeTimer.Stop()
 	t.findPeer(request.source).recordContact()
 
 	c := newInboundConnection(ctx, cancel, t, s.peer)
-	s.reader.onReceive = c.reportProgress
+	s.socket.onReceive = c.reportProgress
 	s.enableDirectWrites(c.queue, request.lane, maxDirectReplyBytes)
 	s.run(ctx, c.queue, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
 	c.queue.close(net.ErrClosed)

@@ -127,7 +127,7 @@ func (c *outboundConnection) runRemotely() {
 		c.cancel(err)
 		return
 	}
-	s.reader.onReceive = c.recordReceipt
+	s.socket.onReceive = c.recordReceipt
 	c.mutex.Lock()
 	c.isEstablished, c.refusal, c.silentTickCount = true, nil, 0
 	c.mutex.Unlock()

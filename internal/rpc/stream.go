@@ -8,16 +8,16 @@ import (
 	"io"
 	"net"
 	"sync"
-	"syscall"
 
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
-	"github.com/tristore/tristore/internal/rpc/tlsrecord"
 )
 
 const (
 	protocolMagic = 0x43505254 // "TRPC"
 	helloSize     = 16
+	// tlsRecordSize is the largest plaintext of a TLS record. Small frames share records.
+	tlsRecordSize = 16 << 10
 )
 
 // hello is the first message in each direction.
@@ -72,72 +72,32 @@ func readHello(reader io.Reader, localNode uint32) (hello, error) {
 	return message, nil
 }
 
-type bufferedWriter interface {
-	io.Writer
-	Flush() error
-}
-
 // stream carries frames over one socket, for one reading and one writing goroutine.
 type stream struct {
-	reader *socketReader
-	writer *socketWriter // nil for an in-memory connection
-	// input and output carry the plaintext.
-	input       io.Reader
-	output      bufferedWriter
-	tlsState    *tls.ConnectionState // nil if there are no credentials
+	socket      *bufferedSocket
+	plaintext   io.ReadWriter // the TLS connection, or socket if there are no credentials
 	peer        Identity
 	checkPeer   func() error // if not nil, precedes each write, and ends the stream with its error
-	writeError  error        // of a direct write; the next writeFrames returns it
+	records     writeBuffer
+	writeError  error // of a direct write; the next writeFrames returns it
 	readHeader  [frameHeaderSize]byte
 	writeHeader [frameHeaderSize]byte
 }
 
-// newStream returns a stream that continues session, or one without TLS if session is nil.
-func newStream(conn net.Conn, session *tlsrecord.Session) *stream {
-	s := new(stream)
-	var rawConn syscall.RawConn
-	var destination io.Writer = conn
-	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
-		rawConn, _ = tcpConn.SyscallConn() // fails only for a nil connection
-		s.writer = newSocketWriter(rawConn)
-		destination = s.writer
-	}
-	s.reader = newSocketReader(conn, rawConn)
-	if session == nil {
-		s.input = s.reader
-		s.output = &plaintextWriter{destination: destination}
-		return s
-	}
-	s.input = tlsrecord.NewReader(s.reader, session.ReadKey)
-	s.output = tlsrecord.NewWriter(destination, session.WriteKey)
-	s.tlsState = &session.State
-	return s
-}
-
-func (s *stream) sendHello(message hello) error {
-	if err := writeHello(s.output, message); err != nil {
-		return err
-	}
-	return s.output.Flush()
-}
-
 // connectStream performs the client's side of the handshake.
-func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (_ *stream, err error) {
+func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (*stream, error) {
 	if err := markLane(conn, request.lane); err != nil {
 		return nil, err
 	}
-	var session *tlsrecord.Session
+	s := &stream{socket: newBufferedSocket(conn)}
+	s.plaintext = s.socket
 	if credentials != nil {
-		session, err = tlsrecord.RunClientHandshake(conn, credentials.ClientConfig(request.destination))
-		if err != nil {
-			return nil, err
-		}
+		s.plaintext = tls.Client(s.socket, credentials.ClientConfig(request.destination))
 	}
-	s := newStream(conn, session)
-	if err := s.sendHello(request); err != nil {
+	if err := writeHello(s.plaintext, request); err != nil {
 		return nil, err
 	}
-	response, err := readHello(s.input, request.source)
+	response, err := readHello(s.plaintext, request.source)
 	if err != nil {
 		return nil, err
 	}
@@ -150,23 +110,20 @@ func connectStream(conn net.Conn, credentials *pki.Credentials, request hello) (
 // identifyPeer checks the peer's hello against its certificate, and records both.
 func (s *stream) identifyPeer(received hello) (err error) {
 	s.peer = Identity{NodeID: received.source, Versions: received.versions}
-	if s.tlsState != nil {
-		s.peer.Certificate, err = pki.VerifyPeer(*s.tlsState, received.source)
+	if tlsConn, ok := s.plaintext.(*tls.Conn); ok {
+		s.peer.Certificate, err = pki.VerifyPeer(tlsConn.ConnectionState(), received.source)
 	}
 	return err
 }
 
-// acceptStream authenticates a client. The caller completes the handshake with sendHello.
-func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32, versions release.Range) (_ *stream, _ hello, err error) {
-	var session *tlsrecord.Session
+// acceptStream authenticates a client. The caller completes the handshake with writeHello.
+func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32, versions release.Range) (*stream, hello, error) {
+	s := &stream{socket: newBufferedSocket(conn)}
+	s.plaintext = s.socket
 	if credentials != nil {
-		session, err = tlsrecord.RunServerHandshake(conn, credentials.ServerConfig())
-		if err != nil {
-			return nil, hello{}, err
-		}
+		s.plaintext = tls.Server(s.socket, credentials.ServerConfig())
 	}
-	s := newStream(conn, session)
-	request, err := readHello(s.input, localNode)
+	request, err := readHello(s.plaintext, localNode)
 	if err != nil {
 		return nil, hello{}, err
 	}
@@ -174,7 +131,7 @@ func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32,
 		return nil, hello{}, err
 	}
 	if err := checkVersions(s.peer, versions); err != nil {
-		_ = s.sendHello(request.buildResponse(versions)) // only so that the client can name the cause
+		_ = writeHello(s.plaintext, request.buildResponse(versions)) // only so that the client can name the cause
 		return nil, hello{}, err
 	}
 	return s, request, markLane(conn, request.lane)
@@ -183,6 +140,8 @@ func acceptStream(conn net.Conn, credentials *pki.Credentials, localNode uint32,
 // run writes the frames of queue and passes received frames to handle, until either fails or ctx
 // ends. It reports the failure to abort, which must close the socket and end ctx.
 func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) error, abort func(error)) {
+	s.socket.enableWriteBuffer()
+	s.records = writeBuffer{destination: s.plaintext, capacity: tlsRecordSize}
 	var writer sync.WaitGroup
 	writer.Go(func() { abort(queue.drain(ctx, s.writeFrames)) })
 	defer writer.Wait()
@@ -198,22 +157,23 @@ func (s *stream) run(ctx context.Context, queue *sendQueue, handle func(frame) e
 	}
 }
 
-// Read returns plaintext. destination must end within the current frame, because the socket waits for all of it.
+// Read returns plaintext. destination must end within the current frame, because the socket waits for it.
 func (s *stream) Read(destination []byte) (int, error) {
-	s.reader.awaitedSize = len(destination)
-	return s.input.Read(destination)
+	// crypto/tls may already have taken most of a record from the socket.
+	s.socket.awaitedBytes = len(destination) - tlsRecordSize
+	return s.plaintext.Read(destination)
 }
 
 // enableDirectWrites applies to the data lane. On the others, one event often produces several frames
 // for a peer, which should share a packet.
 func (s *stream) enableDirectWrites(queue *sendQueue, lane Lane, maxBytes int) {
-	if lane == LaneData && s.writer != nil {
+	if lane == LaneData && s.socket.rawConn != nil {
 		queue.setDirectWriter(directWriter{maxBytes: maxBytes, write: s.writeWithoutBlocking})
 	}
 }
 
 func (s *stream) writeWithoutBlocking(single frame) (isComplete bool) {
-	writer := s.writer
+	writer := s.socket.writer
 	writer.isNonBlocking = true
 	s.writeError = s.writeFrames([]frame{single})
 	writer.isNonBlocking = false
@@ -223,7 +183,7 @@ func (s *stream) writeWithoutBlocking(single frame) (isComplete bool) {
 func (s *stream) writeFrames(batch []frame) error {
 	err := s.writeError
 	if err == nil {
-		err = s.writer.flushBacklog()
+		err = s.socket.writer.flushBacklog()
 	}
 	if err == nil && s.checkPeer != nil {
 		err = s.checkPeer()
@@ -232,13 +192,16 @@ func (s *stream) writeFrames(batch []frame) error {
 		batch[i].encodeHeader(&s.writeHeader)
 		for _, part := range [...][]byte{s.writeHeader[:], batch[i].message.Bytes, batch[i].payload.Bytes} {
 			if err == nil {
-				_, err = s.output.Write(part)
+				_, err = s.records.Write(part)
 			}
 		}
 		batch[i].release()
 	}
 	if err == nil {
-		err = s.output.Flush()
+		err = s.records.flush()
+	}
+	if err == nil {
+		err = s.socket.flush()
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/tristore/tristore/internal/buffer"
-	"github.com/tristore/tristore/internal/checksum/crc32c"
 )
 
 const (
@@ -53,7 +52,7 @@ func ComputeChecksums(data []byte) Checksums {
 }
 
 func computeChunkChecksum(seed uint32, index int, chunk []byte) uint32 {
-	return crc32c.Update(seed+uint32(index), chunk)
+	return crc32.Update(seed+uint32(index), castagnoli, chunk)
 }
 
 func getChunk(data []byte, index int) []byte {
