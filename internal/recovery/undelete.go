@@ -224,11 +224,19 @@ func (u *undeletion) dropUnneededMarkers(ctx context.Context, rows []deletedRow)
 	return selected, nil
 }
 
-func (u *undeletion) callGateway(ctx context.Context, row deletedRow, restoresVersion, isDryRun bool) (*recoverypb.UndeleteResponse, error) {
-	return undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[rand.IntN(len(u.gatewayIDs))], rpc.LaneMetadata, &recoverypb.UndeleteRequest{
+// callGateway tries the gateways until one receives the request. The map can still list those of a site that has just failed.
+func (u *undeletion) callGateway(ctx context.Context, row deletedRow, restoresVersion, isDryRun bool) (response *recoverypb.UndeleteResponse, err error) {
+	request := &recoverypb.UndeleteRequest{
 		BucketId: u.bucket.Id, Key: []byte(row.key), Row: indexpb.EncodeRow(row.object),
 		Overwrites: u.request.Overwrites, IsDryRun: isDryRun, RestoresVersion: restoresVersion,
-	})
+	}
+	for _, index := range rand.Perm(len(u.gatewayIDs)) {
+		response, err = undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[index], rpc.LaneMetadata, request)
+		if !errors.Is(err, rpc.ErrNotSent) {
+			break
+		}
+	}
+	return response, err
 }
 
 func (u *undeletion) reportOutcome(outcome UndeletedObject, isSkipped bool, err error) {
