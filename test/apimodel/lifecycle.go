@@ -65,9 +65,9 @@ func (w *Workload) checkExpiry() error {
 	return result.getError()
 }
 
-func (w *Workload) deleteAllVersions() error {
+func (w *Workload) deleteVersions(prefix string) error {
 	for {
-		listed, result := w.listVersions("")
+		listed, result := w.listVersions(prefix)
 		if len(listed) == 0 {
 			return result.getError()
 		}

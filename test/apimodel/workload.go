@@ -198,7 +198,7 @@ func (w *Workload) DeleteKeys() error {
 	if err := w.checkExpiry(); err != nil {
 		return err
 	}
-	if err := w.deleteAllVersions(); err != nil {
+	if err := w.deleteVersions(""); err != nil {
 		return err
 	}
 	deleteKey := func(key *keyHistory) error { return w.send(http.MethodDelete, key.name, nil, nil).getError() }
