@@ -7,9 +7,17 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// MinQuarantinesPerErasurePeriod leaves one quarantine period for rewriting, besides the quarantine of an
-// extent and that of a file that its deletion missed.
-const MinQuarantinesPerErasurePeriod = 3
+const (
+	// minQuarantinesPerErasurePeriod leaves one quarantine period for rewriting, besides the quarantine of an
+	// extent and that of a file that its deletion missed.
+	minQuarantinesPerErasurePeriod = 3
+	// erasureRoundCount rounds of collection measure an extent, rewrite it, quarantine it and delete it.
+	erasureRoundCount = 4
+	// minErasurePeriod covers the fixed delays before a checkpoint replaces a recovery extent.
+	minErasurePeriod = 30 * time.Second
+	// collectionEpochCount epochs pass between the seal of an extent and its first measurement.
+	collectionEpochCount = 3
+)
 
 // ErasureRequestDelay separates an erasure request from its start. It exceeds the difference between the
 // cluster times of two nodes, so every node dates the deletions that preceded the request before its start.
@@ -20,10 +28,24 @@ func (m *Map) HasErasurePeriod() bool {
 	return m.Supports(release.ErasurePeriod) && m.Settings().GetErasurePeriodMs() > 0
 }
 
+// computeErasureDelayMs returns how long the files of an extent can remain after its erasure is due. The quarantine
+// of an extent lasts at least MaxRecoveryPointAge.
+func computeErasureDelayMs(settings *clusterpb.Settings) int64 {
+	return erasureRoundCount*settings.CollectionIntervalMs + max(2*settings.QuarantinePeriodMs, MaxRecoveryPointAge.Milliseconds())
+}
+
+// ComputeMinErasurePeriodMs returns the shortest erasure_period that covers the delays which the other settings
+// impose. It includes no time for the rewrites themselves.
+func ComputeMinErasurePeriodMs(settings *clusterpb.Settings) int64 {
+	delayMs := settings.ExtentMaxAgeMs + collectionEpochCount*settings.EpochIntervalMs + computeErasureDelayMs(settings)
+	return max(delayMs, minQuarantinesPerErasurePeriod*settings.QuarantinePeriodMs, minErasurePeriod.Milliseconds())
+}
+
 // ComputeErasureCycleMs returns the time after which an extent or a store is examined again. The rest of
-// erasure_period holds two quarantines, and an eighth of what they leave for the work and for outages.
+// erasure_period holds two quarantines, and an eighth of what they leave for the work and for outages. With a short
+// period, it holds at least the delay of the collection.
 func ComputeErasureCycleMs(settings *clusterpb.Settings) int64 {
-	return (settings.ErasurePeriodMs - 2*settings.QuarantinePeriodMs) / 8 * 7
+	return min((settings.ErasurePeriodMs-2*settings.QuarantinePeriodMs)/8*7, settings.ErasurePeriodMs-computeErasureDelayMs(settings))
 }
 
 // ComputeErasureCutoff returns the cluster time before which all deletions are due for erasure at nowMs. It is

@@ -44,7 +44,7 @@ func ApplyVersionDefaults(settings *clusterpb.Settings, version release.Version)
 		settings.CheckpointPeriodMs = defaults.CheckpointPeriodMs
 	}
 	if version >= release.ErasurePeriod && settings.ErasurePeriodMs == 0 {
-		settings.ErasurePeriodMs = max(defaults.ErasurePeriodMs, MinQuarantinesPerErasurePeriod*settings.QuarantinePeriodMs)
+		settings.ErasurePeriodMs = max(defaults.ErasurePeriodMs, ComputeMinErasurePeriodMs(settings))
 	}
 }
 

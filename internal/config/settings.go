@@ -133,9 +133,9 @@ func ValidateSettings(settings *clusterpb.Settings) error {
 			v.report("setting repack_group_width: %w", err)
 		}
 	}
-	if settings.ErasurePeriodMs > 0 && settings.ErasurePeriodMs/cluster.MinQuarantinesPerErasurePeriod < settings.QuarantinePeriodMs {
-		v.report("setting erasure_period is %v, expected at least %d times quarantine_period (%v)",
-			cluster.Duration(settings.ErasurePeriodMs), cluster.MinQuarantinesPerErasurePeriod, cluster.Duration(settings.QuarantinePeriodMs))
+	if minMs := cluster.ComputeMinErasurePeriodMs(settings); settings.ErasurePeriodMs > 0 && settings.ErasurePeriodMs < minMs {
+		v.report("setting erasure_period is %v, expected at least %v with this quarantine_period, extent_max_age, epoch_interval and collection_interval",
+			cluster.Duration(settings.ErasurePeriodMs), cluster.Duration(minMs))
 	}
 	if settings.WriterLeaseMs < settings.NodeDownTimeoutMs {
 		v.report("setting writer_lease (%v) is shorter than node_down_timeout (%v)",

@@ -50,7 +50,7 @@ func newClusterOptions() testcluster.Options {
 		// The control store holds access keys, so the archives have a placeholder instead of a secret.
 		RootKey: config.RootKey{AccessKey: "EXAMPLE", SecretKey: "example"},
 		// The two-site object is not re-encoded before the test has read it.
-		Settings: map[string]string{"collection_interval": "1000h"},
+		Settings: map[string]string{"collection_interval": "100h"},
 	}
 }
 

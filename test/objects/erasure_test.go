@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/test/filesearch"
+	"github.com/tristore/tristore/test/filesearch/clustersearch"
 )
 
 const (
@@ -44,26 +44,9 @@ func (f *fixture) putErasedAndKeptObjects() (keptContent []byte) {
 	return keptContent
 }
 
-// findErasedText searches copies of all disks, so that no file changes meanwhile.
-func (f *fixture) findErasedText() (paths []string) {
-	for _, nodeIndex := range f.ListNodes() {
-		disks := f.CopyDisks(nodeIndex)
-		indexPaths, err := filesearch.FindText(disks.Index, "/", erasedText)
-		requireError(f.t, err, nil)
-		paths = append(paths, indexPaths...)
-		for _, filesystem := range disks.Drives {
-			for _, entry := range filesystem.ListFiles() {
-				file, err := filesystem.Open(entry.Name, drivefs.ModeReadCached)
-				requireError(f.t, err, nil)
-				contents := make([]byte, entry.Size)
-				_, err = file.ReadAt(contents, 0)
-				requireError(f.t, err, nil)
-				if bytes.Contains(contents, []byte(erasedText)) {
-					paths = append(paths, fmt.Sprintf("node %d: %s", nodeIndex, entry.Name))
-				}
-			}
-		}
-	}
+func (f *fixture) findErasedText() []string {
+	paths, err := clustersearch.FindText(f.Cluster, erasedText)
+	requireError(f.t, err, nil)
 	return paths
 }
 
@@ -145,6 +128,27 @@ func TestDeletedObjectIsErasedWithinThePeriodWithoutGarbageHint(t *testing.T) {
 		}
 		f.requireErased(keptContent)
 	}, "erasure_period=150s", "audit_period=720h")
+}
+
+func TestShortestAcceptedErasurePeriodIsMet(t *testing.T) {
+	for period, settings := range map[time.Duration][]string{
+		34 * time.Second: {"quarantine_period=0s"},
+		66 * time.Second: {"extent_max_age=30s", "collection_interval=5s"},
+	} {
+		t.Run(period.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				shorter := adminapi.Settings{Values: map[string]string{"erasure_period": (period - time.Second).String()}}
+				_, err := adminapi.ChangeSettings.Call(t.Context(), f.NewAdminClient(0), shorter)
+				if err == nil || !strings.Contains(err.Error(), "expected at least "+period.String()) {
+					t.Errorf("the settings %v gave the error %v, expected one that names %v", shorter.Values, err, period)
+				}
+				keptContent := f.putErasedAndKeptObjects()
+				f.deleteObject(erasedKey)
+				time.Sleep(period)
+				f.requireErased(keptContent)
+			}, append(settings, "erasure_period="+period.String())...)
+		})
+	}
 }
 
 func TestRequestedErasureListsOfflineNodeAndCompletesAfterItsReturn(t *testing.T) {
@@ -256,7 +260,7 @@ func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, f *fixture) {
 		f.putObject(keptKey, generateBytes(1, 1000))
 		f.requireRecoveryExtentsToExpire(time.Minute)
-	}, "erasure_period=30s", "quarantine_period=3s")
+	}, "erasure_period=30s", "quarantine_period=3s", "epoch_interval=500ms")
 }
 
 func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
