@@ -255,7 +255,8 @@ func (f *fixture) assignLeaders(chooseLeader func(rangeIndex int) uint32) {
 			if leaderID := getLeaderID(status); leaderID != 0 {
 				f.Server(leaderID).Host().TransferLeadership(status.Route.RangeId, chooseLeader(i))
 			}
-			isAssigned = isAssigned && getLeaderID(status) == chooseLeader(i)
+			// The followers of a new range name its first leader even if that replica is unconfirmed, and never leads.
+			isAssigned = isAssigned && getLeaderID(status) == chooseLeader(i) && status.ReporterNodeId == chooseLeader(i)
 		}
 		return isAssigned
 	})
