@@ -53,5 +53,15 @@ the average brought that to 0.5 to 2.4 s.
 A site's failure stalls writes for about 2 s. If the remaining sites have no headroom, the uploads that were admitted meanwhile still time out: 2,585, 290 and 322 requests in three
 runs on 57 machines. Failing queued records took that, together with the hedging change, to 0, 0 and 126. `docs/scaling.md` has those runs.
 
+The test of this case failed in 3 of 218 runs, with a latency of 4.3 s for a limit of 4 s. The first delay after the stall, 3 s, was averaged with up to six
+short ones from before it. At some phases of the stall the mean was below the target, and the detection waited for one more stripe. A sweep of the
+phase showed that this costs 0.52 s (3.69 s against 3.17 s), and that a late first acknowledgment costs 0.55 s. That the failures had both is inferred.
+
+| Remedy | Result |
+| --- | --- |
+| Discard the delays from before the stall | The estimate then rises in the second interval, because the stall lowers the throughput. Backlogs that were draining got refusals. |
+| Start the period at the stall's end, and measure the decrease from the second interval | 5 of 300 runs took 4.03 s. With stripes of 8 MB the estimate varies by 15%, which counted as a decrease. |
+| **Also require a decrease by a third after a stall** | 499 of 500 runs took at most 3.75 s. |
+
 Records in a stripe that was sent cannot be withdrawn, and 16 MiB of them may be in flight. That is my guess for the remaining timeouts. An adaptive window for small
 stripes was not tried. GETs are refused only by their memory limit.

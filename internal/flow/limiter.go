@@ -56,7 +56,7 @@ type Limiter struct {
 
 	period          time.Duration
 	highDelayStart  time.Time     // Since when the delay exceeds the target; zero if it does not.
-	firstHighDelay  time.Duration // The delay at highDelayStart.
+	firstHighDelay  time.Duration // The delay from which a decrease counts; zero for one interval after a stall.
 	lastQueueTime   time.Time     // When the delay last exceeded half of the target.
 	overloadEnd     time.Time     // Each refusal postpones it.
 	lastRefusalTime time.Time
@@ -156,9 +156,14 @@ func (l *Limiter) RecordDelay(now time.Time, delay time.Duration) {
 	if now.Sub(l.intervalStart) < l.config.Interval {
 		return
 	}
+	endsStall := now.Sub(l.intervalStart) > l.config.RateWindow && delay > l.resource.TargetDelay
 	meanDelay := l.closeIntervalLocked(now)
 	l.updateRateLocked(now, meanDelay)
-	if l.detectOverloadLocked(now, meanDelay) && !now.Before(l.overloadEnd) {
+	if endsStall && l.highDelayStart.IsZero() {
+		// meanDelay includes delays from before the stall, so it can hide the backlog, and cannot show its decrease.
+		l.highDelayStart = now
+		l.firstHighDelay = 0
+	} else if l.detectOverloadLocked(now, meanDelay) && !now.Before(l.overloadEnd) {
 		l.overloads.Inc()
 		l.bucket.reset(now)
 		l.extendOverloadLocked(now)
@@ -197,6 +202,9 @@ func (l *Limiter) detectOverloadLocked(now time.Time, delay time.Duration) bool 
 	case l.highDelayStart.IsZero(), delay < l.firstHighDelay*9/10:
 		l.highDelayStart = now
 		l.firstHighDelay = delay
+	case l.firstHighDelay == 0:
+		// The stall has lowered the measured throughput, whose recovery shrinks the estimate even of a constant backlog.
+		l.firstHighDelay = delay * 3 / 4
 	}
 	// Clients that each await their response form a queue that does not grow, and refusals would only make them
 	// retry. The margin does not postpone the detection of twice the capacity, which adds a Period of delay in a Period.

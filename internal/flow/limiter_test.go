@@ -144,3 +144,18 @@ func TestTwiceTheCapacityIsRefusedAfterAboutASecond(t *testing.T) {
 		t.Fatalf("%+v, expected refusals within 1.5s", result)
 	}
 }
+
+func TestDelaysBeforeAStallDoNotPostponeItsDetection(t *testing.T) {
+	policy := newTestPolicy()
+	limiter, startTime := policy.NewLimiter(policy.SmallWrites), time.Unix(1, 0)
+	for range 10 {
+		limiter.RecordDelay(startTime, 0)
+	}
+	stallEnd := startTime.Add(3 * time.Second)
+	periodEnd := stallEnd.Add(policy.Admission.Period)
+	limiter.RecordDelay(stallEnd, 3*time.Second)
+	limiter.RecordDelay(periodEnd, 3*time.Second)
+	if !limiter.IsOverloaded(periodEnd) {
+		t.Fatalf("no overload after a delay of 3s for %v", policy.Admission.Period)
+	}
+}
