@@ -26,6 +26,13 @@ that race are tests in `test/objects/slow_upload_test.go`, and `scripts/check-mu
 
 The epoch is final before the first attempt of the commit, so a mutation keeps one identity (I7).
 
+## A renewal between the listing and the measurement
+
+`TestRenewalVoidsProofOfPausedCollector` failed in 6 of 68 runs. The collector lists extents at or below the collectable epoch, and then reads each row again
+from two sites. If the renewal fell between the two, it measured the extent at the current epoch, and raised the floor above that. No data was at risk, but the
+slow upload failed, and that floor also rejects every other commit to the range until the writers have newer extents. The collector now compares the
+epoch of the row that it has read. The test then passed 129 of 129 runs.
+
 ## Cost
 
 Computed, not measured: one control row per held extent every ten epochs, in commands of up to 256 extents. If uploads of an hour held every

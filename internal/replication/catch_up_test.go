@@ -6,9 +6,19 @@ import (
 	"time"
 )
 
+func TestReturningFollowerGetsItsBacklogOnceAndPaced(t *testing.T) {
+	verifyCatchUp(t, 0, 105)
+}
+
+// Without an append in flight, Raft probes the follower, and repeats the first entries until that answers.
+func TestRepeatedProbesOfReturningFollowerArePaced(t *testing.T) {
+	verifyCatchUp(t, time.Second, 200)
+}
+
+// verifyCatchUp pauses a follower after idleTime, and requires that the leader then reads at most maxPercent of its backlog.
 // The pause is long enough for the leader to find the follower dead, and short enough for the
 // connections to keep their queued read rounds.
-func TestReturningFollowerGetsItsBacklogPaced(t *testing.T) {
+func verifyCatchUp(t *testing.T, idleTime time.Duration, maxPercent int) {
 	const commandBytes, interval, pause = 20_000, 10 * time.Millisecond, 2500 * time.Millisecond
 	const backlogBytes = commandBytes * int(pause/interval)
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
@@ -17,7 +27,7 @@ func TestReturningFollowerGetsItsBacklogPaced(t *testing.T) {
 			c.Host(1).ReadIndexAsync(rootGroupID, func(error) {})
 			time.Sleep(interval)
 		})
-		time.Sleep(time.Second) // no append remains in flight
+		time.Sleep(idleTime)
 		c.Network.Pause(2)
 		time.Sleep(pause / 2)
 		for range pause / interval {
@@ -35,7 +45,7 @@ func TestReturningFollowerGetsItsBacklogPaced(t *testing.T) {
 				t.Fatalf("leader read %d bytes in %v, expected at most %d", totalBytes-previousBytes, interval, backlogBytes/2)
 			}
 		}
-		if totalBytes > 2*backlogBytes {
+		if totalBytes > backlogBytes*maxPercent/100 {
 			t.Errorf("leader read %d bytes for a backlog of %d", totalBytes, backlogBytes)
 		}
 		requireEqual(t, "applied index", c.getStatus(2, rootGroupID).AppliedIndex, c.getStatus(1, rootGroupID).AppliedIndex)

@@ -83,9 +83,11 @@ func TestRepackingInNearlyFullClusterLeavesSpaceForClients(t *testing.T) {
 		f.changeHeader(func(header *clusterpb.Header) { header.Settings.RepackAgeMs = 1 })
 		f.WaitUntil(func() error {
 			f.setObjectCapacity(capacity)
-			// Every drive has a slot of each extent. Drive.Full would also count a recovery extent that has just grown.
-			if driveBytes := f.countShardBytes() / 12; driveBytes > capacity*95/100 {
-				t.Fatalf("objects take %d of a drive's %d bytes, which reaches the reserve of clients", driveBytes, capacity)
+			// This is the condition of Drive.Full, except that a recovery extent that has just grown does not count.
+			for _, nodeIndex := range f.ListNodes() {
+				if _, usedBytes := countDriveBytes(f.Disks(nodeIndex).Drives[0]); usedBytes > capacity*95/100 {
+					t.Fatalf("node %d uses %d of its drive's %d bytes, which reaches the reserve of clients", nodeIndex, usedBytes, capacity)
+				}
 			}
 			if shardBytes := f.countShardBytes(); shardBytes > initialBytes*3/4 {
 				return fmt.Errorf("the drives hold %d bytes, and held %d", shardBytes, initialBytes)
@@ -122,12 +124,18 @@ func TestFullSiteDoesNotStopPuts(t *testing.T) {
 func (f *fixture) setObjectCapacity(byteCount int64) {
 	for _, nodeIndex := range f.ListNodes() {
 		filesystem := f.Disks(nodeIndex).Drives[0]
-		capacity := byteCount
-		for _, file := range filesystem.ListFiles() {
-			if harness.IsRecoveryFile(file.Name) {
-				capacity += file.Size
-			}
-		}
-		filesystem.SetCapacity(capacity)
+		recoveryBytes, _ := countDriveBytes(filesystem)
+		filesystem.SetCapacity(byteCount + recoveryBytes)
 	}
+}
+
+func countDriveBytes(filesystem *drivefs.Memory) (recoveryBytes, otherBytes int64) {
+	for _, file := range filesystem.ListFiles() {
+		if harness.IsRecoveryFile(file.Name) {
+			recoveryBytes += file.Size
+		} else {
+			otherBytes += file.Size
+		}
+	}
+	return recoveryBytes, otherBytes
 }
