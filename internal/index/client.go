@@ -50,6 +50,7 @@ type Client struct {
 	unreachableSince sync.Map // The time.Time, by node ID, since which a leader has not answered directly.
 	monitors         sync.Map // The *storeMonitor by node ID.
 	limiters         sync.Map // The *rangeLimiter by rangeVersion.
+	localStores      localStores
 	sequences        sequenceWindow
 	retries          *prometheus.CounterVec
 	fastestGet       atomic.Int64 // In nanoseconds; zero before the first Get.
@@ -75,6 +76,7 @@ func (k Key) encode() []byte { return indexkey.Encode(k.BucketID, k.Name) }
 func NewClient(config ClientConfig) *Client {
 	config.Flow = config.Flow.OrDefault()
 	c := &Client{config: config, queues: make(map[queueKey]*flow.BatchQueue[*operation])}
+	c.localStores.byNodeID = map[uint32]*storeHistory{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.retries = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "tristore_index_client_retries_total", Help: "Index requests that were sent again, by the status of the failed attempt.",

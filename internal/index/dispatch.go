@@ -49,13 +49,14 @@ func (op *operation) classify() trafficClass {
 }
 
 type queueKey struct {
-	nodeID uint32
-	class  trafficClass
+	nodeID      uint32
+	class       trafficClass
+	isLocalRead bool
 }
 
 // dispatch starts the next attempt of op, or a lookup of its leader, without blocking.
 func (c *Client) dispatch(op *operation) {
-	if !c.sendToLeader(op) {
+	if !c.sendToLocalReplica(op) && !c.sendToLeader(op) {
 		c.lookUpRoute(op)
 	}
 }
@@ -67,12 +68,24 @@ func (c *Client) sendToLeader(op *operation) bool {
 	if nodeID == 0 || (!c.config.Transport.IsReachable(nodeID) && c.chooseRelay(nodeID, op.key) == 0) {
 		return false
 	}
-	if class := op.classify(); class == classUnbatched {
-		c.sendBatch(nodeID, []*operation{op}, func() bool { return false })
-	} else {
-		c.findQueue(queueKey{nodeID, class}).Add(op, len(op.key)+len(op.mutation.GetRow()))
-	}
+	c.enqueue(queueKey{nodeID: nodeID, class: op.classify()}, op)
 	return true
+}
+
+func (c *Client) enqueue(key queueKey, op *operation) {
+	if key.class == classUnbatched {
+		c.sendQueuedBatch(key, []*operation{op}, func() bool { return false })
+	} else {
+		c.findQueue(key).Add(op, len(op.key)+len(op.mutation.GetRow()))
+	}
+}
+
+func (c *Client) sendQueuedBatch(key queueKey, operations []*operation, finish flow.Finish) {
+	if key.isLocalRead {
+		c.sendLocalBatch(key.nodeID, operations, finish)
+	} else {
+		c.sendBatch(key.nodeID, operations, finish)
+	}
 }
 
 func (c *Client) findQueue(key queueKey) *flow.BatchQueue[*operation] {
@@ -90,7 +103,7 @@ func (c *Client) findQueue(key queueKey) *flow.BatchQueue[*operation] {
 			depth = c.config.Flow.IndexBatches.ReadDepth
 		}
 		c.queues[key] = flow.NewBatchQueue(c.config.Flow, depth, func(operations []*operation, finish flow.Finish) {
-			c.sendBatch(key.nodeID, operations, finish)
+			c.sendQueuedBatch(key, operations, finish)
 		}, c.countGateways)
 	}
 	return c.queues[key]
@@ -129,6 +142,9 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 		if err == nil && relayToID == 0 {
 			c.unreachableSince.Delete(nodeID)
 		}
+		if response.GetCommitLatencyUs() > 0 && len(response.Routes) == 0 {
+			c.localStores.recordCommit(nodeID)
+		}
 		c.handleResponse(nodeID, operations, response, err)
 		if finish() {
 			c.recordCongestion()
@@ -139,10 +155,8 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 
 func (c *Client) callStore(destinationID, relayToID uint32, operations []*operation, timeout time.Duration, handleResponse func(*indexpb.Response, rpc.Payload, error)) {
 	if operations[0].mutation == nil {
-		request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations)), RelayToNodeId: relayToID}
-		for i, op := range operations {
-			request.Reads[i] = op.read
-		}
+		request := buildReadBatch(operations)
+		request.RelayToNodeId = relayToID
 		indexpb.ReadMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
 		return
 	}
@@ -154,6 +168,14 @@ func (c *Client) callStore(destinationID, relayToID uint32, operations []*operat
 		request.Mutations[i] = op.mutation
 	}
 	indexpb.MutateMethod.CallAsync(c.config.Transport, destinationID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, handleResponse)
+}
+
+func buildReadBatch(operations []*operation) *indexpb.ReadBatch {
+	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(operations))}
+	for i, op := range operations {
+		request.Reads[i] = op.read
+	}
+	return request
 }
 
 func (c *Client) handleResponse(nodeID uint32, operations []*operation, response *indexpb.Response, err error) {

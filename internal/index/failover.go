@@ -35,6 +35,7 @@ type batch struct {
 // The question also makes them check on their leader. An operation whose range has another leader
 // leaves its batch with an unknown outcome, as after a timeout, and is sent to that leader at once.
 // A store that is only slow remains the leader, and receives no second attempt.
+// A read does not wait for another leader if a replica in this site can serve it.
 type storeMonitor struct {
 	client *Client
 	nodeID uint32
@@ -139,7 +140,7 @@ func (m *storeMonitor) handleLookupResponse(response *indexpb.Response, _ rpc.Pa
 	}
 }
 
-// takeRedirectedOperations removes the operations whose ranges have other leaders, and the batches that this empties.
+// takeRedirectedOperations removes the operations that another store can serve, and the batches that this empties.
 func (m *storeMonitor) takeRedirectedOperations() (redirected []*operation, emptied []*batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -149,7 +150,9 @@ func (m *storeMonitor) takeRedirectedOperations() (redirected []*operation, empt
 			if op == nil {
 				continue
 			}
-			if leaderID := m.client.routes.find(op.key).LeaderNodeId; leaderID == 0 || leaderID == m.nodeID {
+			leaderID := m.client.routes.find(op.key).LeaderNodeId
+			op.isLeaderSilent = leaderID == 0 || leaderID == m.nodeID
+			if op.isLeaderSilent && m.client.findLocalReplica(op) == 0 {
 				remainingCount++
 				continue
 			}

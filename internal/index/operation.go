@@ -19,13 +19,15 @@ type operation struct {
 	lastRetryTime time.Time
 
 	// The next fields belong to the queue, call or timer that holds the operation.
-	redirectCount    int // Since the last backoff.
-	backoffCount     int
-	lookupCount      int // Of lookups that found no leader.
-	timeoutCount     int
-	routeUpdateCount uint64    // Of the route cache, when the destination was chosen.
-	firstRefusalTime time.Time // Of the first OVERLOADED result of a mutation.
-	needsAllCells    bool      // The stores of the cached route do not know the key.
+	redirectCount     int // Since the last backoff.
+	backoffCount      int
+	lookupCount       int // Of lookups that found no leader.
+	timeoutCount      int
+	localAttemptCount int       // Of attempts at a replica in this site that need not lead.
+	isLeaderSilent    bool      // The leader is unknown, unreachable or silent.
+	routeUpdateCount  uint64    // Of the route cache, when the destination was chosen.
+	firstRefusalTime  time.Time // Of the first OVERLOADED result of a mutation.
+	needsAllCells     bool      // The stores of the cached route do not know the key.
 
 	mutex       sync.Mutex
 	isInFlight  bool

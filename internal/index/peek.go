@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -27,15 +26,15 @@ func (c *Client) IsPeekUseful() bool {
 }
 
 // Peek asks a replica in this site, without blocking, for its copy of the object of key. If that has
-// none, as after a recent write, it asks the leader, which answers a round trip before it confirms a
-// Get. It calls onObject, which must not block, at most once. The object may be of any earlier version:
+// none, as after a recent write, and Get uses the leader, it asks the leader, which answers a round trip
+// before it confirms a Get. It calls onObject, which must not block, at most once. The object may be of any earlier version:
 // it can only be a hint for work that Get then confirms.
 func (c *Client) Peek(key Key, onObject func(*indexpb.Object)) {
 	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()}
 	route := c.routes.find(read.Key)
-	localID, leaderID := c.chooseLocalReplica(route), route.GetLeaderNodeId()
+	localID, leaderID := c.chooseLocalReplica(route, 0), route.GetLeaderNodeId()
 	peekAtLeader := func() {
-		if leaderID != 0 && leaderID != localID {
+		if leaderID != 0 && leaderID != localID && (localID == 0 || !c.prefersLocalReplica(0)) {
 			c.peekAtNode(leaderID, read, onObject, func() {})
 		}
 	}
@@ -44,19 +43,6 @@ func (c *Client) Peek(key Key, onObject func(*indexpb.Object)) {
 	} else {
 		c.peekAtNode(localID, read, onObject, peekAtLeader)
 	}
-}
-
-// chooseLocalReplica returns a random reachable node of route in this site, or 0.
-func (c *Client) chooseLocalReplica(route *indexpb.Route) uint32 {
-	nodes, replicaIDs := c.config.Source.Map().Nodes, route.GetNodeIds()
-	site, offset := nodes[c.config.Transport.NodeID()].GetSite(), rand.IntN(len(replicaIDs)+1)
-	for i := range replicaIDs {
-		nodeID := replicaIDs[(offset+i)%len(replicaIDs)]
-		if node := nodes[nodeID]; node.GetSite() == site && !node.GetDown() && c.config.Transport.IsReachable(nodeID) {
-			return nodeID
-		}
-	}
-	return 0
 }
 
 // peekAtNode calls onAbsent if the node answers without an object, and nothing if the call fails.

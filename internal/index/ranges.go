@@ -84,7 +84,7 @@ func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequ
 	var (
 		calls      sync.WaitGroup
 		mutex      sync.Mutex
-		byStartKey = make(map[string]*indexpb.RangeStatus)
+		byStartKey = make(map[string][]*indexpb.RangeStatus)
 		lastErr    error
 	)
 	for _, node := range c.config.Source.Map().Nodes {
@@ -98,9 +98,7 @@ func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequ
 			lastErr = cmp.Or(err, lastErr)
 			for _, status := range response.GetRanges() {
 				startKey := string(status.Route.GetStartKey())
-				if known := byStartKey[startKey]; known == nil || compareFreshness(status, known) > 0 {
-					byStartKey[startKey] = status
-				}
+				byStartKey[startKey] = append(byStartKey[startKey], status)
 			}
 		})
 	}
@@ -108,9 +106,36 @@ func (c *Client) listRanges(ctx context.Context, request *indexpb.ListRangesRequ
 	if len(byStartKey) == 0 && lastErr != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, lastErr)
 	}
-	return slices.SortedFunc(maps.Values(byStartKey), func(a, b *indexpb.RangeStatus) int {
-		return bytes.Compare(a.Route.GetStartKey(), b.Route.GetStartKey())
-	}), nil
+	var statuses []*indexpb.RangeStatus
+	for _, startKey := range slices.Sorted(maps.Keys(byStartKey)) {
+		statuses = append(statuses, mergeReports(byStartKey[startKey]))
+	}
+	return statuses, nil
+}
+
+// mergeReports returns the freshest report on a range, with the reads that the other replicas have served.
+func mergeReports(reports []*indexpb.RangeStatus) *indexpb.RangeStatus {
+	merged := slices.MaxFunc(reports, compareFreshness)
+	for _, report := range reports {
+		if report == merged {
+			continue
+		}
+		merged.ReadsPerSecond += report.ReadsPerSecond
+		for _, prefix := range report.HotPrefixes {
+			addPrefixReads(merged, prefix)
+		}
+	}
+	return merged
+}
+
+// addPrefixReads adds the reads of added to the first prefix of status that covers it, or to a new one.
+func addPrefixReads(status *indexpb.RangeStatus, added *indexpb.HotPrefix) {
+	i := slices.IndexFunc(status.HotPrefixes, func(known *indexpb.HotPrefix) bool { return bytes.HasPrefix(added.Prefix, known.Prefix) })
+	if i >= 0 {
+		status.HotPrefixes[i].ReadsPerSecond += added.ReadsPerSecond
+	} else if added.ReadsPerSecond > 0 {
+		status.HotPrefixes = append(status.HotPrefixes, &indexpb.HotPrefix{Prefix: added.Prefix, ReadsPerSecond: added.ReadsPerSecond})
+	}
 }
 
 func compareFreshness(a, b *indexpb.RangeStatus) int {

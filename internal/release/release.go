@@ -38,6 +38,9 @@ const ErasurePeriod = LocalParity
 // UsageReports adds the usage of buckets, the hot prefixes of ranges, and the index status STORE_FULL.
 const UsageReports = LocalParity
 
+// QuorumReads adds the reads that any replica of a range serves, and their replication messages.
+const QuorumReads = LocalParity
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

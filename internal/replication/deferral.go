@@ -28,31 +28,50 @@ const (
 // selectSecondaryFollowers marks the followers beyond the fastest quorum. They get several rounds
 // in one envelope, so a failure in that quorum delays a commit by about secondaryInterval.
 func (r *replica) selectSecondaryFollowers() {
-	h := r.host
-	var candidates []*pb.Replica
-	for _, member := range r.descriptor.Replicas {
-		if member.ReplicaId == r.id {
-			continue
-		}
+	// A follower with quorum reads needs every round at once, but holds its acknowledgments for its own polls.
+	secondaries := r.listSecondaryMembers(func(member *pb.Replica) bool {
 		follower := r.leader.getFollower(member.ReplicaId)
-		follower.isSecondary = false
-		if follower.isCaughtUp && r.canLead(member) && !h.isPeerSilent(member.NodeId) && !h.peers[member.NodeId].HasJustReturned(h.tickCount) {
-			candidates = append(candidates, member)
+		return follower.isCaughtUp && !follower.isRegressed && r.host.tickCount >= follower.readingEndTick
+	})
+	for _, member := range r.descriptor.Replicas {
+		if member.ReplicaId != r.id {
+			r.leader.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
 		}
 	}
+}
+
+// listSecondaryMembers returns the responsive voters that match isCandidate, and that this replica does
+// not need for its fastest quorum of such voters.
+func (r *replica) listSecondaryMembers(isCandidate func(*pb.Replica) bool) []*pb.Replica {
+	h := r.host
 	if h.slowness.MedianRoundTrip() < minDeferralRoundTrip {
-		return
+		return nil
 	}
+	candidates := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool {
+		return member.NodeId == h.nodeID || !h.isResponsiveVoter(member) || !isCandidate(member)
+	})
 	slices.SortFunc(candidates, func(a, b *pb.Replica) int {
 		// The unsigned differences give each leader another order, which spreads the syncs.
 		return cmp.Or(cmp.Compare(h.peers[a.NodeId].estimateResponseTime(), h.peers[b.NodeId].estimateResponseTime()),
 			cmp.Compare(a.NodeId-h.nodeID, b.NodeId-h.nodeID))
 	})
-	for i, member := range candidates {
-		r.leader.getFollower(member.ReplicaId).isSecondary = election.HasQuorum(r.descriptor, func(other *pb.Replica) bool {
-			return other.ReplicaId == r.id || slices.Contains(candidates[:i], other)
-		})
+	for i := range candidates {
+		isPrimary := func(member *pb.Replica) bool {
+			return member.ReplicaId == r.id || slices.Contains(candidates[:i], member)
+		}
+		if election.HasQuorum(r.descriptor, isPrimary) {
+			return candidates[i:]
+		}
 	}
+	return nil
+}
+
+func (h *Host) isResponsiveVoter(member *pb.Replica) bool {
+	if !election.IsIncomingVoter(member) || !h.isMemberLive(member) || h.isPeerSilent(member.NodeId) {
+		return false
+	}
+	p := h.peers[member.NodeId]
+	return !p.declinesLeadership && !p.HasJustReturned(h.tickCount)
 }
 
 // estimateResponseTime is rounded, so that jitter does not change the order of the followers.
@@ -73,21 +92,26 @@ func (r *replica) canDeferRound(followerID uint64) bool {
 	if !follower.isSecondary || follower.commitIndex < r.leader.urgentIndex {
 		return false
 	}
-	p := r.host.peers[r.findNodeID(followerID)]
+	return r.host.hasSentRecently(r.findNodeID(followerID))
+}
+
+func (h *Host) hasSentRecently(nodeID uint32) bool {
+	p := h.peers[nodeID]
 	return p != nil && time.Since(p.lastSendTime) < secondaryInterval
 }
 
-// canDeferReadResponse reports whether the response to a read round can share the envelope that
-// acknowledges the entries of the same round.
-func (h *Host) canDeferReadResponse() bool {
-	return h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
+// canDeferReadResponse reports whether the response to a read round or a poll of nodeID can share the
+// envelope that acknowledges the entries of the same round.
+func (h *Host) canDeferReadResponse(nodeID uint32) bool {
+	p := h.peers[nodeID]
+	return p != nil && p.awaitsAcknowledgment && h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
-// the next tick. A follower's rows serve only peeks.
+// the next tick. That is so on a follower without quorum reads.
 func (r *replica) canDeferApply() bool {
 	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
-	if !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount {
+	if !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount || r.host.tickCount < r.readingEndTick {
 		return false
 	}
 	byteCount := 0

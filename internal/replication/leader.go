@@ -39,6 +39,8 @@ type followerState struct {
 	hasFailedTransfer bool
 	// isSecondary is set if a quorum of other followers answers sooner.
 	isSecondary bool
+	// readingEndTick is when the follower no longer counts as serving quorum reads.
+	readingEndTick uint64
 }
 
 func newLeaderState() *leaderState {
@@ -149,8 +151,8 @@ func (r *replica) resynchronizeFollower(replicaID uint64) {
 }
 
 // admitEmptyAppend reports whether to send an append without entries. Raft emits one to every
-// follower at every commit, which doubles the traffic; but followers serve no reads, so the commit
-// index can wait for the next entries or tick. One per heartbeat passes, to detect lost appends.
+// follower at every commit, which doubles the traffic; but a follower's reads fetch the commit
+// index, so it can wait for the next entries or tick. One per heartbeat passes, to detect lost appends.
 func (r *replica) admitEmptyAppend(replicaID uint64) bool {
 	if r.leader == nil {
 		return false

@@ -29,7 +29,7 @@ type loopState struct {
 	awakeReplicas []*replica
 	// busyReplicaCount counts the replicas with a proposal or read in flight.
 	busyReplicaCount int
-	// commitLatency is the exponentially weighted time from a proposal to its commit.
+	// commitLatency is the exponentially weighted time from a proposal to its commit, or from a poll to its quorum.
 	commitLatency time.Duration
 	requestBatch  []request
 	lastRequestID uint64
@@ -137,6 +137,10 @@ func (h *Host) runEventLoop() {
 			isHoldingOutput = interval >= minSharedRoundInterval
 		}
 	}
+}
+
+func (h *Host) recordRoundLatency(latency time.Duration) {
+	h.commitLatency += (min(latency, 2*roundsPerCommitLatency*maxBatchInterval) - h.commitLatency) / 8
 }
 
 func (h *Host) processReplicas() {

@@ -163,6 +163,10 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_PROBE:
 		r.recordReportedPosition(message)
 		r.resynchronizeFollower(message.FromReplicaId)
+	case pb.MessageKind_KIND_POSITION_REQUEST:
+		r.handlePositionRequest(message)
+	case pb.MessageKind_KIND_POSITION_RESPONSE:
+		r.handlePositionResponse(message)
 	case pb.MessageKind_KIND_TERM_REQUEST:
 		r.handleTermRequest(message)
 	case pb.MessageKind_KIND_TERM_RESPONSE:

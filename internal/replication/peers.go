@@ -52,6 +52,8 @@ type peer struct {
 	// hasOutput is set if the outbox has more than deferred messages.
 	hasOutput    bool
 	lastSendTime time.Time
+	// awaitsAcknowledgment is set if the peer has sent entries since the last envelope to it.
+	awaitsAcknowledgment bool
 }
 
 func (h *Host) findOrAddPeer(nodeID uint32) *peer {
@@ -191,6 +193,9 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 		}
 	}
 	h.observeSyncCount(p, envelope.SyncCount)
+	if slices.ContainsFunc(envelope.Messages, func(message *pb.Message) bool { return len(message.Entries) > 0 }) {
+		p.awaitsAcknowledgment = true
+	}
 	for _, message := range envelope.Messages {
 		h.routeMessage(nodeID, message)
 	}
@@ -258,6 +263,7 @@ func (h *Host) sendEnvelope(p *peer) {
 		p.WriteLatencyFields(p.outbox.Liveness, time.Since(h.startTime), h.slowness.Latency())
 	}
 	p.lastSendTime = time.Now()
+	p.awaitsAcknowledgment = false
 	p.outbox.Sequence++
 	p.outbox.SyncCount = h.evidence.syncCount.Load()
 	// An envelope that cannot be sent is lost like one that the network drops.

@@ -99,7 +99,7 @@ func (r *replica) takeProposal(term, proposalID uint64) *proposal {
 	for i, p := range r.proposals {
 		if p.id == proposalID {
 			r.proposals = slices.Delete(r.proposals, i, i+1)
-			r.host.commitLatency += (min(time.Since(p.startTime), 2*roundsPerCommitLatency*maxBatchInterval) - r.host.commitLatency) / 8
+			r.host.recordRoundLatency(time.Since(p.startTime))
 			return p
 		}
 	}

@@ -39,7 +39,7 @@ func (r *replica) drainReady() {
 			case raftpb.MsgApp, raftpb.MsgHeartbeat:
 				r.sendRaftMessage(message, r.canDeferRound(message.GetTo()))
 			case raftpb.MsgHeartbeatResp:
-				r.sendRaftMessage(message, len(ready.Entries) > 0 && r.host.canDeferReadResponse())
+				r.sendRaftMessage(message, r.host.canDeferReadResponse(r.findNodeID(message.GetTo())))
 			default:
 				r.sendRaftMessage(message, false)
 			}

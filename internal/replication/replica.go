@@ -200,6 +200,7 @@ func (r *replica) processInput() {
 		r.drainReady()
 	}
 	r.completeReads()
+	r.completeQuorumReads()
 	r.updateBusyCount()
 	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.isApplying {
 		r.onIdle = nil

@@ -18,6 +18,8 @@ type request struct {
 	groupID     uint64
 	command     []byte
 	hostCommand *pb.HostCommand
+	// isAffectedBy is set for a read that needs no leader.
+	isAffectedBy func(command []byte) bool
 	// Exactly one callback is set.
 	onResult func(result any, err error)
 	onRead   func(err error)
@@ -33,6 +35,7 @@ type requestState struct {
 	isBusy           bool
 	// isApplyingProposals reports that an apply worker holds proposals of this replica.
 	isApplyingProposals bool
+	quorumReadState
 }
 
 func (q request) fail(err error) {
@@ -116,6 +119,9 @@ func (h *Host) admitRequests() bool {
 
 // dispatchRequests turns the queued requests into one read round and as few entries as possible.
 func (r *replica) dispatchRequests() {
+	if r.leader == nil {
+		r.startQuorumReads()
+	}
 	if len(r.queuedRequests) == 0 {
 		return
 	}
@@ -181,11 +187,11 @@ func (r *replica) makeNotLeaderError() error {
 }
 
 func (r *replica) hasRequests() bool {
-	return len(r.queuedRequests) > 0 || len(r.proposals) > 0 || len(r.readRounds) > 0
+	return len(r.queuedRequests) > 0 || len(r.proposals) > 0 || len(r.readRounds) > 0 || r.quorumReadCount > 0
 }
 
 func (r *replica) updateBusyCount() {
-	isBusy := len(r.proposals) > 0 || len(r.readRounds) > 0 || r.isApplyingProposals
+	isBusy := len(r.proposals) > 0 || len(r.readRounds) > 0 || len(r.positionPolls) > 0 || r.isApplyingProposals
 	if isBusy && !r.isBusy {
 		r.host.busyReplicaCount++
 	} else if r.isBusy && !isBusy {
@@ -197,6 +203,9 @@ func (r *replica) updateBusyCount() {
 func (r *replica) expireRequests() {
 	r.failProposals(ErrOutcomeUnknown, func(p *proposal) bool { return r.host.tickCount >= p.startTick+requestTimeoutTicks })
 	r.retryReads()
+	if r.quorumReadCount > 0 {
+		r.failQuorumReads(r.makeNotLeaderError(), quorumReadTimeoutTicks)
+	}
 }
 
 // abandonRequests fails all requests: with ErrOutcomeUnknown if they are in the log, else with cause.
@@ -205,5 +214,6 @@ func (r *replica) abandonRequests(cause error) {
 	r.queuedRequests = nil
 	failRequests(requests, cause)
 	r.failReads(cause)
+	r.failQuorumReads(cause, 0)
 	r.failProposals(ErrOutcomeUnknown, func(*proposal) bool { return true })
 }

@@ -1301,11 +1301,12 @@ func (x *Read) GetIncludesTags() bool {
 }
 
 type ReadBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reads         []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
-	RelayToNodeId uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // As in WriterBatch.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Reads          []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	RelayToNodeId  uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // As in WriterBatch.
+	AllowsFollower bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`  // A store that does not lead serves the reads too. Needs release.QuorumReads.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadBatch) Reset() {
@@ -1350,6 +1351,13 @@ func (x *ReadBatch) GetRelayToNodeId() uint32 {
 		return x.RelayToNodeId
 	}
 	return 0
+}
+
+func (x *ReadBatch) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
 }
 
 type Result struct {
@@ -2136,7 +2144,8 @@ func (x *RangeStatusList) GetRanges() []*RangeStatus {
 	return nil
 }
 
-// RangeStatus is one store's report on a range. Only its leader knows the load and the history.
+// RangeStatus is one store's report on a range. Only its leader knows the writes and the history.
+// Each store reports the reads that it has served itself.
 type RangeStatus struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Route                   *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -2664,10 +2673,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x0fGET_EPOCH_FLOOR\x10\a\x12\x10\n" +
 	"\fBUCKET_STATE\x10\b\x12\x11\n" +
 	"\rLIST_VERSIONS\x10\x10B\x17\n" +
-	"\x15_below_version_number\"`\n" +
+	"\x15_below_version_number\"\x89\x01\n" +
 	"\tReadBatch\x12*\n" +
 	"\x05reads\x18\x01 \x03(\v2\x14.tristore.index.ReadR\x05reads\x12'\n" +
-	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\"\xb8\x01\n" +
+	"\x10relay_to_node_id\x18\x02 \x01(\rR\rrelayToNodeId\x12'\n" +
+	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"\xb8\x01\n" +
 	"\x06Result\x12.\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +

@@ -357,6 +357,7 @@ func (m *ReadBatch) CloneVT() *ReadBatch {
 	}
 	r := new(ReadBatch)
 	r.RelayToNodeId = m.RelayToNodeId
+	r.AllowsFollower = m.AllowsFollower
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -1320,6 +1321,9 @@ func (this *ReadBatch) EqualVT(that *ReadBatch) bool {
 		}
 	}
 	if this.RelayToNodeId != that.RelayToNodeId {
+		return false
+	}
+	if this.AllowsFollower != that.AllowsFollower {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2966,6 +2970,16 @@ func (m *ReadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsFollower {
+		i--
+		if m.AllowsFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RelayToNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayToNodeId))
 		i--
@@ -4542,6 +4556,9 @@ func (m *ReadBatch) SizeVT() (n int) {
 	}
 	if m.RelayToNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayToNodeId))
+	}
+	if m.AllowsFollower {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7205,6 +7222,26 @@ func (m *ReadBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

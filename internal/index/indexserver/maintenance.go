@@ -89,9 +89,16 @@ func (s *Server) maintainRanges(tick int, elapsed time.Duration) (ranges []measu
 		if found {
 			active.cellID = status.Descriptor.CellId
 		}
-		loadByCell[active.cellID] += s.computeLoad(rates)
+		if status.IsLeader || rates.requests > 0 {
+			loadByCell[active.cellID] += s.computeLoad(rates)
+		}
 		if active.idleTickCount++; rates != (rangeRates{}) {
 			active.idleTickCount = 0
+		}
+		// A follower keeps the range only to report its reads. It has no requests that count as load.
+		hasOnlyFollowerReads := found && active.ledTickCount == 0 && rates == rangeRates{reads: rates.reads} && rates.reads > 0
+		if !status.IsLeader && hasOnlyFollowerReads {
+			continue
 		}
 		if !status.IsLeader || active.idleTickCount > idleRangeTicks {
 			s.mutex.Lock()

@@ -26,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "tristore_index_refused_mutations_total", Help: "Attempts refused for the write limit, a full queue or low space.",
 		}),
 		reads: factory.NewCounter(prometheus.CounterOpts{
-			Name: "tristore_index_reads_total", Help: "Reads that this store served as a leader.",
+			Name: "tristore_index_reads_total", Help: "Linearizable reads that this store served.",
 		}),
 		splits: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tristore_index_splits_total", Help: "Splits that this store committed, by reason.",

@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // maxResponseBytes bounds a response, apart from its last result. The client repeats the other reads.
@@ -25,12 +26,11 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 		err   error
 	}
 	response := newResponse(len(request.Reads))
-	shares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
-	s.countRequest(ctx, shares)
+	shares := s.divideReads(ctx, request)
 	confirmations := make(chan confirmation, len(shares))
 	for _, share := range shares {
 		setStatus(response, share.indexes, indexpb.Status_UNKNOWN)
-		s.host.ReadIndexAsync(share.descriptor.GroupId, func(err error) { confirmations <- confirmation{share, err} })
+		s.confirmShare(request, share, func(err error) { confirmations <- confirmation{share, err} })
 	}
 	timer := startReplyTimer(ctx)
 	defer timer.Stop()
@@ -58,6 +58,33 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 	return response, nil
 }
 
+// divideReads returns the shares that this store can serve. Only those that it leads count as its load.
+func (s *Server) divideReads(ctx context.Context, request *indexpb.ReadBatch) []*rangeShare {
+	ledShares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
+	s.countRequest(ctx, ledShares)
+	if !allowsFollower(request) {
+		return ledShares
+	}
+	return divideByReplica(s.host, request.Reads, func(replication.ReplicaStatus) bool { return true })
+}
+
+func allowsFollower(request *indexpb.ReadBatch) bool {
+	return request.AllowsFollower && !slices.ContainsFunc(request.Reads, func(read *indexpb.Read) bool { return !read.Kind.AllowsFollower() })
+}
+
+// confirmShare calls done once the local rows are current for the reads of share.
+func (s *Server) confirmShare(request *indexpb.ReadBatch, share *rangeShare, done func(error)) {
+	if !allowsFollower(request) {
+		s.host.ReadIndexAsync(share.descriptor.GroupId, done)
+		return
+	}
+	readSet := new(rangestate.ReadSet)
+	for _, i := range share.indexes {
+		readSet.Add(request.Reads[i])
+	}
+	s.host.ReadAnyReplicaAsync(share.descriptor.GroupId, readSet.IsAffectedBy, done)
+}
+
 func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {
 	rangeID := share.descriptor.GroupId
 	view, err := s.host.ReadLocal(rangeID)
@@ -67,7 +94,7 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 	}
 	defer view.Close()
 	active := s.findActiveRange(share.descriptor)
-	if plan := active.recordReads(request.Reads, share.indexes); plan != nil {
+	if plan := active.recordReads(request.Reads, share.indexes); plan != nil && share.isLeader {
 		s.startSplitByLoad(active, plan, rangeRates{reads: plan.OfferedRate})
 	}
 	s.metrics.reads.Add(float64(len(share.indexes)))

@@ -19,6 +19,7 @@ type keyed interface{ GetKey() []byte }
 // rangeShare is the part of a request that one range serves.
 type rangeShare struct {
 	descriptor *replication.Descriptor
+	isLeader   bool
 	indexes    []int // Into the request and the response.
 }
 
@@ -41,16 +42,21 @@ func setStatus(response *indexpb.Response, indexes []int, status indexpb.Status)
 
 // divideByRange returns the shares of the ranges that nodeID, the host's node, leads or is about to lead.
 func divideByRange[Item keyed](host *replication.Host, nodeID uint32, items []Item) []*rangeShare {
+	return divideByReplica(host, items, func(status replication.ReplicaStatus) bool { return status.IsLeader || status.LeaderNodeID == nodeID })
+}
+
+// divideByReplica returns the shares of the local replicas that match canServe.
+func divideByReplica[Item keyed](host *replication.Host, items []Item, canServe func(replication.ReplicaStatus) bool) []*rangeShare {
 	var shares []*rangeShare
 	sharesByID := make(map[uint64]*rangeShare)
 	for i, item := range items {
 		status, found := host.Lookup(item.GetKey())
-		if !found || (!status.IsLeader && status.LeaderNodeID != nodeID) {
+		if !found || !canServe(status) {
 			continue
 		}
 		share := sharesByID[status.Descriptor.GroupId]
 		if share == nil {
-			share = &rangeShare{descriptor: status.Descriptor}
+			share = &rangeShare{descriptor: status.Descriptor, isLeader: status.IsLeader}
 			sharesByID[status.Descriptor.GroupId] = share
 			shares = append(shares, share)
 		}

@@ -4,7 +4,8 @@
 // Invariants:
 //  1. A status other than UNKNOWN is exact: WRONG_OWNER and OVERLOADED mean that the attempt will
 //     never take effect.
-//  2. Every read but a peek is served from a view taken after a ReadIndex that began after the request arrived (I8).
+//  2. Every read but a peek is served from a view taken after a ReadIndex, or a poll of a quorum,
+//     that began after the request arrived (I8).
 //  3. Only a range that has recently had requests has state or work here.
 package indexserver
 

@@ -15,6 +15,9 @@ func (s *Server) handleListRanges(_ context.Context, request *indexpb.ListRanges
 	for _, replica := range s.host.ListReplicas() {
 		status := &indexpb.RangeStatus{Route: buildRoute(replica), CellId: replica.Descriptor.CellId, ReporterNodeId: s.config.Transport.NodeID()}
 		status.VoterNodeIds = replica.Descriptor.VoterNodeIDs()
+		if !request.RoutesOnly {
+			s.addLoadStatus(replica.Descriptor, status)
+		}
 		if replica.IsLeader && !request.RoutesOnly {
 			if err := s.addLeaderStatus(replica.Descriptor, status); err != nil {
 				s.config.Logger.Debug("status of an index range is incomplete", "range", replica.Descriptor.GroupId, "error", err)
@@ -25,7 +28,7 @@ func (s *Server) handleListRanges(_ context.Context, request *indexpb.ListRanges
 	return list, nil
 }
 
-func (s *Server) addLeaderStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) (err error) {
+func (s *Server) addLoadStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) {
 	s.mutex.RLock()
 	active := s.activeRanges[descriptor.GroupId]
 	s.mutex.RUnlock()
@@ -37,6 +40,9 @@ func (s *Server) addLeaderStatus(descriptor *replication.Descriptor, status *ind
 			status.HotPrefixes = findHotPrefixes(active.listSampledKeys())
 		}
 	}
+}
+
+func (s *Server) addLeaderStatus(descriptor *replication.Descriptor, status *indexpb.RangeStatus) (err error) {
 	if status.SizeBytes, err = s.host.EstimateDiskUsage(descriptor); err != nil {
 		return err
 	}

@@ -69,6 +69,10 @@ const (
 	// The newest group_descriptor with that key. Unless reject is set, the store has a verified replica of it.
 	// A replica of the requester's group adds its term_history.
 	MessageKind_KIND_SUCCESSOR_RESPONSE MessageKind = 20
+	// From a replica with a quorum read: the ID of its poll in nonce. Only a confirmed replica responds.
+	MessageKind_KIND_POSITION_REQUEST MessageKind = 21
+	// nonce, and the sender's last position in index and log_term. A leader adds term and commit.
+	MessageKind_KIND_POSITION_RESPONSE MessageKind = 22
 )
 
 // Enum value maps for MessageKind.
@@ -94,6 +98,8 @@ var (
 		18: "KIND_COMMIT_MISSING",
 		19: "KIND_SUCCESSOR_REQUEST",
 		20: "KIND_SUCCESSOR_RESPONSE",
+		21: "KIND_POSITION_REQUEST",
+		22: "KIND_POSITION_RESPONSE",
 	}
 	MessageKind_value = map[string]int32{
 		"KIND_RAFT":                 0,
@@ -116,6 +122,8 @@ var (
 		"KIND_COMMIT_MISSING":       18,
 		"KIND_SUCCESSOR_REQUEST":    19,
 		"KIND_SUCCESSOR_RESPONSE":   20,
+		"KIND_POSITION_REQUEST":     21,
+		"KIND_POSITION_RESPONSE":    22,
 	}
 )
 
@@ -373,8 +381,10 @@ type Liveness struct {
 	// The recipient's last send time, plus the time for which the sender has held it.
 	EchoTimeNanoseconds int64     `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
 	Evidence            *Evidence `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The average time by which the sender's round trips exceed their minimum, as the median over its peers.
+	JitterNanoseconds int64 `protobuf:"varint,8,opt,name=jitter_nanoseconds,json=jitterNanoseconds,proto3" json:"jitter_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -454,6 +464,13 @@ func (x *Liveness) GetEvidence() *Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *Liveness) GetJitterNanoseconds() int64 {
+	if x != nil {
+		return x.JitterNanoseconds
+	}
+	return 0
 }
 
 type Message struct {
@@ -960,7 +977,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x17\n" +
-	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xcf\x02\n" +
+	"\ais_ping\x18\x06 \x01(\bR\x06isPing\"\xfe\x02\n" +
 	"\bLiveness\x12#\n" +
 	"\ris_subscribed\x18\x01 \x01(\bR\fisSubscribed\x12/\n" +
 	"\x13declines_leadership\x18\x02 \x01(\bR\x12declinesLeadership\x12\x18\n" +
@@ -968,7 +985,8 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x13latency_nanoseconds\x18\x04 \x01(\x03R\x12latencyNanoseconds\x122\n" +
 	"\x15send_time_nanoseconds\x18\x05 \x01(\x03R\x13sendTimeNanoseconds\x122\n" +
 	"\x15echo_time_nanoseconds\x18\x06 \x01(\x03R\x13echoTimeNanoseconds\x12:\n" +
-	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\"\xff\x05\n" +
+	"\bevidence\x18\a \x01(\v2\x1e.tristore.replication.EvidenceR\bevidence\x12-\n" +
+	"\x12jitter_nanoseconds\x18\b \x01(\x03R\x11jitterNanoseconds\"\xff\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -1013,7 +1031,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xa4\x04\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xdb\x04\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1036,7 +1054,9 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x15KIND_CHECKSUM_VERDICT\x10\x11\x12\x17\n" +
 	"\x13KIND_COMMIT_MISSING\x10\x12\x12\x1a\n" +
 	"\x16KIND_SUCCESSOR_REQUEST\x10\x13\x12\x1b\n" +
-	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14\"\x04\b\v\x10\v*\rKIND_DIVERGED*T\n" +
+	"\x17KIND_SUCCESSOR_RESPONSE\x10\x14\x12\x19\n" +
+	"\x15KIND_POSITION_REQUEST\x10\x15\x12\x1a\n" +
+	"\x16KIND_POSITION_RESPONSE\x10\x16\"\x04\b\v\x10\v*\rKIND_DIVERGED*T\n" +
 	"\n" +
 	"ProofLevel\x12\x14\n" +
 	"\x10PROOF_LEVEL_NONE\x10\x00\x12\x15\n" +

@@ -79,6 +79,7 @@ func (m *Liveness) CloneVT() *Liveness {
 	r.SendTimeNanoseconds = m.SendTimeNanoseconds
 	r.EchoTimeNanoseconds = m.EchoTimeNanoseconds
 	r.Evidence = m.Evidence.CloneVT()
+	r.JitterNanoseconds = m.JitterNanoseconds
 	if rhs := m.Payload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -335,6 +336,9 @@ func (this *Liveness) EqualVT(that *Liveness) bool {
 		return false
 	}
 	if !this.Evidence.EqualVT(that.Evidence) {
+		return false
+	}
+	if this.JitterNanoseconds != that.JitterNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +730,11 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JitterNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JitterNanoseconds))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Evidence != nil {
 		size, err := m.Evidence.MarshalToSizedBufferVT(dAtA[:i])
@@ -1315,6 +1324,9 @@ func (m *Liveness) SizeVT() (n int) {
 	if m.Evidence != nil {
 		l = m.Evidence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.JitterNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JitterNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2003,6 +2015,25 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JitterNanoseconds", wireType)
+			}
+			m.JitterNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JitterNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,197 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// maxLocalAttempts of a read go to replicas in this site. The later ones go to the leader.
+	maxLocalAttempts = 2
+	// The timeout of such an attempt is minLocalTimeout plus localTimeoutFactor times the fastest Get.
+	minLocalTimeout    = 100 * time.Millisecond
+	localTimeoutFactor = 2
+	// After a failure, a store gets no reads for failureExclusion, and is the last choice for failureRetention.
+	failureExclusion = 2 * time.Second
+	failureRetention = 30 * time.Second
+	// A store counts as a busy leader for leaderRetention after it has committed a mutation of this client.
+	leaderRetention = 2 * time.Second
+	// maxLocalReadRate is the reads per second of all gateways up to which one store in each site serves them.
+	maxLocalReadRate = 10_000
+	readRateWindow   = 500 * time.Millisecond
+)
+
+// localStores chooses a replica in the client's site for a linearizable read.
+//
+// Such a replica answers in one round trip between sites, where a leader in another site needs two, and it
+// needs no leader. Reads prefer it where sites are far apart, and use it everywhere when the leader is silent.
+// Its polls cost no packets if its store runs Raft rounds anyway, so all gateways of a site prefer the
+// same busy leader. Above maxLocalReadRate, reads return to the ranges' leaders, which split and move
+// their ranges by load. See journal/quorum-reads.md.
+type localStores struct {
+	mutex    sync.Mutex
+	byNodeID map[uint32]*storeHistory
+	// readCount reads have begun since windowStart, and previousReadCount in the window before.
+	windowStart                  time.Time
+	readCount, previousReadCount int
+}
+
+type storeHistory struct {
+	commitTime  time.Time
+	failureTime time.Time
+	// servedSendTime is the latest send time of a batch that the store has served in full.
+	servedSendTime time.Time
+}
+
+func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
+	if s.byNodeID[nodeID] == nil {
+		s.byNodeID[nodeID] = new(storeHistory)
+	}
+	return s.byNodeID[nodeID]
+}
+
+// addReads counts addedCount reads, and returns the recent reads per second.
+func (s *localStores) addReads(addedCount int) float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if elapsed := time.Since(s.windowStart); elapsed >= readRateWindow {
+		s.previousReadCount = s.readCount / int(elapsed/readRateWindow)
+		s.readCount = 0
+		s.windowStart = time.Now()
+	}
+	s.readCount += addedCount
+	return float64(max(s.readCount, s.previousReadCount)) / readRateWindow.Seconds()
+}
+
+func (s *localStores) recordCommit(nodeID uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.findHistoryLocked(nodeID).commitTime = time.Now()
+}
+
+// recordBatch counts an unserved batch as a failure unless the store has served a later one: a single
+// batch may only have waited for a write of one of its keys.
+func (s *localStores) recordBatch(nodeID uint32, sendTime time.Time, isServed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch history := s.findHistoryLocked(nodeID); {
+	case history.servedSendTime.After(sendTime):
+	case isServed:
+		history.servedSendTime = sendTime
+	default:
+		history.failureTime = time.Now()
+	}
+}
+
+// storeRank orders the stores of a site. The lowest is the best.
+type storeRank struct {
+	remainingFailureRetention time.Duration
+	idlePenalty               int
+	nodeID                    uint32
+}
+
+func (r storeRank) compare(other storeRank) int {
+	return cmp.Or(cmp.Compare(r.idlePenalty, other.idlePenalty),
+		cmp.Compare(r.remainingFailureRetention, other.remainingFailureRetention), cmp.Compare(r.nodeID, other.nodeID))
+}
+
+// prefersLocalReplica counts readCount reads, and reports whether they avoid a leader that responds.
+func (c *Client) prefersLocalReplica(readCount int) bool {
+	if c.fastestGet.Load() < int64(minPeekLatency) || !c.config.Source.Map().Supports(release.QuorumReads) {
+		return false
+	}
+	return c.localStores.addReads(readCount)*float64(max(1, c.countGateways())) <= maxLocalReadRate
+}
+
+// chooseLocalReplica returns the best reachable node of route in this site other than excludedID, or 0.
+func (c *Client) chooseLocalReplica(route *indexpb.Route, excludedID uint32) uint32 {
+	nodes := c.config.Source.Map().Nodes
+	site := nodes[c.config.Transport.NodeID()].GetSite()
+	now := time.Now()
+	c.localStores.mutex.Lock()
+	defer c.localStores.mutex.Unlock()
+	var best storeRank
+	for _, nodeID := range route.GetNodeIds() {
+		if nodeID == excludedID || nodes[nodeID].GetSite() != site {
+			continue
+		}
+		history := c.localStores.findHistoryLocked(nodeID)
+		if nodes[nodeID].GetDown() || !c.config.Transport.IsReachable(nodeID) {
+			history.failureTime = now // It will have a backlog when it returns.
+		}
+		failureAge := now.Sub(history.failureTime)
+		rank := storeRank{remainingFailureRetention: max(0, failureRetention-failureAge), nodeID: nodeID}
+		if now.Sub(history.commitTime) > leaderRetention {
+			rank.idlePenalty = 1
+		}
+		if failureAge >= failureExclusion && (best.nodeID == 0 || rank.compare(best) < 0) {
+			best = rank
+		}
+	}
+	return best.nodeID
+}
+
+// findLocalReplica returns the replica in this site for the next attempt of op, or 0.
+func (c *Client) findLocalReplica(op *operation) uint32 {
+	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !op.isLeaderSilent && !c.prefersLocalReplica(1) {
+		return 0
+	}
+	route := c.routes.find(op.key)
+	switch {
+	case route == nil || !getRouteSpan(route).Contains(op.key) || !c.config.Source.Map().Supports(release.QuorumReads):
+		return 0
+	case op.isLeaderSilent:
+		return c.chooseLocalReplica(route, route.LeaderNodeId)
+	default:
+		return c.chooseLocalReplica(route, 0)
+	}
+}
+
+// sendToLocalReplica returns false if the next attempt of op is for the leader.
+func (c *Client) sendToLocalReplica(op *operation) bool {
+	nodeID := c.findLocalReplica(op)
+	if nodeID == 0 {
+		return false
+	}
+	op.localAttemptCount++
+	c.enqueue(queueKey{nodeID: nodeID, class: op.classify(), isLocalRead: true}, op)
+	return true
+}
+
+// sendLocalBatch sends reads to a replica in this site. A read has no effect, so the timeout is short.
+func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish flow.Finish) {
+	operations = slices.DeleteFunc(operations, func(op *operation) bool { return !op.beginAttempt() })
+	if len(operations) == 0 {
+		finish()
+		return
+	}
+	request := buildReadBatch(operations)
+	request.AllowsFollower = true
+	timeout := min(minLocalTimeout+localTimeoutFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
+	sendTime := time.Now()
+	indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
+		c.routes.update(response.GetRoutes())
+		results := response.GetResults()
+		if len(results) != len(operations) {
+			results = slices.Repeat([]*indexpb.Result{{Status: indexpb.Status_UNKNOWN}}, len(operations))
+		}
+		var unserved []*operation
+		for i, op := range operations {
+			if c.endAttempt(op, results[i], false) {
+				unserved = append(unserved, op)
+			}
+		}
+		c.localStores.recordBatch(nodeID, sendTime, len(unserved) == 0 && response != nil)
+		for _, op := range unserved {
+			c.dispatch(op)
+		}
+		finish()
+	})
+}

@@ -1,0 +1,76 @@
+package rangestate
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+// The numbers of two fields of indexpb.Mutation.
+const (
+	mutationKindField protowire.Number = 1
+	mutationKeyField  protowire.Number = 2
+)
+
+// ReadSet holds the keys on which the results of some reads depend.
+type ReadSet struct {
+	sortedKeys [][]byte
+	spans      []indexkey.Span
+}
+
+// Add includes read, whose kind must allow a follower.
+func (s *ReadSet) Add(read *indexpb.Read) {
+	if read.Kind == indexpb.Read_GET || read.Kind == indexpb.Read_GET_UPLOAD {
+		position, _ := slices.BinarySearchFunc(s.sortedKeys, read.Key, bytes.Compare)
+		s.sortedKeys = slices.Insert(s.sortedKeys, position, read.Key)
+	} else {
+		s.spans = append(s.spans, indexkey.Span{Start: read.Key, End: indexkey.PrefixEnd(read.Prefix)})
+	}
+}
+
+// IsAffectedBy reports whether the encoded command can change a result. A mutation with an identity
+// changes only the rows of its key. Any other mutation, or one that cannot be decoded, affects every read.
+func (s *ReadSet) IsAffectedBy(encoded []byte) bool {
+	command, err := parseCommand(encoded)
+	if err != nil {
+		return true
+	}
+	for remainder := command.remainder; len(remainder) > 0; {
+		mutation, size := protowire.ConsumeBytes(remainder)
+		key, hasIdentity := findIdentifiedKey(mutation)
+		if !hasIdentity || s.containsKey(key) {
+			return true
+		}
+		remainder = remainder[size:]
+	}
+	return false
+}
+
+func (s *ReadSet) containsKey(key []byte) bool {
+	_, found := slices.BinarySearchFunc(s.sortedKeys, key, bytes.Compare)
+	return found || slices.ContainsFunc(s.spans, func(span indexkey.Span) bool { return span.Contains(key) })
+}
+
+// findIdentifiedKey returns the key of an encoded mutation with an identity, without decoding its row.
+// EncodeCommand writes the fields in ascending order.
+func findIdentifiedKey(encoded []byte) (key []byte, found bool) {
+	number, _, tagSize := protowire.ConsumeTag(encoded)
+	if number != mutationKindField {
+		return nil, false
+	}
+	kind, kindSize := protowire.ConsumeVarint(encoded[tagSize:])
+	if kindSize < 0 || !indexpb.Mutation_Kind(kind).HasIdentity() {
+		return nil, false
+	}
+	encoded = encoded[tagSize+kindSize:]
+	number, _, tagSize = protowire.ConsumeTag(encoded)
+	if number != mutationKeyField {
+		return nil, false
+	}
+	key, keySize := protowire.ConsumeBytes(encoded[tagSize:])
+	return key, keySize > 0
+}

@@ -1,0 +1,215 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/replication/election"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+const (
+	// maxScannedLogBytes bounds the unapplied entries that the event loop scans for one read.
+	maxScannedLogBytes = 1 << 20
+	// quorumReadTimeoutTicks end a quorum read. No message is repeated, because the client asks another replica.
+	quorumReadTimeoutTicks = 10
+	// For readingFollowerTicks after its last poll, a follower gets and applies its entries without deferral.
+	readingFollowerTicks = 5
+)
+
+// quorumReadState lets a replica that does not lead serve linearizable reads in one round trip.
+//
+//  1. After a read has arrived, the replica polls the voters for the last positions of their logs.
+//     Only confirmed voters respond, because the others may have lost entries.
+//  2. It waits until a quorum of them are not ahead of its own log. That is the condition of a vote,
+//     so its log then holds every entry that was committed before the poll.
+//  3. If an unapplied entry is a host command, it waits for that entry and repeats step 2 under the new
+//     descriptor. The quorum of an old configuration proves nothing about the entries after the change.
+//  4. If no unapplied command affects the read, the applied rows are its result. Otherwise the read waits
+//     until the last such command is applied or overwritten. Only this step and step 3 need a leader.
+//
+// See docs/replication.md for the argument, and journal/quorum-reads.md.
+type quorumReadState struct {
+	positionPolls   []*positionPoll
+	blockedReads    []blockedRead
+	quorumReadCount int
+	readingEndTick  uint64
+}
+
+// positionPoll is shared by all quorum reads that arrived before it started.
+type positionPoll struct {
+	id        uint64
+	startTick uint64
+	startTime time.Time
+	// positions holds the responses by replica ID.
+	positions map[uint64]logPosition
+	reads     []request
+}
+
+// blockedRead waits for the entry at position.
+type blockedRead struct {
+	request
+	startTick uint64
+	position  logPosition
+}
+
+// ReadAnyReplicaAsync is ReadIndexAsync for a replica that need not lead. After done(nil), ReadLocal is
+// linearizable only for rows that no command changes unless isAffectedBy is true for it. isAffectedBy
+// runs on the event loop. A replica that cannot serve the read within a second fails with *NotLeaderError.
+func (h *Host) ReadAnyReplicaAsync(groupID uint64, isAffectedBy func(command []byte) bool, done func(err error)) {
+	h.submit(request{groupID: groupID, isAffectedBy: isAffectedBy, onRead: done})
+}
+
+// startQuorumReads takes the queued requests that need no leader.
+func (r *replica) startQuorumReads() {
+	var reads []request
+	r.queuedRequests = slices.DeleteFunc(r.queuedRequests, func(queued request) bool {
+		if queued.isAffectedBy != nil {
+			reads = append(reads, queued)
+		}
+		return queued.isAffectedBy != nil
+	})
+	switch {
+	case len(reads) == 0:
+	case r.node == nil || !r.election.IsConfirmed() || !r.isVerified():
+		failRequests(reads, r.makeNotLeaderError())
+	case r.quorumReadCount >= maxQueuedRequests:
+		failRequests(reads, ErrOverloaded)
+	default:
+		r.startPositionPoll(reads)
+	}
+}
+
+func (r *replica) startPositionPoll(reads []request) {
+	h := r.host
+	h.lastRequestID++
+	h.metrics.readRounds.Inc()
+	poll := &positionPoll{id: h.lastRequestID, startTick: h.tickCount, startTime: time.Now(), reads: reads}
+	poll.positions = map[uint64]logPosition{r.id: r.log.lastPosition()}
+	r.positionPolls = append(r.positionPolls, poll)
+	r.quorumReadCount += len(reads)
+	r.readingEndTick = h.tickCount + readingFollowerTicks
+	r.wake()
+
+	// The leader's response brings the commit index and the entries that it has deferred.
+	secondaries := r.listSecondaryMembers(func(member *pb.Replica) bool { return member.ReplicaId != r.leaderID })
+	for _, member := range r.descriptor.Replicas {
+		message := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_REQUEST, Nonce: poll.id}
+		if slices.Contains(secondaries, member) && h.hasSentRecently(member.NodeId) {
+			r.sendDeferred(member.ReplicaId, message)
+		} else {
+			r.send(member.ReplicaId, message)
+		}
+	}
+}
+
+func (r *replica) handlePositionRequest(request *pb.Message) {
+	if !r.election.IsConfirmed() {
+		return
+	}
+	last := r.log.lastPosition()
+	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, Index: last.index, LogTerm: last.term}
+	if r.leader != nil {
+		response.Term = r.hardState.term
+		response.Commit = r.hardState.commit
+		follower := r.leader.getFollower(request.FromReplicaId)
+		follower.isSecondary = false
+		follower.readingEndTick = r.host.tickCount + readingFollowerTicks
+	}
+	if r.host.canDeferReadResponse(r.findNodeID(request.FromReplicaId)) {
+		r.sendDeferred(request.FromReplicaId, response)
+	} else {
+		r.send(request.FromReplicaId, response)
+	}
+}
+
+func (r *replica) handlePositionResponse(response *pb.Message) {
+	for _, poll := range r.positionPolls {
+		if poll.id == response.Nonce {
+			poll.positions[response.FromReplicaId] = logPosition{response.Index, response.LogTerm}
+			r.markDirty()
+		}
+	}
+	// A log that ends in the leader's term is a prefix of the leader's log.
+	last := r.log.lastPosition()
+	isLeaderPrefix := response.FromReplicaId == r.leaderID && response.Term == r.hardState.term && response.Term == last.term
+	if commitIndex := min(response.Commit, last.index); isLeaderPrefix && commitIndex > r.hardState.commit {
+		r.stepLocalHeartbeat(r.leaderID, commitIndex)
+	}
+}
+
+// completeQuorumReads runs steps 2 to 4.
+func (r *replica) completeQuorumReads() {
+	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
+		if !r.hasCurrentLog(poll) || !r.canScanUnappliedEntries() {
+			return false
+		}
+		r.host.recordRoundLatency(time.Since(poll.startTime))
+		for _, read := range poll.reads {
+			r.blockedReads = append(r.blockedReads, blockedRead{read, poll.startTick, r.findLastAffectingEntry(read.isAffectedBy)})
+		}
+		return true
+	})
+	// An entry is also obsolete once an earlier index is applied in a later term.
+	r.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.isAheadOf(r.applied) })
+}
+
+func (r *replica) hasCurrentLog(poll *positionPoll) bool {
+	last := r.log.lastPosition()
+	return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
+		position, hasResponded := poll.positions[member.ReplicaId]
+		return hasResponded && !position.isAheadOf(last)
+	})
+}
+
+// canScanUnappliedEntries reports whether those entries are few, in memory, and free of host commands.
+func (r *replica) canScanUnappliedEntries() bool {
+	if r.applied.index < max(r.log.evictedIndex, r.log.findSuffixStart(maxScannedLogBytes)) {
+		return false
+	}
+	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
+		if !hasApplicationCommands(r.log.getRecord(index).entry) {
+			return false
+		}
+	}
+	return true
+}
+
+// findLastAffectingEntry returns the applied position if no later entry has a command that matches.
+func (r *replica) findLastAffectingEntry(isAffectedBy func(command []byte) bool) logPosition {
+	for index := r.log.lastIndex(); index > r.applied.index; index-- {
+		entry := r.log.getRecord(index).entry
+		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
+			command, remainder, err := cutField(body)
+			if err != nil || isAffectedBy(command) {
+				return getPosition(entry)
+			}
+			body = remainder
+		}
+	}
+	return r.applied
+}
+
+func (r *replica) finishBlockedReads(err error, matches func(blockedRead) bool) {
+	r.blockedReads = slices.DeleteFunc(r.blockedReads, func(read blockedRead) bool {
+		if !matches(read) {
+			return false
+		}
+		r.quorumReadCount--
+		read.onRead(err)
+		return true
+	})
+}
+
+// failQuorumReads fails the reads that are at least ageTicks old.
+func (r *replica) failQuorumReads(err error, ageTicks uint64) {
+	r.finishBlockedReads(err, func(read blockedRead) bool { return r.host.tickCount >= read.startTick+ageTicks })
+	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
+		if r.host.tickCount < poll.startTick+ageTicks {
+			return false
+		}
+		r.quorumReadCount -= len(poll.reads)
+		failRequests(poll.reads, err)
+		return true
+	})
+}
