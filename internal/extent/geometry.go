@@ -7,7 +7,7 @@ import (
 
 // A penalty ranks the ways to write to a group; the lowest is the best. Each skipped slot adds one.
 const (
-	twoSitePenalty    = 100
+	TwoSitePenalty    = 100
 	UnwritablePenalty = 1000
 	NoSpacePenalty    = UnwritablePenalty + 1
 )
@@ -19,7 +19,7 @@ func ComputePenalty(geometry erasure.Geometry, unavailable erasure.SlotSet) int 
 	}
 	penalty := geometry.Slots().Intersect(unavailable).Count()
 	if _, excluded := geometry.ExcludedSite(); excluded {
-		penalty += twoSitePenalty
+		penalty += TwoSitePenalty
 	}
 	return penalty
 }
@@ -51,7 +51,7 @@ func (h *DriveHealth) SelectGeometry(clusterMap *cluster.Map, driveIDs []uint64)
 		if penalty := ComputePenalty(geometry, unavailable); penalty < bestPenalty && HasSpace(geometry, full) {
 			best, bestPenalty = geometry, penalty
 		}
-		if bestPenalty < twoSitePenalty {
+		if bestPenalty < TwoSitePenalty {
 			break
 		}
 	}

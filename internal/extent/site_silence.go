@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A site is silent when it lags behind the others by minSiteLag plus siteLagFactor times the larger
-	// of its peak lag and the average latency of all drives.
+	// A site is silent when it lags behind the others by siteLagMargin plus the larger of siteLagFactor
+	// times its peak lag and the average latency of all drives, and at least by minSiteLag.
+	siteLagMargin = 50 * time.Millisecond
 	minSiteLag    = 100 * time.Millisecond
 	siteLagFactor = 2
 	// The peak lag loses 1/peakLagDecayDivisor whenever the site answers last.
@@ -69,5 +70,22 @@ func (m *siteMonitor) isSilent(site int, now time.Time, averageLatency time.Dura
 		return false
 	}
 	lag := now.Sub(activity.lagStartTime)
-	return lag > minSiteLag+siteLagFactor*max(activity.peakLag, averageLatency) && lag < maxSiteSilence
+	return lag >= activity.computeTimeout(averageLatency) && lag < maxSiteSilence
+}
+
+func (a *siteActivity) computeTimeout(averageLatency time.Duration) time.Duration {
+	return max(minSiteLag, siteLagMargin+max(siteLagFactor*a.peakLag, averageLatency))
+}
+
+// LimitToSiteTimeout returns delay, or the shorter time after which a site that lags now will be silent.
+func (h *DriveHealth) LimitToSiteTimeout(delay time.Duration) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for i := range h.sites {
+		activity := &h.sites[i]
+		if remaining := time.Until(activity.lagStartTime.Add(activity.computeTimeout(h.averageLatency))); remaining > 0 {
+			delay = min(delay, remaining)
+		}
+	}
+	return delay
 }

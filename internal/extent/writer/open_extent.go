@@ -18,6 +18,9 @@ const (
 	limitOverrunFactor = 8
 	// minDegradedAge limits how often a flapping drive makes a stream change extent.
 	minDegradedAge = time.Second
+	// siteReturnDelay keeps a stream in two sites while the nodes of the third reconnect one by one. An extent
+	// with just enough of them would wait for every handshake and every slow drive.
+	siteReturnDelay = 2 * time.Second
 	// stragglerTimeout is how long a seal waits for the last units before it marks their slots missing.
 	stragglerTimeout  = 2 * time.Second
 	sealRetryInterval = 500 * time.Millisecond
@@ -40,6 +43,7 @@ type openExtent struct {
 	stragglers         map[*stripe]struct{} // Finished, with units still being written.
 	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
+	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
@@ -104,12 +108,14 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		}
 	}
 	penalty := extent.ComputePenalty(e.geometry, unavailable.Union(e.missing))
+	e.detectSiteReturnLocked(clusterMap)
 	switch {
 	case e.isRetired:
 	case !extent.HasSpace(e.geometry, full) || e.isObsolete(clusterMap) || e.hasReachedLimit(clusterMap, limitOverrunFactor):
 		e.retireLocked()
 	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty):
 		e.retireLocked()
+	case !e.siteReturnTime.IsZero() && time.Since(e.siteReturnTime) < siteReturnDelay:
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
 		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {
@@ -120,6 +126,18 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		return 0
 	}
 	return time.Until(e.allocationTime.Add(cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs)))
+}
+
+// detectSiteReturnLocked updates siteReturnTime, and opens the connections to a site that has returned.
+func (e *openExtent) detectSiteReturnLocked(clusterMap *cluster.Map) {
+	if _, hasTwoSites := e.geometry.ExcludedSite(); !hasTwoSites || !e.writer.pool.hasSpare(clusterMap, extent.TwoSitePenalty) {
+		e.siteReturnTime = time.Time{}
+		return
+	}
+	if e.siteReturnTime.IsZero() {
+		e.siteReturnTime = time.Now()
+	}
+	e.writer.pool.connectToSpares(clusterMap)
 }
 
 // retireLocked detaches the extent from its stream. It is sealed after its last stripe is acknowledged.
@@ -142,7 +160,9 @@ func (e *openExtent) abortLocked() {
 		stripe.finishLocked(stripeAborted)
 	}
 	e.inFlight = nil
-	e.stream.requeueLocked(records)
+	for _, stream := range e.writer.listStreams() {
+		stream.requeueLocked(records)
+	}
 	e.retireLocked()
 }
 

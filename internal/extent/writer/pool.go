@@ -288,9 +288,7 @@ func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, requ
 		p.spares = append(p.spares, spare)
 		p.preferredGroups[p.allocationCount%preferredGroupCount] = []uint32{spare.groupID()}
 		p.allocationCount++
-		for _, driveID := range spare.driveIDs {
-			p.config.Drives.Connect(clusterMap.Drives[driveID].GetNodeId())
-		}
+		p.connectToDrives(clusterMap, spare)
 		if spare.isObsolete(clusterMap) {
 			err = errors.New("allocated extent is already obsolete")
 		}
@@ -298,4 +296,18 @@ func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, requ
 	p.mutex.Unlock()
 	p.onChange()
 	return err
+}
+
+func (p *extentPool) connectToSpares(clusterMap *cluster.Map) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, spare := range p.spares {
+		p.connectToDrives(clusterMap, spare)
+	}
+}
+
+func (p *extentPool) connectToDrives(clusterMap *cluster.Map, spare allocation) {
+	for _, driveID := range spare.driveIDs {
+		p.config.Drives.Connect(clusterMap.Drives[driveID].GetNodeId())
+	}
 }

@@ -34,12 +34,18 @@ func (s *stream) enqueueLocked(pending *PendingRecord) {
 	s.dispatchLocked()
 }
 
-// requeueLocked puts the records of failed stripes before all others.
+// requeueLocked puts those records of failed stripes that were appended to this stream before all others.
+// Small ones are late by then, so their next stripe is neither delayed, paced nor joined by bulk records.
 func (s *stream) requeueLocked(records []*PendingRecord) {
-	s.queue = append(records, s.queue...)
+	var requeued []*PendingRecord
 	for _, pending := range records {
-		s.queuedBytes += pending.payloadShare
+		if pending.isBulk == s.isBulk {
+			pending.isRequeued = true
+			s.queuedBytes += pending.payloadShare
+			requeued = append(requeued, pending)
+		}
 	}
+	s.queue = append(requeued, s.queue...)
 	s.failReleasedLocked()
 }
 
@@ -71,7 +77,7 @@ func (s *stream) dispatchLocked() {
 
 // computeDelayLocked returns how much longer the queued records wait for their stripe.
 func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
-	if s.queuedBytes < format.MaxRecordSize {
+	if s.queuedBytes < format.MaxRecordSize && !s.queue[0].isRequeued {
 		queue := flow.StripeQueue{
 			RecordCount:      len(s.queue),
 			OldestAppendTime: s.queue[0].appendTime,
@@ -91,7 +97,7 @@ func (s *stream) takeBatchLocked(now time.Time, maxBytes int) []*PendingRecord {
 	w := s.writer
 	batch, payloadBytes := s.takeRecordsLocked(max(maxBytes, s.queue[0].payloadShare))
 	// While a bulk stripe is being paced, it uses the share of the links that bulk records have.
-	if s.isBulk || w.pacer.ComputeDelay(now, 0) > 0 {
+	if s.isBulk || batch[0].isRequeued || w.pacer.ComputeDelay(now, 0) > 0 {
 		return batch
 	}
 	joined, _ := w.bulk.takeRecordsLocked(min(maxBytes-payloadBytes, s.batcher.ComputeJoinLimit(now)))

@@ -67,7 +67,7 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	}
 	if e.stream.isBulk {
 		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
-	} else {
+	} else if !batch[0].isRequeued {
 		s.sendDuration = w.pacer.ScheduleSmallStripe(now, s.payloadBytes, batch[0].appendTime)
 	}
 	e.nextBlock = s.blocks.End

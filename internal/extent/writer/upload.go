@@ -38,6 +38,7 @@ type PendingRecord struct {
 	upload       *Upload
 	appendTime   time.Time
 	isBulk       bool
+	isRequeued   bool // An earlier stripe with this record was aborted.
 
 	done    chan struct{}
 	locator *clusterpb.Locator

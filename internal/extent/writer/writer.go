@@ -189,7 +189,7 @@ func (w *Writer) checkExtentsAndQueues(clusterMap *cluster.Map) time.Duration {
 		}
 	}
 	w.isActive = delay <= activeCheckInterval
-	return max(delay, activeCheckInterval)
+	return w.health.LimitToSiteTimeout(max(delay, activeCheckInterval))
 }
 
 func (w *Writer) findEncoderLocked(geometry erasure.Geometry) *erasure.Encoder {
