@@ -23,7 +23,8 @@ const activeGroupTicks = 20
 //     their leader, and campaign in the order of their ranks, some round trips apart.
 //
 // A lost packet delays one connection, and a candidate needs the pre-votes of a majority that all
-// suspect the leader. A store that stalls raises its peak round trip, and thereby its own timeout.
+// suspect the leader. A store that stalls raises its peak round trip, and thereby its own timeout,
+// except while the other stores of its site are silent too.
 // Idle groups wait for liveness, so a false suspicion does not wake them. See journal/failover-time.md.
 type failoverState struct {
 	// pingTimer runs only while a peer is monitored or a campaign is urgent.
@@ -94,6 +95,10 @@ func (h *Host) handlePingTick() {
 		if p.TickPing() {
 			h.startPingTimer()
 		}
+	}
+	peers := h.listLivenessPeers()
+	for _, p := range peers {
+		p.DetectSiteSilence(peers)
 	}
 	// All suspicions are known before any replica ranks the candidates.
 	for _, p := range h.peers {

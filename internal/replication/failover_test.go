@@ -62,6 +62,25 @@ func TestActiveGroupFailsOverInFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestEarlierStallsDoNotDelayTheFailoverOfASite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		time.Sleep(3 * time.Second)
+		c.Network.Pause(1)
+		time.Sleep(400 * time.Millisecond)
+		c.Network.Resume(1)
+		c.startProposals()
+		time.Sleep(time.Second)
+		requireEqual(t, "leader after the stall", c.FindLeader(rootGroupID), 1)
+		c.Network.Isolate(listSiteNodes(0)...)
+		requireWithin(t, 260*time.Millisecond, func() {
+			for c.FindLeader(rootGroupID) <= 1 {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	})
+}
+
 func TestAdverseConditionsCauseNoElectionStorm(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		roundTrip        time.Duration

@@ -275,6 +275,10 @@ func readKey(ctx context.Context, host *replication.Host, groupID uint64, key st
 	if err != nil {
 		return "", err
 	}
+	return readAndClose(view, key)
+}
+
+func readAndClose(view *replication.View, key string) (string, error) {
 	defer view.Close()
 	if !view.Descriptor().ContainsKey([]byte(key)) {
 		return "", errWrongOwner

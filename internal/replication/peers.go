@@ -66,6 +66,14 @@ func (h *Host) findOrAddPeer(nodeID uint32) *peer {
 	return p
 }
 
+func (h *Host) listLivenessPeers() []*liveness.Peer {
+	peers := make([]*liveness.Peer, 0, len(h.peers))
+	for _, p := range h.peers {
+		peers = append(peers, &p.Peer)
+	}
+	return peers
+}
+
 func (h *Host) subscribeToPeer(nodeID uint32) {
 	if nodeID != h.nodeID {
 		h.findOrAddPeer(nodeID).Subscribe(h.tickCount)
@@ -75,6 +83,9 @@ func (h *Host) subscribeToPeer(nodeID uint32) {
 func (r *replica) subscribeToMembers() {
 	for _, member := range r.descriptor.Replicas {
 		r.host.subscribeToPeer(member.NodeId)
+		if p := r.host.peers[member.NodeId]; p != nil {
+			p.SetSite(member.Site)
+		}
 	}
 }
 
@@ -180,13 +191,14 @@ func (h *Host) handleEnvelope(nodeID uint32, envelope *pb.Envelope) {
 	if p == nil {
 		return
 	}
+	h.slowness.RecordEnvelope(time.Since(h.startTime))
 	if envelope.IsPing {
 		h.markUrgentOutput(p)
 	}
 	if heartbeat := envelope.Liveness; heartbeat != nil {
 		p.declinesLeadership = heartbeat.DeclinesLeadership
 		p.payload = heartbeat.Payload
-		p.ReadLatencyFields(heartbeat, time.Since(h.startTime))
+		p.ReadLatencyFields(heartbeat, time.Since(h.startTime), &h.slowness)
 		h.handleEvidence(p, heartbeat.Evidence)
 		if heartbeat.IsSubscribed {
 			p.RecordRemoteSubscription(h.tickCount)
@@ -260,7 +272,7 @@ func (h *Host) sendEnvelopes() {
 
 func (h *Host) sendEnvelope(p *peer) {
 	if p.outbox.Liveness != nil {
-		p.WriteLatencyFields(p.outbox.Liveness, time.Since(h.startTime), h.slowness.Latency())
+		p.WriteLatencyFields(p.outbox.Liveness, time.Since(h.startTime), &h.slowness)
 	}
 	p.lastSendTime = time.Now()
 	p.awaitsAcknowledgment = false

@@ -27,6 +27,7 @@ const (
 	simulationKeys        = "bfjnrv"
 	simulationNodeCount   = 18
 	simulationClientCount = 4
+	quorumReaderCount     = 4
 	simulationRoundCount  = 3
 	faultsPerRound        = 10
 )
@@ -71,10 +72,14 @@ func TestSimulation(t *testing.T) {
 
 func (s *simulation) runRound(round int) []operation {
 	ctx, cancel := context.WithCancel(s.t.Context())
-	histories := make([][]operation, simulationClientCount)
-	for client := range histories {
+	histories := make([][]operation, simulationClientCount+quorumReaderCount)
+	for client := range simulationClientCount {
 		random := rand.New(rand.NewPCG(s.random.Uint64(), 3))
 		s.background.Go(func() { histories[client] = s.runClient(ctx, random, fmt.Sprintf("%d.%d", round, client)) })
+	}
+	for reader := simulationClientCount; reader < len(histories); reader++ {
+		random := rand.New(rand.NewPCG(uint64(round), uint64(reader)))
+		s.background.Go(func() { histories[reader] = s.runQuorumReader(ctx, random) })
 	}
 	s.mayLoseDisk = true
 	for range faultsPerRound {
@@ -106,6 +111,25 @@ func (s *simulation) runClient(ctx context.Context, random *rand.Rand, name stri
 		op.endOrder = s.order.Add(1)
 		cancel()
 		history = append(history, op)
+	}
+	return history
+}
+
+// runQuorumReader reads from random replicas, including those that lag, are cut off or were removed.
+func (s *simulation) runQuorumReader(ctx context.Context, random *rand.Rand) (history []operation) {
+	for ctx.Err() == nil {
+		time.Sleep(time.Duration(1+random.IntN(20)) * time.Millisecond)
+		op := operation{key: string(simulationKeys[random.IntN(len(simulationKeys))])}
+		host := s.Host(1 + random.Uint32N(simulationNodeCount))
+		if host == nil {
+			continue
+		}
+		op.startOrder = s.order.Add(1)
+		op.value, op.err = readAnyReplica(host, op.key, 200*time.Millisecond)
+		op.endOrder = s.order.Add(1)
+		if op.err == nil {
+			history = append(history, op)
+		}
 	}
 	return history
 }

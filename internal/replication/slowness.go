@@ -28,14 +28,11 @@ func (h *Host) declinesLeadership() bool { return h.isDraining || h.slowness.IsS
 
 // detectSlowness starts the hand-off when the store becomes slow.
 func (h *Host) detectSlowness() {
-	peers := make([]*liveness.Peer, 0, len(h.peers))
-	for _, p := range h.peers {
-		peers = append(peers, &p.Peer)
-	}
 	wasDeclining := h.declinesLeadership()
-	h.slowness.Update(h.tickCount, h.estimateSyncDuration(), peers)
+	h.slowness.Update(h.tickCount, h.estimateSyncDuration(), h.listLivenessPeers())
 	if !wasDeclining && h.declinesLeadership() {
-		h.config.Logger.Warn("store is slow; handing off its leaderships", "latency", h.slowness.Latency(), "median_peer_latency", h.slowness.MedianPeerLatency())
+		h.config.Logger.Warn("store is slow; handing off its leaderships",
+			"latency", h.slowness.Latency(), "jitter", h.slowness.Jitter(), "median_peer_latency", h.slowness.MedianPeerLatency())
 		h.metrics.slowPeriods.Inc()
 		h.sendLivenessHeartbeats()
 		h.drainLeaderships()

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -58,4 +59,31 @@ func TestSlowLeaderHandsOffUnlessAllStoresAreSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startStarvation pauses nodeID for half of the time, in pauses that are too short for an election.
+func (c *testCluster) startStarvation(nodeID uint32) {
+	random := rand.New(rand.NewPCG(uint64(nodeID), 1))
+	c.runUntilEnd(func() {
+		c.Network.Pause(nodeID)
+		time.Sleep(time.Duration(80+random.IntN(40)) * time.Millisecond)
+		c.Network.Resume(nodeID)
+		time.Sleep(time.Duration(50+random.IntN(100)) * time.Millisecond)
+	})
+}
+
+func TestStarvedLeaderHandsOffToAStoreThatIsNotStarved(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		c.startProposals()
+		c.startStarvation(1)
+		c.startStarvation(2)
+		time.Sleep(12 * time.Second)
+		leadershipCount := c.sumMetric("leaderships_total")
+		time.Sleep(10 * time.Second)
+		requireEqual(t, "leadership count", c.sumMetric("leaderships_total"), leadershipCount)
+		if leaderID := c.FindLeader(rootGroupID); leaderID <= 2 {
+			t.Fatalf("node %d leads, expected one that is not starved", leaderID)
+		}
+	})
 }

@@ -17,7 +17,7 @@ func (f fakeTransport) IsRefusingConnections(uint32) bool { return f.isRefusing 
 func newLivePeer(roundTrip, reportedLatency time.Duration) *Peer {
 	p := NewPeer(1, fakeTransport{})
 	p.MarkLive(0)
-	p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(reportedLatency), EchoTimeNanoseconds: int64(time.Second)}, time.Second+roundTrip)
+	p.ReadLatencyFields(&pb.Liveness{LatencyNanoseconds: int64(reportedLatency), EchoTimeNanoseconds: int64(time.Second)}, time.Second+roundTrip, &SlownessDetector{})
 	return &p
 }
 
@@ -67,10 +67,10 @@ func TestDeadPeerIsKeptUntilBothSubscriptionsEnd(t *testing.T) {
 func TestRoundTripExcludesClockOffsetAndHoldTime(t *testing.T) {
 	local, remote := newLivePeer(0, 0), newLivePeer(0, 0)
 	var request, response pb.Liveness
-	remote.WriteLatencyFields(&request, time.Second, 0)
-	local.ReadLatencyFields(&request, time.Hour)
-	local.WriteLatencyFields(&response, time.Hour+150*time.Millisecond, 3*time.Millisecond)
-	remote.ReadLatencyFields(&response, time.Second+170*time.Millisecond)
+	remote.WriteLatencyFields(&request, time.Second, &SlownessDetector{})
+	local.ReadLatencyFields(&request, time.Hour, &SlownessDetector{})
+	local.WriteLatencyFields(&response, time.Hour+150*time.Millisecond, &SlownessDetector{latency: 3 * time.Millisecond})
+	remote.ReadLatencyFields(&response, time.Second+170*time.Millisecond, &SlownessDetector{})
 	if actual := remote.ResponseTime(); actual != 23*time.Millisecond {
 		t.Errorf("the response time is %v, expected a round trip of 20 ms plus a latency of 3 ms", actual)
 	}

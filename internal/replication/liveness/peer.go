@@ -38,6 +38,8 @@ type Transport interface {
 type Peer struct {
 	nodeID    uint32
 	transport Transport
+	site      uint32
+	hasSite   bool
 
 	isLive      bool
 	hasBeenLive bool
@@ -56,6 +58,12 @@ type Peer struct {
 // NewPeer returns the state of a peer that is not live yet.
 func NewPeer(nodeID uint32, transport Transport) Peer {
 	return Peer{nodeID: nodeID, transport: transport}
+}
+
+// SetSite records the site of the peer's node.
+func (p *Peer) SetSite(site uint32) {
+	p.site = site
+	p.hasSite = true
 }
 
 // RecordEnvelope ends the peer's silence and answers its ping. It is called for every envelope.

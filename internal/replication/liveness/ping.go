@@ -22,7 +22,7 @@ const (
 	NoAction PingAction = iota
 	// SendPing is due when a monitored peer has become silent.
 	SendPing
-	// ShareSuspicion is due once, when half of the timeout of a monitored peer's ping has passed.
+	// ShareSuspicion is due once, when a monitored peer's ping is overdue.
 	ShareSuspicion
 	// FailOver is due once, when the whole timeout has passed.
 	FailOver
@@ -37,6 +37,8 @@ type pingState struct {
 	isSuspected        bool
 	isUnresponsive     bool
 	hasSharedSuspicion bool
+	// isSiteSilent replaces the peak round trip with the base round trip in the timeout.
+	isSiteSilent bool
 }
 
 // Monitor makes the peer's next silence cause a ping. The response to a ping ends the monitoring.
@@ -65,9 +67,30 @@ func (p *Peer) TickPing() bool {
 	p.silentPingTicks++
 	if p.hasPendingPing() {
 		p.pingAge += PingTickInterval
-		p.isSuspected = p.pingAge >= p.computePingTimeout()/2-PingTickInterval/2
+		p.isSuspected = p.hasUsedHalfOf(p.computePingTimeout())
 	}
 	return true
+}
+
+// DetectSiteSilence shortens the timeout of an overdue ping if those of all other live peers in the same
+// site are overdue too. The peak round trip allows for stalls of one store, and a whole site does not
+// stall. It is called after TickPing of all peers.
+func (p *Peer) DetectSiteSilence(peers []*Peer) {
+	if !p.hasSite || p.isSiteSilent || !p.isPingOverdue() {
+		return
+	}
+	overdueCount := 0
+	for _, other := range peers {
+		if !other.isLive || !other.hasSite || other.site != p.site {
+			continue
+		}
+		if !other.isPingOverdue() {
+			return
+		}
+		overdueCount++
+	}
+	p.isSiteSilent = overdueCount > 1
+	p.isSuspected = p.isSuspected || p.isSiteSilent
 }
 
 // CheckPing returns the action that is due after TickPing.
@@ -78,7 +101,7 @@ func (p *Peer) CheckPing() PingAction {
 	case p.pingAge >= p.computePingTimeout():
 		p.isUnresponsive = true
 		return FailOver
-	case p.isMonitored && p.isSuspected && !p.hasSharedSuspicion:
+	case p.isMonitored && p.isPingOverdue() && !p.hasSharedSuspicion:
 		p.hasSharedSuspicion = true
 		return ShareSuspicion
 	case p.isMonitored && p.silentPingTicks >= pingDelayTicks:
@@ -90,9 +113,23 @@ func (p *Peer) CheckPing() PingAction {
 
 func (p *Peer) hasPendingPing() bool { return !p.pingTime.IsZero() }
 
+// isPingOverdue reports whether a ping has been unanswered for half of the timeout of a store that never stalls.
+func (p *Peer) isPingOverdue() bool { return p.hasUsedHalfOf(p.computeTimeoutFor(p.baseRoundTrip)) }
+
+func (p *Peer) hasUsedHalfOf(timeout time.Duration) bool {
+	return p.pingAge >= timeout/2-PingTickInterval/2
+}
+
 func (p *Peer) computePingTimeout() time.Duration {
+	if p.isSiteSilent {
+		return p.computeTimeoutFor(p.baseRoundTrip)
+	}
+	return p.computeTimeoutFor(p.peakRoundTrip)
+}
+
+func (p *Peer) computeTimeoutFor(roundTrip time.Duration) time.Duration {
 	if p.roundTrip == 0 {
 		return pingTimeoutFactor * maxPeakRoundTrip // nothing is measured yet
 	}
-	return max(minPingTimeout, pingTimeoutMargin+pingTimeoutFactor*p.peakRoundTrip)
+	return max(minPingTimeout, pingTimeoutMargin+pingTimeoutFactor*min(roundTrip, maxPeakRoundTrip))
 }

@@ -381,7 +381,7 @@ type Liveness struct {
 	// The recipient's last send time, plus the time for which the sender has held it.
 	EchoTimeNanoseconds int64     `protobuf:"varint,6,opt,name=echo_time_nanoseconds,json=echoTimeNanoseconds,proto3" json:"echo_time_nanoseconds,omitempty"`
 	Evidence            *Evidence `protobuf:"bytes,7,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// The average time by which the sender's round trips exceed their minimum, as the median over its peers.
+	// The average time that pauses of the sender add to its round trips.
 	JitterNanoseconds int64 `protobuf:"varint,8,opt,name=jitter_nanoseconds,json=jitterNanoseconds,proto3" json:"jitter_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
