@@ -59,6 +59,19 @@ An extent is open, waits 5 s for clock errors, then for a checkpoint of every gr
 | Checkpoints were requested only when an extent was due, and started 11 s later. | Their period is at most a third of the erasure cycle. The default of 7 days is below that. The oldest checkpoint is replaced first. | With one range, the oldest extent lived 25 s instead of 39 s. |
 | A store wrote one checkpoint at a time. Each took 0.4 to 0.9 s with 70 ms between sites, and a store led up to 21 ranges. | Up to 16 groups with about 4 MiB in all are written concurrently. Large groups keep their pace. | With 61 ranges offered to one store and a period of 45 s, it lived 34 s instead of 55 s. With both changes, seeds 11, 100259 and 101031 pass. |
 
+## The shortest period
+
+Any period of three quarantines was accepted: 3 minutes, for example, although an extent is open for 10. The minimum is now the sum of the
+delays that the settings impose. A test deletes an object from a new extent at that minimum, and searches the drives.
+
+| Attempt | Period | Time until the object was gone, three runs |
+| --- | --- | --- |
+| Seal, three epochs, four rounds, two quarantines | 30 s; 52 s; 86 s | 36 to 40 s; 54 to 56 s; 70 to 80 s |
+| The same, with at least 10 s for the quarantines | 34 s; 66 s | Within the period |
+
+The first formula missed that an extent's quarantine lasts 10 s even if the setting is 0. The cycle had the same error: an eighth of a short
+period is less than those 10 s and the rounds, so the cycle now leaves at least their sum.
+
 ## Not done
 
 Boundaries cannot move, so they are only shortened. A large store's purge and the throughput of rewrites at scale were not measured.

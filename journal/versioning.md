@@ -46,8 +46,31 @@ Its limit of 50,000 versions per second on each of nine nodes would cover 25 bil
 
 The first scanner remembered each version's time as the start of the next one's noncurrent period. Between two pages, a client
 can restore that next version and delete it again, and the scanner would have used the old marker's time. The range now reports the
-time from the page's snapshot. The count for `NewerNoncurrentVersions` is still the scanner's: if a client deletes newer
-versions during the scan, one that was already due still expires.
+time from the page's snapshot.
+
+### What an expiry trusted
+
+| Suspicion | Result | Change |
+| --- | --- | --- |
+| A wrong wall clock of a gateway, an index leader or a scanner | Refuted. They use the cluster time, which one site cannot move. | |
+| A wrong monotonic clock of the scanner or the control leader | Real, by reading: it carries the cluster time until the votes correct it. | Jobs use the earlier time of two rounds, and need an answer from control. The node's own wall clock was rejected as a second opinion: one slow clock would stop a share's expiry. |
+| A paused scanner applies a removed rule | Refuted. The range compares the configuration version, also after a split. | |
+| One replica's listing, or one copy of the rules, is wrong | Nothing checked either. | The expiry carries a digest of the rules and an age cutoff. The listed time itself would not do: it changes when the same scan expires the successor. |
+| A deletion during the scan defeats `NewerNoncurrentVersions` | Real. | The expiry names the retained versions. Counting them in the range would scan any number of delete markers. |
+| After a failed configuration request, no rule runs | Real. | A gateway completes the change. A finding would have left that work to an operator, and storage nodes may not change buckets. |
+
+## Undelete of versions
+
+Copying a deleted version on top would give it a new ID and make it current. `RESTORE_VERSION` inserts it by its number instead.
+The change log has rows and not commands, and a version that moves between the object row and the history is logged as a deletion too.
+Undelete therefore treats every deleted row as a candidate, and asks the index whether the version still exists.
+
+A purge removes delete markers too. Without them, objects that users deleted long ago would become visible; with all of them, undelete
+would hide what an operator has just restored. A marker returns only above a restored version. The first implementation forgot such a
+marker in a second run, and copied the hidden object on top.
+
+With real processes, undelete failed for three of four requests just after a site was killed, because the map still listed that site's gateways.
+It now tries the next one.
 
 ## Cost
 
