@@ -47,7 +47,7 @@ func (s *scenario) runLoad(ctx context.Context) (*loadResult, error) {
 		return nil, nil
 	}
 	var measured loadResult
-	growth, _, err := harness.MeasureMetrics(ctx, s.listNodes(false), func() (err error) {
+	growth, duration, err := harness.MeasureMetrics(ctx, s.listNodes(false), func() (err error) {
 		var reads errgroup.Group
 		reads.Go(func() (err error) {
 			measured.preloadLatencies, err = s.readPreload()
@@ -56,8 +56,13 @@ func (s *scenario) runLoad(ctx context.Context) (*loadResult, error) {
 		measured.Result, err = s.runClients(ctx, "main", bench.Step{Rate: s.putRate, Duration: s.window}, 0)
 		return errors.Join(err, reads.Wait())
 	})
-	log.Printf("during the load: %.2f bytes read per byte returned, %.0f MB rebuilt",
-		growth[shardReadBytesMetric]/growth[sentBytesMetric], growth[writtenBytesMetric]/1e6)
+	log.Printf("during the load: %.2f bytes read per byte returned, %.0f MB rebuilt, %.1f cores busy",
+		growth[shardReadBytesMetric]/growth[sentBytesMetric], growth[writtenBytesMetric]/1e6, growth["process_cpu_seconds_total"]/duration.Seconds())
+	var timeline []int64
+	for _, latencies := range measured.preloadLatencies {
+		timeline = append(timeline, computePercentileMs(latencies, 99))
+	}
+	log.Printf("GET of the preload, p99 of each second in ms: %v", timeline)
 	return &measured, err
 }
 
@@ -93,8 +98,11 @@ func (r *loadResult) logLatencies(period string, first, end time.Duration) {
 	harness.LogLatencies(period, r.Result, first, end)
 	endSecond := min(int((end+time.Second-1)/time.Second), len(r.preloadLatencies))
 	latencies := slices.Concat(r.preloadLatencies[min(int(first/time.Second), endSecond):endSecond]...)
-	slices.Sort(latencies)
-	if count := len(latencies); count > 0 {
-		log.Printf("%s: GET of the preload: %d succeeded, p50 %d ms, p99 %d ms", period, count, latencies[count/2].Milliseconds(), latencies[count*99/100].Milliseconds())
+	if len(latencies) > 0 {
+		log.Printf("%s: GET of the preload: %d succeeded, p50 %d ms, p99 %d ms", period, len(latencies), computePercentileMs(latencies, 50), computePercentileMs(latencies, 99))
 	}
+}
+
+func computePercentileMs(latencies []time.Duration, percent int) int64 {
+	return slices.Sorted(slices.Values(latencies))[len(latencies)*percent/100].Milliseconds()
 }
