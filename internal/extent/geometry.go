@@ -24,6 +24,11 @@ func ComputePenalty(geometry erasure.Geometry, unavailable erasure.SlotSet) int 
 	return penalty
 }
 
+// IsLowestPenalty reports whether a search of all groups need not look for a lower penalty.
+func IsLowestPenalty(clusterMap *cluster.Map, penalty int) bool {
+	return penalty == 0 || penalty == TwoSitePenalty && clusterMap.FindUnavailableSites() != [cluster.SiteCount]bool{}
+}
+
 // AssessGroup returns the slots to avoid, and those whose drives are full. A full drive is never skipped,
 // because the backfill would have no space either. Only a geometry without its site can be written.
 func (h *DriveHealth) AssessGroup(clusterMap *cluster.Map, driveIDs []uint64) (unavailable, full erasure.SlotSet) {

@@ -206,7 +206,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	} else if p.searchedPenalty < extent.UnwritablePenalty { // Records wait for this search, which may find every group full.
 		searchInterval = 0
 	}
-	if isFilled && (bestPenalty == 0 || !hasDemand || time.Since(p.searchTime) < searchInterval) {
+	if isFilled && (extent.IsLowestPenalty(clusterMap, bestPenalty) || !hasDemand || time.Since(p.searchTime) < searchInterval) {
 		return nil, delay
 	}
 	p.searchedPenalty = bestPenalty
@@ -233,9 +233,11 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 		return penalty
 	}
 	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
-	if len(preferred) > 0 && rateGroup(clusterMap.Groups[preferred[0]]) == 0 {
-		request.PreferredGroups = preferred
-		return request, 0
+	if len(preferred) > 0 {
+		if penalty := rateGroup(clusterMap.Groups[preferred[0]]); extent.IsLowestPenalty(clusterMap, penalty) {
+			request.PreferredGroups = preferred
+			return request, penalty
+		}
 	}
 
 	p.searchTime = time.Now()
