@@ -89,3 +89,25 @@ Three interleaved rounds on a 32-core machine with a load average of about 50 to
 The first row is `test/cost -nodes-per-site 4 -drives-per-node 3 -rate 100`, with and without `-versioning`. Within its rounds,
 versioning added 3.5%, 3.7% and 6.6%, which is less than the spread between rounds. At 300 PUT/s, fixed costs dominate that row.
 The others are 60,000 new keys from 1,024 writers into one range, with `GOMAXPROCS=4`. A store that exceeds its cache was not measured.
+
+### On an idle machine
+
+The limits were 3% for an unversioned bucket and 10% with versioning. The baseline is the same commit without the stores' observers,
+the expiry jobs and `logDeletion`, with `HasErasurePeriod` and `isBucketVersioned` false, and without GET's lookup of a delete marker.
+The command is in [the docs](../docs/versioning.md#cost). Each round ran the columns from left to right, in µs of CPU per PUT:
+
+| Round | Baseline: total (gateway, index, storage) | Versioned | Unversioned |
+| --- | --- | --- | --- |
+| 1 | 4,823 (1,353, 613, 2,857) | 3,695 (1,371, 710, 1,614) | 3,265 (1,297, 570, 1,398) |
+| 2 | 3,249 (1,300, 564, 1,385) | 3,442 (1,323, 711, 1,408) | 3,175 (1,271, 569, 1,335) |
+| 3 | 3,119 (1,257, 538, 1,324) | 3,407 (1,297, 674, 1,435) | 3,150 (1,260, 558, 1,331) |
+| 4 | 3,141 (1,260, 528, 1,354) | 3,443 (1,323, 681, 1,440) | 3,141 (1,258, 543, 1,340) |
+| 5 | 3,139 (1,264, 535, 1,340) | 3,406 (1,313, 698, 1,395) | 3,311 (1,311, 589, 1,412) |
+| Median, against the baseline | 3,141 | 3,442: +9.6% | 3,175: +1.1% |
+
+Round 1 was the machine's first use of its memory, which probably explains its storage times. Within rounds 2 to 5, the unversioned bucket
+differs by −2.3% to +5.5%, so the runs alone cannot resolve 3%; versioning adds 5.9% to 9.6%. The PUT p99 was 174 ms in all runs but the first.
+
+CPU profiles of all processes, for 9 s at 1,800 PUT/s, agree. The features' functions have 0.3% of the samples with an unversioned bucket,
+nearly all in `ObserveChanges`. That omits the drives' writes of the log. With versioning they have 4.5%, of which 2.9 points are memtable seeks in
+`PeekCommitted`. A filter of the memtable's keys could avoid those seeks; it was not built. The margin is small, and an index that exceeds its cache may use it up.
