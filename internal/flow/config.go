@@ -91,6 +91,11 @@ type PacingConfig struct {
 	// payload rate, within at most that time again (journal/stripe-sharing.md).
 	SmallRateFactor float64
 	MaxSmallDelay   time.Duration
+	// While CongestedRateFactor applies, large objects are also received from clients, and read for them, at
+	// TransferRateFactor times their own rate over TransferRateWindow, and at least MinTransferBytesPerSecond.
+	TransferRateFactor        float64
+	TransferRateWindow        time.Duration
+	MinTransferBytesPerSecond float64
 }
 
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
@@ -142,6 +147,7 @@ func DefaultConfig() Config {
 			RateFactor: 2, CongestedRateFactor: 1.2, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
 			MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 2000 * ms, MaxQueuedBytes: 64 << 20,
 			SmallRateFactor: 3, MaxSmallDelay: 35 * ms,
+			TransferRateFactor: 1.5, TransferRateWindow: 2000 * ms, MinTransferBytesPerSecond: 40e6,
 		},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,

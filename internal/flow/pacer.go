@@ -14,8 +14,8 @@ type Pacer struct {
 	config       PacingConfig
 	pacedStripes prometheus.Counter
 
-	averageRate     float64 // Payload bytes per second of both streams, at rateTime.
-	rateTime        time.Time
+	transfers       [directionCount]transferPacer
+	average         rateAverage // Of the payload of both streams.
 	smallStripeTime time.Time
 	isCongested     bool
 	idleTime        time.Time // When the last unit of the last bulk stripe is due.
@@ -23,7 +23,14 @@ type Pacer struct {
 
 // NewPacer returns the Pacer of one writer.
 func (p *Policy) NewPacer() *Pacer {
-	return &Pacer{config: p.Pacing, pacedStripes: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace")}
+	return &Pacer{
+		config:       p.Pacing,
+		pacedStripes: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace"),
+		transfers: [directionCount]transferPacer{
+			Upload:   {config: p.Pacing, pacedRecords: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace_transfer")},
+			Download: {config: p.Pacing, pacedRecords: p.decisions.WithLabelValues(p.Reads.Name, "pace_transfer")},
+		},
+	}
 }
 
 // ComputeDelay returns how long the next bulk stripe must wait while queuedBytes are queued.
@@ -39,7 +46,7 @@ func (p *Pacer) ComputeDelay(now time.Time, queuedBytes int) time.Duration {
 // interval would otherwise occupy the link in one burst, behind which reads wait.
 func (p *Pacer) ScheduleSmallStripe(now time.Time, payloadBytes int, appendTime time.Time) time.Duration {
 	p.smallStripeTime = now
-	rate := p.config.SmallRateFactor * max(p.addBytes(now, payloadBytes), p.config.MinBytesPerSecond)
+	rate := p.config.SmallRateFactor * max(p.average.addBytes(now, payloadBytes, p.config.RateWindow), p.config.MinBytesPerSecond)
 	limit := min(now.Sub(appendTime)-p.config.MaxSmallDelay, p.config.MaxSmallDelay)
 	return max(0, min(computeSendDuration(payloadBytes, rate), limit))
 }
@@ -56,7 +63,7 @@ func (p *Pacer) RecordQueueDelay(delay time.Duration) {
 // ScheduleBulkStripe returns the time over which to send a stripe whose first record was appended at
 // appendTime. queuedBytes remain behind it.
 func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
-	averageRate := p.addBytes(now, payloadBytes)
+	averageRate := p.average.addBytes(now, payloadBytes, p.config.RateWindow)
 	remainingTime := p.config.MaxDelay - now.Sub(appendTime)
 	if now.Sub(p.smallStripeTime) >= p.config.Period || remainingTime <= 0 || payloadBytes+queuedBytes >= p.config.MaxQueuedBytes {
 		return 0
@@ -73,10 +80,21 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 	return sendDuration
 }
 
-// addBytes adds to the average rate, and returns the mean of its values before and after that.
-func (p *Pacer) addBytes(now time.Time, payloadBytes int) float64 {
-	previousRate := p.averageRate * math.Exp(-float64(now.Sub(p.rateTime))/float64(p.config.RateWindow))
-	p.averageRate = previousRate + float64(payloadBytes)/p.config.RateWindow.Seconds()
-	p.rateTime = now
-	return (previousRate + p.averageRate) / 2
+// ScheduleTransfer returns how long a large upload or download waits before it transfers a record of byteCount bytes.
+func (p *Pacer) ScheduleTransfer(now time.Time, direction Direction, byteCount int) time.Duration {
+	return p.transfers[direction].scheduleRecord(now, byteCount, p.isCongested && now.Sub(p.smallStripeTime) < p.config.Period)
+}
+
+// rateAverage is an exponentially weighted average of a rate.
+type rateAverage struct {
+	bytesPerSecond float64 // At updateTime.
+	updateTime     time.Time
+}
+
+// addBytes adds to the average, whose time constant is window. It returns the mean of its values before and after that.
+func (a *rateAverage) addBytes(now time.Time, byteCount int, window time.Duration) float64 {
+	previousRate := a.bytesPerSecond * math.Exp(-float64(now.Sub(a.updateTime))/float64(window))
+	a.bytesPerSecond = previousRate + float64(byteCount)/window.Seconds()
+	a.updateTime = now
+	return (previousRate + a.bytesPerSecond) / 2
 }

@@ -25,9 +25,9 @@ func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
 		pacer := newTestPolicy().NewPacer()
 		pacer.RecordQueueDelay(queueDelay)
 		start := time.Now()
-		for now := start; pacer.averageRate < targetRate; now = now.Add(pacer.ComputeDelay(now, stripeBytes)) {
+		for now := start; pacer.average.bytesPerSecond < targetRate; now = now.Add(pacer.ComputeDelay(now, stripeBytes)) {
 			if now.Sub(start) > timeLimit {
-				t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.averageRate, timeLimit, targetRate)
+				t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.average.bytesPerSecond, timeLimit, targetRate)
 			}
 			pacer.ScheduleSmallStripe(now, 100, now)
 			pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)

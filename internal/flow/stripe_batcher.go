@@ -32,6 +32,8 @@ type StripeBatcher struct {
 type StripeQueue struct {
 	RecordCount      int
 	OldestAppendTime time.Time
+	// IsHalfFull is set if they would fill half of a stripe. A longer interval then saves few units per record.
+	IsHalfFull bool
 	// IsAwaited is set if they are bulk records, and one of their uploads has no more to add.
 	IsAwaited bool
 	// CanJoin is set if the oldest is a bulk record that the next small stripe would take.
@@ -81,7 +83,11 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 		return 0
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
-	return b.closeTime.Add(min(baseInterval+b.QueueDelay(), config.MaxInterval) + b.extension).Sub(now)
+	interval := min(baseInterval+b.QueueDelay(), config.MaxInterval)
+	if !queue.IsHalfFull {
+		interval += b.extension
+	}
+	return b.closeTime.Add(interval).Sub(now)
 }
 
 // ComputeJoinLimit returns the bytes of bulk records that the next small stripe may take. It is zero if

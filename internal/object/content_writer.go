@@ -101,6 +101,10 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 	var size int64
 	for isLast := content.Size == 0; !isLast; {
 		spanSize := chooseRecordSize(content.Size, size)
+		if max(content.Size, size) > smallRecordSize {
+			w.store.config.Writer.PaceTransfer(ctx, flow.Upload, spanSize)
+			w.transfer.StartBuffer() // The delay does not make the client slow.
+		}
 		firstRecord := w.countRecords()
 		length, err := w.receiveSpan(ctx, content, spanSize)
 		size += int64(length)

@@ -1,10 +1,12 @@
 package writer
 
 import (
+	"context"
 	"time"
 
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/flow"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // MinBulkRecordSize separates the two streams. Stripes are acknowledged in order, so a small record
@@ -17,6 +19,16 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 		return w.small.limiter.Admit(time.Now(), client, int(size))
 	}
 	return w.bulk.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
+}
+
+// PaceTransfer waits until a large upload or download may transfer its next byteCount bytes, or until ctx ends.
+func (w *Writer) PaceTransfer(ctx context.Context, direction flow.Direction, byteCount int) {
+	w.mutex.Lock()
+	delay := w.pacer.ScheduleTransfer(time.Now(), direction, byteCount)
+	w.mutex.Unlock()
+	if delay > 0 {
+		timing.Sleep(ctx, delay)
+	}
 }
 
 // computeLimitsLocked returns the stream's window, and the largest payload of its next stripe. The queue is not empty.

@@ -81,6 +81,7 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 		queue := flow.StripeQueue{
 			RecordCount:      len(s.queue),
 			OldestAppendTime: s.queue[0].appendTime,
+			IsHalfFull:       s.queuedBytes >= format.MaxRecordSize/2,
 			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
 			CanJoin:          s.isBulk && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
 		}

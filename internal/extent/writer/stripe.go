@@ -87,7 +87,9 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	}
 	w.config.Hook.Reach(extent.PointBeforeAppend)
 	sentCount := 0
-	for slot := range targets.All() {
+	// The units for this site have the shortest round trip, so they are sent last.
+	sendOrder := slices.AppendSeq(slices.Collect(targets.OutsideSite(w.config.Site).All()), targets.InSite(w.config.Site).All())
+	for _, slot := range sendOrder {
 		sendTime := s.closeTime.Add(s.sendDuration * time.Duration(sentCount) / time.Duration(targets.Count()))
 		if delay := time.Until(sendTime); delay >= minPacingSleep {
 			time.Sleep(delay)
