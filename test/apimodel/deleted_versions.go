@@ -20,10 +20,10 @@ type DeletedVersions struct {
 	expected []listedVersion
 }
 
-// PutDeletedVersions gives each of a few keys two objects and a delete marker. It requires a healthy cluster.
+// PutDeletedVersions writes a key with a noncurrent delete marker, one with a current one, and one with none.
 func (w *Workload) PutDeletedVersions() (*DeletedVersions, error) {
 	const versionCount = 3
-	for markerIndex := range versionCount {
+	for markerIndex := 1; markerIndex <= versionCount; markerIndex++ {
 		// The text follows the byte in which the keys differ, so it is in no range boundary.
 		key := fmt.Sprint(DeletedPrefix, markerIndex, ErasedText)
 		for index := range versionCount {

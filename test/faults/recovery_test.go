@@ -31,12 +31,12 @@ func TestMetadataRecoveryWithASiteDown(t *testing.T) {
 		c.emptyDirectory(m.IndexDirectory)
 	}
 	c.startNodes(wiped...)
-	c.runRecoverCommand("--confirm")
+	c.runAdminCommand("recover", "--confirm")
 	c.verifyHistory()
 
 	running = c.startLoad(newScheduleWorkload(), schedulePutRate)
 	c.startNodes(c.selectSite(2)...)
-	c.runRecoverCommand("--release")
+	c.runAdminCommand("recover", "--release")
 	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
 }
@@ -61,7 +61,7 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	restartTime := time.Now()
 	c.logEvent("destroyed every index directory")
 	c.startNodes(c.members...)
-	c.runRecoverCommand("--confirm")
+	c.runAdminCommand("recover", "--confirm")
 	running.stop()
 	if audit := callAdmin(c, adminapi.Audit, adminapi.Empty{}); audit.DanglingCount > 0 || audit.KeyCount == 0 {
 		t.Fatalf("audit of the recovered index: %+v, expected keys and no dangling entry", audit)
@@ -76,7 +76,7 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	c.logLostObjects(lossTime)
 
 	running = c.startLoad(newScheduleWorkload(), schedulePutRate)
-	c.runRecoverCommand("--release")
+	c.runAdminCommand("recover", "--release")
 	time.Sleep(5 * time.Second)
 	c.verifyRecovery(running)
 }
@@ -106,12 +106,12 @@ func (c *testCluster) logLostObjects(lossTime time.Time) {
 	c.logEvent("%d acknowledged PUTs were lost, the oldest from %s before the loss", len(lost), maxAge)
 }
 
-func (c *testCluster) runRecoverCommand(option string) {
+func (c *testCluster) runAdminCommand(arguments ...string) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), convergenceTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, executable, "admin", "--config", c.Describe().ConfigPath, "recover", option)
+	command := exec.CommandContext(ctx, executable, append([]string{"admin", "--config", c.Describe().ConfigPath}, arguments...)...)
 	command.Dir = c.directory
 	output, err := command.CombinedOutput()
-	c.logEvent("admin recover %s:\n%s", option, output)
+	c.logEvent("admin %v:\n%s", arguments, output)
 	c.requireSuccess(err)
 }

@@ -18,5 +18,6 @@
 //
 //	go test ./test/simulation                                      # the quick set
 //	go test ./test/simulation -run TestSchedules -first-seed 17 -seed-count 1 -v
+//	go test ./test/simulation -run TestUndeleteAndErasure -seed-count 40
 //	go test ./test/simulation -run TestLongRun -long -seed-count 10000 -timeout 0 -v
 package simulation

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/test/apimodel"
+	"github.com/tristore/tristore/test/filesearch/clustersearch"
+)
+
+// TestUndeleteAndErasure restores deleted versions, deletes them again and erases them. Load, stops, partitions and
+// crash points accompany the undelete and the erasure.
+func TestUndeleteAndErasure(t *testing.T) {
+	if *seedCount < 4 {
+		t.Skip("runs one seed for every four of -seed-count")
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/4; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runWithWatchdog(t, func(t *testing.T) { runUndeleteAndErasure(t, seed) })
+		})
+	}
+}
+
+func runUndeleteAndErasure(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 4))
+	options := drawOptions(seed, random)
+	options.Settings["quarantine_period"] = "5m"
+	delete(options.Settings, "erasure_period")
+	s := newSimulation(t, options)
+	versions, err := s.modelWorkload.PutDeletedVersions()
+	requireNoError(t, err)
+	since := time.Now().Add(time.Second)
+	time.Sleep(cluster.MaxRecoveryPointAge) // The first checkpoint must precede the deletions.
+	requireNoError(t, versions.Delete())
+	time.Sleep(cluster.MaxRecoveryPointAge)
+	s.runWithFaults(random, func() {
+		s.waitUntil("the versions are restored", func() error { return errors.Join(s.undeleteVersions(since), versions.CheckRestored()) })
+	})
+
+	if len(s.findErasedText()) == 0 {
+		t.Fatal("FAILURE: no file has the restored versions")
+	}
+	s.runWithFaults(random, func() {
+		s.waitUntil("the versions are deleted", versions.Delete)
+		callAdminUntilSuccess(s, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"quarantine_period": "3s"}})
+		callAdminUntilSuccess(s, adminapi.StartErasure, adminapi.Empty{})
+	})
+	s.injector.endFaults()
+	s.waitUntil("the erasure is complete", func() error {
+		if remaining := callAdminUntilSuccess(s, adminapi.GetErasure, adminapi.Empty{}).Remaining; len(remaining) > 0 {
+			return fmt.Errorf("the remaining locations are %v", remaining)
+		}
+		return nil
+	})
+	if paths := s.findErasedText(); len(paths) > 0 {
+		t.Fatalf("FAILURE: the erased versions remain in %v", paths)
+	}
+	s.verify(history.Options{RequireReadBack: true})
+}
+
+// runWithFaults calls action during load and a new schedule of faults that destroy no disk.
+func (s *simulation) runWithFaults(random *rand.Rand, action func()) {
+	plan := &schedule{injector: s.injector, cluster: s.cluster, random: random, suspectIndexDisks: map[int]bool{}}
+	s.plan = plan
+	for range 3 {
+		choose(random, plan.addNodeStop, plan.addSiteStop, plan.addPartition, plan.addConnectionReset, plan.addSplit)()
+		plan.addTrigger(faultPoints)
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(s.t.Context())
+	defer cancel()
+	tasks.Go(func() { s.workload.sendRequests(faultDuration / 2) })
+	tasks.Go(func() {
+		s.injector.runEvents(plan.events, faultDuration)
+		for ctx.Err() == nil { // Stopped nodes must restart until action returns.
+			s.injector.runEvents(nil, time.Second)
+		}
+	})
+	time.Sleep(plan.drawOffset() / 2)
+	action()
+}
+
+func (s *simulation) undeleteVersions(since time.Time) error {
+	client := s.cluster.NewRecoveryClient()
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := client.Undelete(ctx, recovery.UndeleteRequest{
+		Bucket: apimodel.DeletedBucket, Prefix: apimodel.DeletedPrefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch",
+	}, func(outcome recovery.UndeletedObject) { logEvent(s.t, "undelete: %+v", outcome) })
+	return err
+}
+
+func (s *simulation) findErasedText() []string {
+	paths, err := clustersearch.FindText(s.cluster, apimodel.ErasedText)
+	requireNoError(s.t, err)
+	return paths
+}
+
+// callAdminUntilSuccess tries the nodes in turn.
+func callAdminUntilSuccess[Request, Response any](s *simulation, endpoint adminapi.Endpoint[Request, Response], request Request) (response Response) {
+	attemptCount := 0
+	s.waitUntil(fmt.Sprintf("the admin request %v succeeds", endpoint), func() (err error) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Second)
+		defer cancel()
+		attemptCount++
+		response, err = endpoint.Call(ctx, s.cluster.NewAdminClient(attemptCount%len(s.workload.clients)), request)
+		return err
+	})
+	return response
+}
