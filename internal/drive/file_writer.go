@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // maxPreallocationBytes limits the space that an open file holds beyond its last block. Below the
@@ -60,7 +61,7 @@ func (w *fileWriter) enqueueLocked(next operation) {
 	}
 	if !w.isRunning {
 		w.isRunning = true
-		w.drive.goroutines.Go(w.run)
+		rpc.AppendPool.StartTask(&w.drive.goroutines, w.run)
 	}
 }
 
