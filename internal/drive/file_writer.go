@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // maxPreallocationBytes limits the space that an open file holds beyond its last block. Below the
@@ -61,7 +60,7 @@ func (w *fileWriter) enqueueLocked(next operation) {
 	}
 	if !w.isRunning {
 		w.isRunning = true
-		rpc.AppendPool.StartTask(&w.drive.goroutines, w.run)
+		w.drive.goroutines.Go(w.run)
 	}
 }
 

@@ -56,10 +56,9 @@ type aioContext struct {
 	eventPoller     syscall.RawConn
 	pollEvent       func(uintptr) bool // tryReadEvent, bound once
 
-	controlBlock        aioControlBlock
-	controlBlockPointer *aioControlBlock
-	vectors             []unix.Iovec // Keeps the memory of the transfer alive, and on the heap, where it does not move.
-	event               aioEvent
+	controlBlock aioControlBlock
+	vectors      []unix.Iovec // Keeps the memory of the transfer alive, and on the heap, where it does not move.
+	event        aioEvent
 }
 
 // idleAIOContexts grows to the highest number of concurrent transfers, which the drives' schedulers bound.
@@ -146,12 +145,7 @@ func (c *aioContext) runTransfer(opcode uint16, descriptor int, parts [][]byte, 
 		flags: aioSignalsEventFD, eventDescriptor: uint32(c.eventDescriptor),
 	}
 	controlBlock := &c.controlBlock
-	callKernel := unix.Syscall
-	if usesRawSubmit {
-		callKernel = unix.RawSyscall
-	}
-	c.controlBlockPointer = controlBlock
-	_, _, errno := callKernel(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.controlBlockPointer)))
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&controlBlock)))
 	if errno == unix.EAGAIN { // The kernel could not allocate the request.
 		return 0, syscall.ENOMEM
 	}
@@ -182,6 +176,3 @@ func (c *aioContext) tryReadEvent(uintptr) bool {
 		}
 	}
 }
-
-// usesRawSubmit only measures cost: a hung drive would stop the whole process.
-var usesRawSubmit = os.Getenv("TRISTORE_RAW_SUBMIT") != ""
