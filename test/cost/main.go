@@ -25,6 +25,7 @@ type options struct {
 	putRatePerGateway, sizeScale       float64
 	workload, rangeWriteLimit          string
 	pausesNode, pausesSite             bool
+	starvesNode                        bool
 	isVersioned                        bool
 	idleWindow, warmUp, window         time.Duration
 }
@@ -46,6 +47,7 @@ func main() {
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of the measured load")
 	flag.BoolVar(&o.pausesNode, "pause-node", false, "repeat the load while the busiest index leader is paused for half of -window")
 	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
+	flag.BoolVar(&o.starvesNode, "starve-node", false, "like -pause-node, in pauses of 50 to 250 ms throughout -window")
 	flag.BoolVar(&o.isVersioned, "versioning", false, "enable versioning on the bucket")
 	o.NodeBandwidth = new(config.Size)
 	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
@@ -125,10 +127,17 @@ func (o *options) measureCost(ctx context.Context, c *harness.Cluster) error {
 	if err != nil {
 		return err
 	}
-	if o.pausesNode || o.pausesSite {
-		if err := measurePause(ctx, c, load, o.pausesSite); err != nil {
+	if o.pausesNode || o.pausesSite || o.starvesNode {
+		if err := measurePause(ctx, c, load, func() error { return o.injectPause(ctx, c) }); err != nil {
 			return err
 		}
 	}
 	return c.CheckReadBack(ctx, load.Nodes)
+}
+
+func (o *options) injectPause(ctx context.Context, c *harness.Cluster) error {
+	if o.starvesNode {
+		return starveBusiestLeader(ctx, c, o.window)
+	}
+	return pauseBusiestLeader(ctx, c, o.pausesSite, o.window)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -36,6 +37,21 @@ func pauseBusiestLeader(ctx context.Context, c *harness.Cluster, isWholeSite boo
 	return errors.Join(err, sendSignal(syscall.SIGCONT))
 }
 
+// starveBusiestLeader stops that index node for half of window, in pauses of 50 to 250 ms.
+func starveBusiestLeader(ctx context.Context, c *harness.Cluster, window time.Duration) error {
+	leader, err := findBusiestLeader(ctx, c)
+	if err != nil {
+		return fmt.Errorf("find the busiest index leader: %w", err)
+	}
+	for endTime := time.Now().Add(window); time.Now().Before(endTime) && ctx.Err() == nil && err == nil; {
+		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+			err = errors.Join(err, c.SignalNode(leader.Name, signal))
+			timing.Sleep(ctx, 50*time.Millisecond+rand.N(200*time.Millisecond))
+		}
+	}
+	return err
+}
+
 func findBusiestLeader(ctx context.Context, c *harness.Cluster) (leader devcluster.NodeDescription, err error) {
 	maxCommandCount := 0.0
 	for _, member := range c.Describe().Nodes {
@@ -43,7 +59,7 @@ func findBusiestLeader(ctx context.Context, c *harness.Cluster) (leader devclust
 		if err != nil {
 			return leader, err
 		}
-		if commandCount := metrics[`tristore_replication_proposed_commands_total{store="index"}`]; commandCount > maxCommandCount {
+		if commandCount := metrics[commandCountMetric]; commandCount > maxCommandCount {
 			leader = member
 			maxCommandCount = commandCount
 		}
@@ -52,9 +68,9 @@ func findBusiestLeader(ctx context.Context, c *harness.Cluster) (leader devclust
 }
 
 // measurePause runs load during a pause, and logs the latencies of each second.
-func measurePause(ctx context.Context, c *harness.Cluster, load harness.Load, isWholeSite bool) error {
+func measurePause(ctx context.Context, c *harness.Cluster, load harness.Load, injectPause func() error) error {
 	pauseResult := make(chan error, 1)
-	go func() { pauseResult <- pauseBusiestLeader(ctx, c, isWholeSite, load.Step.Duration) }()
+	go func() { pauseResult <- injectPause() }()
 	measured, err := c.RunLoad(ctx, load)
 	if err := errors.Join(err, <-pauseResult); err != nil {
 		return err

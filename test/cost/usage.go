@@ -13,7 +13,10 @@ import (
 	"github.com/tristore/tristore/test/harness"
 )
 
-const syncCountMetric = "tristore_drive_write_seconds_count"
+const (
+	syncCountMetric    = "tristore_drive_write_seconds_count"
+	commandCountMetric = `tristore_replication_proposed_commands_total{store="index"}`
+)
 
 // usage is what a set of processes has used since their start.
 type usage struct {
@@ -53,6 +56,8 @@ func measureUsage(ctx context.Context, c *harness.Cluster, unit string, action f
 	countPerUnit := func(name string) float64 { return (lastMetrics[name] - firstMetrics[name]) / unitCount }
 	log.Printf("replication: %.2f envelopes and %.2f log syncs per %s",
 		countPerUnit(`tristore_replication_sent_envelopes_total{store="index"}`), countPerUnit(`tristore_replication_log_sync_seconds_count{store="index"}`), unit)
+	log.Printf("index: %.2f commands per %s, and commits of %.1f ms on average", countPerUnit(commandCountMetric), unit,
+		1000*countPerUnit(`tristore_upload_stage_seconds_sum{stage="commit"}`)/max(countPerUnit(`tristore_upload_stage_seconds_count{stage="commit"}`), 1/unitCount))
 	log.Printf("total: %.0f µs of CPU and %.2f shard syncs per %s",
 		totalMicroseconds, countPerUnit(syncCountMetric), unit)
 	return nil
