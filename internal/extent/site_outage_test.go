@@ -1,0 +1,51 @@
+package extent_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent/extenttest"
+)
+
+func TestSilentSiteDelaysAWriteOnlyByItsTimeout(t *testing.T) {
+	// The offsets move the outage within the interval of the writer's periodic check.
+	for _, offset := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 60 * time.Millisecond} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(_ *testing.T, f *fixture) {
+				writer := f.startWriter(writerConfig{})
+				f.writeRecords(writer, 1000)
+				time.Sleep(offset)
+				f.Network.Isolate(f.listSiteNodes(1)...)
+				f.writeRecordWithin(writer, 100_000, 100*time.Millisecond+2*oneRoundTrip)
+			})
+		})
+	}
+}
+
+func TestSiteThatReturnsNodeByNodeCausesOneChangeOfExtent(t *testing.T) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		nodeIDs := f.listSiteNodes(1)
+		for _, nodeID := range nodeIDs {
+			f.Network.Pause(nodeID)
+		}
+		first := f.writeRecords(writer, 1000)[0]
+		time.Sleep(5 * time.Second)
+		var returns sync.WaitGroup
+		defer returns.Wait()
+		returns.Go(func() {
+			for _, nodeID := range nodeIDs {
+				f.Network.Resume(nodeID)
+				time.Sleep(200 * time.Millisecond)
+			}
+		})
+		record := first
+		for attempt := 0; attempt < 500 && record.Locator.ExtentId == first.Locator.ExtentId; attempt++ {
+			record = f.writeRecordWithin(writer, 1000, oneRoundTrip)
+		}
+		extenttest.RequireEqual(t, "valid slots", f.findValidSlots(f.Client, record.Locator), erasure.AllSlots(36))
+	})
+}
