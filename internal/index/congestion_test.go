@@ -66,11 +66,12 @@ func (f *fixture) runMainJob(clients []*index.Client, oldNames []string, putRate
 				name = oldNames[i%len(oldNames)]
 			}
 			client := clients[rand.IntN(len(clients))]
+			var onPeek func(*indexpb.Object)
 			if client.IsPeekUseful() {
 				prefetchCount.Add(1)
-				client.Peek(makeKey(name), func(*indexpb.Object) {})
+				onPeek = func(*indexpb.Object) {}
 			}
-			if _, err := client.Get(ctx, makeKey(name)); !errors.Is(err, index.ErrNotFound) {
+			if _, err := client.GetVersionWithPeek(ctx, makeKey(name), nil, onPeek); !errors.Is(err, index.ErrNotFound) {
 				return err
 			}
 			return nil

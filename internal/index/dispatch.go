@@ -56,7 +56,13 @@ type queueKey struct {
 
 // dispatch starts the next attempt of op, or a lookup of its leader, without blocking.
 func (c *Client) dispatch(op *operation) {
-	if !c.sendToLocalReplica(op) && !c.sendToLeader(op) {
+	if c.sendToLocalReplica(op) {
+		return
+	}
+	for _, request := range takePeeks(op) {
+		c.peekBeforeLeaderRead(request)
+	}
+	if !c.sendToLeader(op) {
 		c.lookUpRoute(op)
 	}
 }

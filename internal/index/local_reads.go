@@ -104,7 +104,7 @@ func (r storeRank) compare(other storeRank) int {
 
 // prefersLocalReplica counts readCount reads, and reports whether they avoid a leader that responds.
 func (c *Client) prefersLocalReplica(readCount int) bool {
-	if c.fastestGet.Load() < int64(minPeekLatency) || !c.config.Source.Map().Supports(release.QuorumReads) {
+	if !c.hasDistantSites() {
 		return false
 	}
 	return c.localStores.addReads(readCount)*float64(max(1, c.countGateways())) <= maxLocalReadRate
@@ -176,6 +176,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 	request.AllowsFollower = true
 	timeout := min(minLocalTimeout+localTimeoutFactor*time.Duration(c.fastestGet.Load()), attemptTimeout)
 	sendTime := time.Now()
+	c.sendPeeks(nodeID, takePeeks(operations...)...) // Both requests usually share a packet.
 	indexpb.ReadMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, timeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
 		c.routes.update(response.GetRoutes())
 		results := response.GetResults()

@@ -19,7 +19,8 @@ type operation struct {
 	lastRetryTime time.Time
 
 	// The next fields belong to the queue, call or timer that holds the operation.
-	redirectCount     int // Since the last backoff.
+	onPeek            func(*indexpb.Object) // Nil once the peek was sent.
+	redirectCount     int                   // Since the last backoff.
 	backoffCount      int
 	lookupCount       int // Of lookups that found no leader.
 	timeoutCount      int

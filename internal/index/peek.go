@@ -1,9 +1,11 @@
 package index
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -20,40 +22,65 @@ func (c *Client) recordGetLatency(latency time.Duration) {
 	}
 }
 
-// IsPeekUseful reports whether Peek answers enough earlier than Get, and the index can afford it.
-func (c *Client) IsPeekUseful() bool {
-	return c.fastestGet.Load() >= int64(minPeekLatency) && !c.isCongested()
+// IsPeekUseful reports whether a peek answers enough earlier than Get, and the index can afford it.
+func (c *Client) IsPeekUseful() bool { return c.hasDistantSites() && !c.isCongested() }
+
+// hasDistantSites is false until all stores serve quorum reads and batches of peeks.
+func (c *Client) hasDistantSites() bool {
+	return c.fastestGet.Load() >= int64(minPeekLatency) && c.config.Source.Map().Supports(release.QuorumReads)
 }
 
-// Peek asks a replica in this site, without blocking, for its copy of the object of key. If that has
-// none, as after a recent write, and Get uses the leader, it asks the leader, which answers a round trip
-// before it confirms a Get. It calls onObject, which must not block, at most once. The object may be of any earlier version:
-// it can only be a hint for work that Get then confirms.
-func (c *Client) Peek(key Key, onObject func(*indexpb.Object)) {
-	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode()}
-	route := c.routes.find(read.Key)
-	localID, leaderID := c.chooseLocalReplica(route, 0), route.GetLeaderNodeId()
-	peekAtLeader := func() {
-		if leaderID != 0 && leaderID != localID && (localID == 0 || !c.prefersLocalReplica(0)) {
-			c.peekAtNode(leaderID, read, onObject, func() {})
+// peek is a read of whatever row a replica has applied.
+type peek struct {
+	read     *indexpb.Read
+	onObject func(*indexpb.Object)
+	// onAbsent may be nil. Neither function is called if the call fails.
+	onAbsent func()
+}
+
+// takePeeks returns the peeks that operations have not sent yet.
+func takePeeks(operations ...*operation) (peeks []peek) {
+	for _, op := range operations {
+		if op.onPeek != nil {
+			peeks = append(peeks, peek{read: op.read, onObject: op.onPeek})
+			op.onPeek = nil
 		}
 	}
-	if localID == 0 {
-		peekAtLeader()
-	} else {
-		c.peekAtNode(localID, read, onObject, peekAtLeader)
-	}
+	return peeks
 }
 
-// peekAtNode calls onAbsent if the node answers without an object, and nothing if the call fails.
-func (c *Client) peekAtNode(nodeID uint32, read *indexpb.Read, onObject func(*indexpb.Object), onAbsent func()) {
-	indexpb.PeekMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, read, rpc.Payload{}, peekTimeout, func(result *indexpb.Result, _ rpc.Payload, err error) {
-		switch object := new(indexpb.Object); {
-		case err != nil:
-		case len(result.Row) == 0:
-			onAbsent()
-		case indexpb.DecodeRow(result.Row, object) == nil:
-			onObject(object)
+// peekBeforeLeaderRead asks a replica in this site. If that has no row, as after a recent write, it asks
+// the leader, which answers a round trip before it confirms a Get.
+func (c *Client) peekBeforeLeaderRead(request peek) {
+	route := c.routes.find(request.read.Key)
+	localID := c.chooseLocalReplica(route, 0)
+	leaderID := route.GetLeaderNodeId()
+	first := request
+	if localID != 0 && localID != leaderID {
+		first.onAbsent = func() { c.sendPeeks(leaderID, request) }
+	}
+	c.sendPeeks(cmp.Or(localID, leaderID), first)
+}
+
+func (c *Client) sendPeeks(nodeID uint32, peeks ...peek) {
+	if nodeID == 0 || len(peeks) == 0 {
+		return
+	}
+	request := &indexpb.ReadBatch{Reads: make([]*indexpb.Read, len(peeks))}
+	for i := range peeks {
+		request.Reads[i] = peeks[i].read
+	}
+	indexpb.PeekMethod.CallAsync(c.config.Transport, nodeID, rpc.LaneMetadata, request, rpc.Payload{}, peekTimeout, func(response *indexpb.Response, _ rpc.Payload, _ error) {
+		if len(response.GetResults()) != len(peeks) {
+			return
+		}
+		for i, result := range response.Results {
+			object := new(indexpb.Object)
+			if len(result.Row) > 0 && indexpb.DecodeRow(result.Row, object) == nil {
+				peeks[i].onObject(object)
+			} else if peeks[i].onAbsent != nil {
+				peeks[i].onAbsent()
+			}
 		}
 	})
 }

@@ -20,9 +20,21 @@ func (c *Client) Get(ctx context.Context, key Key) (*indexpb.Object, error) {
 
 // GetVersion returns a version of key, which may be a delete marker, or ErrNotFound. A nil selector names the current one.
 func (c *Client) GetVersion(ctx context.Context, key Key, selector *indexpb.VersionSelector) (*indexpb.Object, error) {
+	return c.GetVersionWithPeek(ctx, key, selector, nil)
+}
+
+// GetVersionWithPeek is GetVersion, which first calls onPeek, unless that is nil, with a replica's
+// unconfirmed copy of the object. onPeek must not block, and is called at most once, possibly after the
+// return. Its object may be of any earlier version: it is only a hint for work that the result confirms.
+func (c *Client) GetVersionWithPeek(ctx context.Context, key Key, selector *indexpb.VersionSelector, onPeek func(*indexpb.Object)) (*indexpb.Object, error) {
 	start := time.Now()
-	result, err := c.read(ctx, &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector})
-	if err != nil && len(result.GetRow()) == 0 {
+	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector}
+	op := &operation{key: read.Key, read: read, onPeek: onPeek}
+	if err := c.execute(ctx, op); err != nil {
+		return nil, err
+	}
+	result := op.result
+	if err := convertStatus(result.Status); err != nil && len(result.Row) == 0 {
 		return nil, err
 	}
 	c.recordGetLatency(time.Since(start))

@@ -29,7 +29,7 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 		return s.Get(ctx, address)
 	}
 	var started atomic.Pointer[prefetch]
-	s.config.Index.Peek(address.toKey(), func(row *indexpb.Object) {
+	object, err := s.getWithPeek(ctx, address, func(row *indexpb.Object) {
 		if len(row.Locators) == 0 || row.Locators[0].Length > smallRecordSize {
 			return
 		}
@@ -37,7 +37,6 @@ func (s *Store) GetForDownload(ctx context.Context, address Address) (*Object, e
 			go s.runPrefetch(ctx, p)
 		}
 	})
-	object, err := s.Get(ctx, address)
 	// The swap also keeps a late answer from starting a read.
 	if p := started.Swap(new(prefetch)); p != nil && err == nil && len(object.row.Locators) > 0 && p.locator.EqualVT(object.row.Locators[0]) {
 		object.prefetchDone = p.done

@@ -25,9 +25,13 @@ type Object struct {
 
 // Get returns the version that address names, linearizably. For a delete marker it returns a *DeleteMarkerError.
 func (s *Store) Get(ctx context.Context, address Address) (*Object, error) {
+	return s.getWithPeek(ctx, address, nil)
+}
+
+func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*indexpb.Object)) (*Object, error) {
 	var row *indexpb.Object
 	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
-		row, err = s.config.Index.GetVersion(ctx, address.toKey(), address.toSelector())
+		row, err = s.config.Index.GetVersionWithPeek(ctx, address.toKey(), address.toSelector(), onPeek)
 		return err
 	})
 	if err != nil {

@@ -109,7 +109,7 @@ func TestNodeHasOnlyTheRightsOfItsRoles(t *testing.T) {
 		for nodeIndex, methodNumbers := range map[int][]uint16{
 			gatewayOnly: {100, 102, 200, 202, 401, 405, 406, 407, 600, 801},
 			indexOnly:   {200, 202, 400, 402, 407, 600, 801, 802},
-			storageOnly: {100, 102, 200, 202, 305, 801, 802},
+			storageOnly: {100, 102, 200, 202, 306, 801, 802},
 			1:           {801},
 		} {
 			for _, number := range methodNumbers {

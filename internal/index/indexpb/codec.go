@@ -22,7 +22,7 @@ var (
 	LookupMethod     = rpc.NewMethod[LookupRequest, Response](302, "index.Lookup", rpc.AnyNode)
 	ListRangesMethod = rpc.NewMethod[ListRangesRequest, RangeStatusList](303, "index.ListRanges", rpc.AnyNode)
 	GetLoadMethod    = rpc.NewMethod[rpc.Empty, StoreLoad](304, "index.GetLoad", rpc.IndexNodes|rpc.ControlNodes)
-	PeekMethod       = rpc.NewMethod[Read, Result](305, "index.Peek", rpc.GatewayNodes)
+	PeekMethod       = rpc.NewMethod[ReadBatch, Response](306, "index.Peek", rpc.GatewayNodes)
 )
 
 // HasIdentity reports whether mutations of kind k carry a sequence number and an epoch.

@@ -65,7 +65,7 @@ func (s *Server) divideReads(ctx context.Context, request *indexpb.ReadBatch) []
 	if !allowsFollower(request) {
 		return ledShares
 	}
-	return divideByReplica(s.host, request.Reads, func(replication.ReplicaStatus) bool { return true })
+	return divideByReplica(s.host, request.Reads, matchAnyReplica)
 }
 
 func allowsFollower(request *indexpb.ReadBatch) bool {
@@ -113,17 +113,31 @@ func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, respon
 	return nil
 }
 
-// handlePeek serves a read from the local replica, however stale it is.
-func (s *Server) handlePeek(_ context.Context, read *indexpb.Read) (*indexpb.Result, error) {
-	result := &indexpb.Result{Status: indexpb.Status_WRONG_OWNER}
-	status, found := s.host.Lookup(read.Key)
-	if !found {
-		return result, nil
+// handlePeek serves reads from the local replicas, however stale they are.
+func (s *Server) handlePeek(_ context.Context, request *indexpb.ReadBatch) (*indexpb.Response, error) {
+	response := newResponse(len(request.Reads))
+	remainingBytes := maxResponseBytes
+	for _, share := range divideByReplica(s.host, request.Reads, matchAnyReplica) {
+		if err := s.peekShare(request, share, response, &remainingBytes); err != nil {
+			return nil, err
+		}
 	}
-	view, err := s.host.ReadLocal(status.Descriptor.GroupId)
+	return response, nil
+}
+
+func (s *Server) peekShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {
+	view, err := s.host.ReadLocal(share.descriptor.GroupId)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer view.Close()
-	return result, rangestate.NewReader(view).Read(read, result)
+	reader := rangestate.NewReader(view)
+	for _, i := range share.indexes {
+		if err := readWithinBudget(reader, request.Reads[i], response.Results[i], remainingBytes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+func matchAnyReplica(replication.ReplicaStatus) bool { return true }

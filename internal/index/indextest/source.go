@@ -8,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Source is a cluster.Source that stands in for control.
@@ -22,6 +23,7 @@ type Source struct {
 func NewSource(cellCount int) *Source {
 	clusterMap := cluster.NewEmptyMap()
 	clusterMap.Header.Epoch = 1
+	clusterMap.Header.ClusterVersion = uint32(release.SupportedVersions().Newest)
 	clusterMap.Nodes, clusterMap.Cells = make(map[uint32]*clusterpb.Node), make(map[uint32]*clusterpb.Cell)
 	s := &Source{changed: make(chan struct{})}
 	s.current.Store(clusterMap)

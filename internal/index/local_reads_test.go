@@ -1,0 +1,98 @@
+package index_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/indextest"
+)
+
+// The client is in the site of the stores 1, 4 and 7.
+const remoteLeaderID = 2
+
+func runWithRemoteLeader(t *testing.T, roundTrip time.Duration, test func(f *fixture)) {
+	runFixture(t, indextest.Options{SiteRoundTrip: roundTrip}, func(f *fixture) {
+		f.assignLeaders(func(int) uint32 { return remoteLeaderID })
+		f.put("key", 1)
+		time.Sleep(time.Second)
+		f.expectVersion("key", 1) // The client measures the distance between sites.
+		f.expectVersion("key", 1)
+		test(f)
+	})
+}
+
+func (f *fixture) expectWithin(limit time.Duration, operation func()) {
+	f.t.Helper()
+	startTime := time.Now()
+	operation()
+	if elapsed := time.Since(startTime); elapsed > limit {
+		f.t.Fatalf("operation took %v, expected at most %v", elapsed, limit)
+	}
+}
+
+func (f *fixture) expectListing(expected ...string) {
+	f.t.Helper()
+	names, err := listAll(f.ctx, f.client, index.ListQuery{BucketID: bucketID, Limit: 10})
+	f.expectSuccess(err)
+	expectEqual(f, "listing", names, expected)
+}
+
+func TestReadsAfterAWriteTakeOneRoundTrip(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		f.put("key", 2)
+		f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 2) })
+		f.put("other", 3)
+		f.expectWithin(failoverRoundTrip*3/2, func() { f.expectListing("key", "other") })
+	})
+}
+
+// The stores still hear the leader, so no election ends its silence.
+func TestReadsContinueWhileTheLeaderIsSilent(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, failoverRoundTrip} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			runWithRemoteLeader(t, roundTrip, func(f *fixture) {
+				f.Network.Partition([]uint32{indextest.FirstClientID}, []uint32{remoteLeaderID})
+				f.expectWithin(150*time.Millisecond, func() { f.expectVersion("key", 1) })
+				f.expectWithin(150*time.Millisecond, func() { f.expectListing("key") })
+			})
+		})
+	}
+}
+
+func TestPausedLocalReplicaDelaysOneRead(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		f.Network.Pause(1)
+		defer f.Network.Resume(1)
+		f.expectWithin(200*time.Millisecond, func() { f.expectVersion("key", 1) })
+		f.expectWithin(failoverRoundTrip*3, func() { f.expectVersion("key", 1) })
+	})
+}
+
+func TestPeekPrecedesTheResultOfItsGet(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		peekedIDs := make(chan uint64, 1)
+		_, err := f.client.GetVersionWithPeek(f.ctx, makeKey("key"), nil, func(object *indexpb.Object) { peekedIDs <- object.VersionId })
+		f.expectSuccess(err)
+		if len(peekedIDs) != 1 || <-peekedIDs != 1 {
+			t.Error("onPeek was not called with version 1 before the result")
+		}
+	})
+}
+
+func TestRangeStatusIncludesTheReadsOfFollowers(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		const readsPerSecond = 20
+		ticker := time.NewTicker(time.Second / readsPerSecond)
+		defer ticker.Stop()
+		for range 3 * readsPerSecond {
+			<-ticker.C
+			f.expectVersion("key", 1)
+		}
+		if status := f.listRanges()[0]; status.ReadsPerSecond < readsPerSecond-1 || status.ReadsPerSecond > readsPerSecond+1 || len(status.HotPrefixes) != 1 {
+			t.Errorf("status is %v, expected %d reads per second of one prefix", status, readsPerSecond)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+package rangestate
+
+import (
+	"testing"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+func TestReadSetIsAffectedByItsKeysAndByMutationsOfTheRange(t *testing.T) {
+	var set ReadSet
+	for _, name := range []string{"z", "a"} {
+		set.Add(&indexpb.Read{Kind: indexpb.Read_GET, Key: indexkey.Encode(1, name)})
+	}
+	set.Add(&indexpb.Read{Kind: indexpb.Read_LIST_OBJECTS, Prefix: indexkey.Encode(1, "m/"), Key: indexkey.Encode(1, "m/5")})
+	unrelated := &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Key: indexkey.Encode(2, "a"), Sequence: 1}
+	for kindNumber := range indexpb.Mutation_Kind_name {
+		kind := indexpb.Mutation_Kind(kindNumber)
+		for name, isRead := range map[string]bool{"a": true, "aa": false, "m/4": false, "m/5": true, "m/9": true, "m0": false, "z": true} {
+			command := EncodeCommand(1, 1, unrelated, &indexpb.Mutation{Kind: kind, Key: indexkey.Encode(1, name), Sequence: 2})
+			expected := isRead || !kind.HasIdentity() || kind == indexpb.Mutation_UNSPECIFIED
+			if actual := set.IsAffectedBy(command); actual != expected {
+				t.Errorf("IsAffectedBy(%v of %q) = %v, expected %v", kind, name, actual, expected)
+			}
+			if !set.IsAffectedBy(command[:len(command)-1]) {
+				t.Errorf("IsAffectedBy(truncated %v of %q) = false, expected true", kind, name)
+			}
+		}
+	}
+}
