@@ -64,6 +64,19 @@ func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []u
 	return lost, undecidedNodeIDs
 }
 
+// mapSurvivorPositions returns those of the replicas that overlap spans, by node ID and group ID.
+func (s surveys) mapSurvivorPositions(spans []*backuppb.KeySpan) map[[2]uint64]*backuppb.Position {
+	positions := map[[2]uint64]*backuppb.Position{}
+	for nodeID, survey := range s {
+		for _, survivor := range survey.Replicas {
+			if slices.ContainsFunc(spans, backup.GetKeySpan(survivor.GroupDescriptor).Overlaps) {
+				positions[[2]uint64{uint64(nodeID), survivor.GroupDescriptor.GroupId}] = survivor.Position
+			}
+		}
+	}
+	return positions
+}
+
 // listCheckpointBases converts manifests, and keeps their order.
 func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Base) {
 	for _, manifest := range manifests {
@@ -141,11 +154,12 @@ func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan) []uint3
 	})
 }
 
-// planRestorations spreads bases over the voters of their cells, and returns each node's request without the
+// planRestorations spreads bases by size over the voters of their cells, and returns each node's request without the
 // fields that all have in common. votersByCell has control's voters as cell 0.
 func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
 	requests := map[uint32]*recoverypb.RestoreRequest{}
-	for index, base := range bases {
+	chunkCounts := map[uint32]int{}
+	for _, base := range bases {
 		cellID := base.CellId
 		if votersByCell[cellID] == nil {
 			cellID = slices.Min(slices.Collect(maps.Keys(votersByCell)))
@@ -154,7 +168,8 @@ func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint
 		if len(builderIDs) == 0 {
 			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
 		}
-		builderID := builderIDs[index%len(builderIDs)]
+		builderID := slices.MinFunc(builderIDs, func(a, b uint32) int { return cmp.Compare(chunkCounts[a], chunkCounts[b]) })
+		chunkCounts[builderID] += 1 + len(base.Checkpoint.GetChunks())
 		if requests[builderID] == nil {
 			requests[builderID] = &recoverypb.RestoreRequest{Template: s.makeTemplate(clusterMap, votersByCell[cellID], builderID, incarnation)}
 			requests[builderID].Template.CellId = cellID

@@ -118,10 +118,31 @@ func (c *Client) findClusterID(ctx context.Context) (uint64, error) {
 	return 0, fmt.Errorf("%d of %d storage nodes answer, expected more than half with the drives of one cluster", len(surveyed), len(nodeIDs))
 }
 
+// surveyLostSpans waits for the stores of awaitedNodeIDs, and returns the second of two surveys that both find lost keys,
+// with their surviving replicas at the same positions. One survey is not atomic, so it could miss a range that moves
+// between cells, and just after a loss the survivors still apply entries.
+func (c *Client) surveyLostSpans(ctx context.Context, store string, awaitedNodeIDs []uint32) (surveys, []*backuppb.KeySpan, error) {
+	var previous surveys
+	for {
+		current := c.waitForStores(ctx, store, awaitedNodeIDs)
+		lost, err := c.findLostSpans(store, current)
+		if err := cmp.Or(ctx.Err(), err); err != nil || len(lost) == 0 {
+			return current, nil, err
+		}
+		positions := current.mapSurvivorPositions(lost)
+		if previous != nil && maps.EqualFunc(previous.mapSurvivorPositions(lost), positions, (*backuppb.Position).EqualVT) {
+			return current, lost, nil
+		}
+		if len(positions) > 0 {
+			timing.Sleep(ctx, pollInterval)
+		}
+		previous = current
+	}
+}
+
 func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
 	const store = backup.ControlStore
-	surveyed := c.surveyStores(ctx, store)
-	lost, err := c.findLostSpans(store, surveyed)
+	surveyed, lost, err := c.surveyLostSpans(ctx, store, nil)
 	if len(lost) == 0 {
 		return nil, err
 	}
@@ -146,8 +167,7 @@ func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
 	}
 	// The stores that had only lost their label are open now, and may have a quorum.
 	voterIDs := clusterMap.Header.ControlNodes
-	surveyed = c.waitForStores(ctx, store, voterIDs)
-	lost, err = c.findLostSpans(store, surveyed)
+	surveyed, lost, err = c.surveyLostSpans(ctx, store, voterIDs)
 	if len(lost) == 0 {
 		return nil, err
 	}
@@ -206,13 +226,9 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, votersByCell: map[uint32][]uint32{}}
-	// A survey is not atomic, so one could miss a range that moves between cells. Two in a row cannot.
-	for range 2 {
-		job.surveyed = c.waitForStores(ctx, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
-		job.lost, err = c.findLostSpans(job.store, job.surveyed)
-		if len(job.lost) == 0 {
-			return nil, err
-		}
+	job.surveyed, job.lost, err = c.surveyLostSpans(ctx, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
+	if len(job.lost) == 0 {
+		return nil, err
 	}
 	for _, cell := range clusterMap.Cells {
 		job.votersByCell[cell.Id] = cell.NodeIds
