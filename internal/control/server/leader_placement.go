@@ -17,6 +17,9 @@ const (
 	// fenceRetryDelay keeps groups that cannot be fenced from delaying the others.
 	fenceRetryDelay   = 10 * time.Second
 	maxFencesPerRound = 128
+	// fenceIntervalPerSlot spreads the fences of a round. Each costs its drive two synced writes, and
+	// all at once they would delay every client request.
+	fenceIntervalPerSlot = 250 * time.Microsecond
 	// maxRowsPerCommand bounds the extent rows that one slot change command rewrites, and so the
 	// time for which allocations wait behind it. A larger group is a command of its own.
 	maxRowsPerCommand = 10_000
@@ -87,7 +90,11 @@ func (l *leader) beginFencing(ctx context.Context, observation *schedule.Observa
 
 // fenceGroups fences the groups concurrently, and returns the generation of each one that is fenced.
 func (l *leader) fenceGroups(ctx context.Context, planned []*clusterpb.Group) map[uint32]uint64 {
-	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	startDelays := make([]time.Duration, len(planned))
+	for index := 1; index < len(planned); index++ {
+		startDelays[index] = startDelays[index-1] + time.Duration(len(planned[index-1].DriveIds))*fenceIntervalPerSlot
+	}
+	ctx, cancel := context.WithTimeout(ctx, startDelays[len(planned)-1]+fenceTimeout)
 	defer cancel()
 	m := l.getMap()
 	// FenceGroup finds the drives in the client's map.
@@ -98,6 +105,7 @@ func (l *leader) fenceGroups(ctx context.Context, planned []*clusterpb.Group) ma
 	var fences sync.WaitGroup
 	for index := range planned {
 		fences.Go(func() {
+			timing.Sleep(ctx, startDelays[index])
 			group := m.Groups[planned[index].Id]
 			if err := l.config.FenceGroup(ctx, group); err != nil {
 				l.logger.Warn("fence a placement group", "group", group.Id, "generation", group.Generation, "error", err)
