@@ -32,6 +32,21 @@ Only the chosen options were built. The others were rejected by reasoning, so th
 - **The salvage list named intact objects.** The repacker's other copy of a record is unreferenced too, so every recently repacked object was listed
   as lost or deleted. The list now omits what the key's current row has elsewhere. Copies of noncurrent versions, of incomplete uploads and of merged parts remain in it.
 
+## Five suspicions from reading the code
+
+Each got a test before any fix. Four were real, and all four lost objects.
+
+| Suspicion | The test showed | Fix | Rejected, by reasoning |
+| --- | --- | --- | --- |
+| A placement group whose creation was lost | The index's log had its objects, and every read gave "extent was deleted". | The group is inferred from its shard files. A slot without a file gets another drive and is rebuilt. New group IDs follow the highest, not the count. | Using a group only once it is logged: a full cluster cannot log the groups that would give it space. |
+| The 20 s timeout of the inventory | The command checked its own inventory, but the restoring stores did not. One whose listing failed restored the checkpoint alone, and reported success. | They check it. Each drive has its own call, with 5 minutes, and reads names but no inodes. Cold disks were not measured. | Sending the command's inventory: tens of megabytes per store at full size. |
+| A seal time in the future | The extent stayed. Worse, a checkpoint from the future put the horizon there, so the later log was deleted, and no checkpoint was ever due again. | Such checkpoints are due and do not count. A seal time that contradicts the present or an earlier allocation is reset. | Ordering by epochs needs a new field in every row, and is 30 s coarse. |
+| A gap after a restart of all nine | For control, the counter after the gap hid the extents allocated in it. Gateways kept writing to them, and all those entries dangled. | Control is restored up to its first gap. | For the index, that would lose every write since the restart instead of 2 s. An outbox on the leader alone would close most gaps, but adds a write to every apply. |
+| Two-site recovery extents | Refuted. The durability rule holds for them, so the log of an outage was read without another site and one more drive. | | |
+
+The runbook, tried on `tristore dev`, worked, but nothing led to it: `dev` printed nothing, `admin status` said that the node had no access keys, and
+the remedy of `DELETIONS_SUSPENDED` named another runbook. A command that was repeated after a late interruption skipped the retirement of old replicas and the salvage list.
+
 ## Losing the metadata under load
 
 `TestMetadataRecoveryUnderLoad` destroys every index directory at 300 PUT/s, with repacking and collection running, and keeps the clients running during the recovery.
@@ -40,23 +55,44 @@ In three runs, 221, 53 and 184 acknowledged PUTs were lost, the oldest from 1.8,
 The test was wrong twice. It audited while a date change every 7 s kept adding ranges, 629 in the end; the audit visits ranges one by one, and at a load average of 300
 no attempt returned in five minutes. And the load's own check counted reads of the writes that may be lost as wrong answers, which failed the first of the three runs.
 
+The simulation ends three schedules in eleven, or all with `-lose-metadata`, with such a loss: of all index disks, of two sites' with the third down, or of five to nine voters.
+Some first crash all nodes, and half interrupt the recovery. One of the first 40 seeds failed: the recovery began 100 ms after the loss, a survivor applied one more entry
+after the survey, and its rows were refused. The command now surveys until the survivors' positions are stable.
+
 ## Measurements
 
-`go run ./test/restore -entries 5000000`: nine processes with 20 ms between sites and memory-backed files, on one 32-core machine whose
-load average from other work was 40 to 110. One run. Nine replicas of 200 million entries need 260 GB, so that size was not measured.
+The first figure was 193,000 entries/s: 5 million entries in 25.9 s, on nine processes that shared a machine with a load average of 40 to 110. While they were committed,
+at 43,000 per second, the backup and its drive writes were 1.8% of the nodes' CPU profiles.
 
-| | |
+That figure suggested a bottleneck in the recovery, and a profile found none. Rows already arrive as ingested tables. Writing tables was 18% of the nodes' CPU,
+scans for snapshots 12%, the new checkpoints 8%, and page faults 20%. The nine replicas had simply shared their cores.
+
+Committing 200 million entries at that rate takes 78 minutes, so the benchmark writes checkpoints and a log directly: about 11 s on 39 machines. The first run
+recovered those. The next two recovered the checkpoints that the recovered cluster had written. [The manual](../docs/recovery.md#duration) has the hardware.
+
+| Run | Ranges per restoring node | Control and catalog | Until the cluster serves | Entries/s | Entries compared |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3 | 5.7 s | 112.8 s | 1.77 million | All |
+| 2 | 2 to 5 | 13.5 s | 180.9 s | 1.11 million | 105 of 108 ranges; one checker exceeded its 110 s |
+| 3 | By size | 14.2 s | 125.7 s | 1.59 million | All |
+
+Run 2 exposed the assignment: a range's index among all cells chose the voter, which was even only by chance. The node with five ranges was also the one with the most
+stolen CPU time, and finished 51 s after all others. With three cells in turn, six of nine voters would have been idle. Each range now goes to the voter with the fewest chunks.
+That change was measured once, so its gain is not separated from the machines' variation.
+
+In run 1, one sampled node was about 80% busy: two cores in tristore, and one more in the network tunnel and the kernel. These options were therefore not built:
+
+| Option | Why not |
 | --- | --- |
-| Recovery of 5 million entries in 73 ranges, until the cluster serves | 25.9 s, or 193,000 entries/s |
-| Of that, control | 4 s |
-| Share of the backup and its drive writes in the nodes' CPU profiles, at 43,000 commits/s without object bytes | 1.8%, or about 3 µs per commit; garbage collection and the transport are not attributed |
-
-At that rate per cell, 25 billion entries take 36 hours in one cell, and 4 hours in nine. Stores on their own machines should be faster; that was not measured.
-Each restoring store reads the whole retained log, so that part does not shrink with more cells.
+| Several ranges per node at once, or reading chunks ahead | Nine nodes of a cell already restore at once, and snapshots keep their cores busy. |
+| Sending table files instead of rows | It would save most of the 30% for writing and scanning, but is a second snapshot format. |
+| Handing out ranges as nodes finish | Runs 1 and 3 spent their last 30 to 40 s on a few slow nodes. Each node would have to sort the log of its whole cell. |
+| Reading the log once and forwarding it | At 160 uploads per second, eight days of log are 0.4% of the entries. The benchmark had 5%. |
 
 ## Limits
 
 - The buffers are in memory. A restart of all nine replicas leaves a gap until the next checkpoint, and costs a checkpoint of every range that had an entry in its last 2 s.
 - The loss of the last messages of a log cannot be told from an idle range.
-- Recovery extents that were written without a site are not re-encoded. They expire.
+- Recovery extents that were written without a site are not re-encoded. They satisfy the durability rule until they expire.
+- Without more drives than a site and one, the last stripes of a log can be undecodable, which looks like its end.
 - A survivor's rows are one replica's word.
