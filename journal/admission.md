@@ -61,7 +61,7 @@ phase showed that this costs 0.52 s (3.69 s against 3.17 s), and that a late fir
 | --- | --- |
 | Discard the delays from before the stall | The estimate then rises in the second interval, because the stall lowers the throughput. Backlogs that were draining got refusals. |
 | Start the period at the stall's end, and measure the decrease from the second interval | 5 of 300 runs took 4.03 s. With stripes of 8 MB the estimate varies by 15%, which counted as a decrease. |
-| **Also require a decrease by a third after a stall** | 499 of 500 runs took at most 3.75 s. |
+| **Also require a decrease by a third after a stall** | 3,041 of 3,042 runs took at most 3.75 s. In the other, the overload was detected in time, but the next stripes took 0.9 s, for 4.31 s. Its cause is unknown. |
 
 Records in a stripe that was sent cannot be withdrawn, and 16 MiB of them may be in flight. That is my guess for the remaining timeouts. An adaptive window for small
 stripes was not tried. GETs are refused only by their memory limit.
