@@ -19,7 +19,8 @@ All clients ran on one machine, so the checker compared their timestamps exactly
 | `safe-to-stop` then refused every storage machine, with a margin of 0 | Inferred: its three drives shared a device, which health reports. An open extent counts as the weakest possible stripe, whose spare slot is less than one such device. | None. With one drive per machine, every step was approved. |
 | `tristore admin capacity` failed with "bucket is deleted" | The index commits a deletion before the map shows it. | The bucket is skipped. The command still reads the buckets one at a time. |
 | Random schedules 1002 and 1006 at `bcf135e`: `ERASURE_OVERDUE` for 3 minutes, with an `erasure_period` of 90 s. Seeds 1001 and 1003 to 1005 passed. | My first guess, a clock jump of 400 days, was wrong. In 1002, an output of 90 MB was two thirds relocated after 140 s: batches in key order go to one range at a time, whose limit was 150 writes per second. | A batch takes eight runs of keys from distant parts of the output. Both seeds pass at `99dc196`, which also has the erasure fixes of [simulation.md](simulation.md#release-030); the changes were not timed separately. |
-| Random schedule 2005 at `99dc196`: 101 stale shard files on one node outlasted the 3 minutes | Inferred: all clocks had jumped 10 minutes ahead, so the files' quarantines began in the future. The sweeper restarted those only at every 15th sweep, after 5 minutes. | The next sweep restarts them. The seed was not repeated. |
+| Random schedule 2005 at `99dc196`: 101 stale shard files on one node outlasted the 3 minutes | Inferred: all clocks had jumped 10 minutes ahead, so the files' quarantines began in the future. The sweeper restarted those only at every 15th sweep, after 5 minutes. | The next sweep restarts them. |
+| Random schedule 2005 at `b2b2f82`: 85 recovery extents outlasted the 3 minutes | All were last written within 20 s of the same jump, and their retention waited for seal times in the future. | `628b7c0` resets such times. At `5f6d012` the seed passed, and the files were gone after 59 s. |
 
 Found by reading, and neither reproduced nor changed: the retention of recovery extents compares `SealedMs` without discarding a future
 time. After the clocks of two sites were ahead, an extent that was sealed meanwhile could be retained until that time, and request checkpoints repeatedly.
