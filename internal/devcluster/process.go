@@ -2,10 +2,10 @@ package devcluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -34,11 +34,6 @@ func computeProcessorShare(processorCount, nodeCount int) int {
 	return min(processorCount, max(minProcessorCount, (processorCount+nodeCount-1)/nodeCount))
 }
 
-// LogPath returns the file that receives the output of a node.
-func (c *Cluster) LogPath(name string) string {
-	return filepath.Join(c.directory, "logs", name+".log")
-}
-
 // StartNode starts a node that is not running. It does not wait for readiness.
 func (c *Cluster) StartNode(name string) error {
 	c.mutex.Lock()
@@ -46,13 +41,13 @@ func (c *Cluster) StartNode(name string) error {
 	if existing := c.processes[name]; existing != nil && !existing.hasExited() {
 		return fmt.Errorf("start node %s: process %d is still running", name, existing.command.Process.Pid)
 	}
-	logFile, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := openLog(c.LogPath(name))
 	if err != nil {
 		return err
 	}
-	defer logFile.Close()
 	command := exec.Command(c.options.Executable, "server", "--config", c.ConfigPath(), "--node", name)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = log
+	command.Stderr = log
 	processorCount := c.options.ProcessorCounts[name]
 	if processorCount == 0 {
 		processorCount = computeProcessorShare(runtime.GOMAXPROCS(0), len(c.Config.Nodes))
@@ -62,12 +57,13 @@ func (c *Cluster) StartNode(name string) error {
 	// The terminal's SIGINT reaches only the parent, and no node outlives a killed parent.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
-		return fmt.Errorf("start node %s: %w", name, err)
+		return errors.Join(fmt.Errorf("start node %s: %w", name, err), log.Close())
 	}
 	started := &process{command: command, exited: make(chan struct{})}
 	c.processes[name] = started
 	go func() {
 		_ = command.Wait() // ProcessState has the outcome
+		_ = log.Close()
 		if c.options.OnNodeExit != nil && c.isServing.Load() {
 			c.options.OnNodeExit(name, command.ProcessState)
 		}
