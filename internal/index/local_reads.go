@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLocalAttempts of a read go to replicas in this site. The later ones go to the leader.
+	// maxLocalAttempts of a read go to replicas that need not lead. The later ones go to the leader.
 	maxLocalAttempts = 2
 	// The timeout of such an attempt is minLocalTimeout plus localTimeoutFactor times the fastest Get.
 	minLocalTimeout    = 100 * time.Millisecond
@@ -112,6 +112,11 @@ func (c *Client) prefersLocalReplica(readCount int) bool {
 
 // chooseLocalReplica returns the best reachable node of route in this site other than excludedID, or 0.
 func (c *Client) chooseLocalReplica(route *indexpb.Route, excludedID uint32) uint32 {
+	return c.chooseReplica(route, excludedID, true)
+}
+
+// chooseReplica is chooseLocalReplica for this site if isLocal is set, and otherwise for the other sites.
+func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal bool) uint32 {
 	nodes := c.config.Source.Map().Nodes
 	site := nodes[c.config.Transport.NodeID()].GetSite()
 	now := time.Now()
@@ -119,7 +124,7 @@ func (c *Client) chooseLocalReplica(route *indexpb.Route, excludedID uint32) uin
 	defer c.localStores.mutex.Unlock()
 	var best storeRank
 	for _, nodeID := range route.GetNodeIds() {
-		if nodeID == excludedID || nodes[nodeID].GetSite() != site {
+		if nodeID == excludedID || (nodes[nodeID].GetSite() == site) != isLocal {
 			continue
 		}
 		history := c.localStores.findHistoryLocked(nodeID)
@@ -138,7 +143,8 @@ func (c *Client) chooseLocalReplica(route *indexpb.Route, excludedID uint32) uin
 	return best.nodeID
 }
 
-// findLocalReplica returns the replica in this site for the next attempt of op, or 0.
+// findLocalReplica returns the replica in this site for the next attempt of op, or 0. After a timeout it
+// returns one in another site, because all stores of this site may have failed together.
 func (c *Client) findLocalReplica(op *operation) uint32 {
 	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !op.isLeaderSilent && !c.prefersLocalReplica(1) {
 		return 0
@@ -148,9 +154,9 @@ func (c *Client) findLocalReplica(op *operation) uint32 {
 	case route == nil || !getRouteSpan(route).Contains(op.key) || !c.config.Source.Map().Supports(release.QuorumReads):
 		return 0
 	case op.isLeaderSilent:
-		return c.chooseLocalReplica(route, route.LeaderNodeId)
+		return c.chooseReplica(route, route.LeaderNodeId, !op.hasLocalTimeout)
 	default:
-		return c.chooseLocalReplica(route, 0)
+		return c.chooseReplica(route, 0, !op.hasLocalTimeout)
 	}
 }
 
@@ -186,6 +192,7 @@ func (c *Client) sendLocalBatch(nodeID uint32, operations []*operation, finish f
 		var unserved []*operation
 		for i, op := range operations {
 			if c.endAttempt(op, results[i], false) {
+				op.hasLocalTimeout = response == nil
 				unserved = append(unserved, op)
 			}
 		}

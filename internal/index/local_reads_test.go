@@ -71,6 +71,16 @@ func TestPausedLocalReplicaDelaysOneRead(t *testing.T) {
 	})
 }
 
+func TestReadLeavesASiteWhoseStoresAreAllPaused(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		for _, nodeID := range []uint32{1, 4, 7} {
+			f.Network.Pause(nodeID)
+			defer f.Network.Resume(nodeID)
+		}
+		f.expectWithin(200*time.Millisecond, func() { f.expectVersion("key", 1) })
+	})
+}
+
 func TestPeekPrecedesTheResultOfItsGet(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		peekedIDs := make(chan uint64, 1)

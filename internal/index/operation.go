@@ -25,6 +25,7 @@ type operation struct {
 	lookupCount       int // Of lookups that found no leader.
 	timeoutCount      int
 	localAttemptCount int       // Of attempts at a replica in this site that need not lead.
+	hasLocalTimeout   bool      // A replica in this site has not answered.
 	isLeaderSilent    bool      // The leader is unknown, unreachable or silent.
 	routeUpdateCount  uint64    // Of the route cache, when the destination was chosen.
 	firstRefusalTime  time.Time // Of the first OVERLOADED result of a mutation.
