@@ -12,6 +12,9 @@ import (
 const (
 	roundsPerCommitLatency = 3
 	maxBatchInterval       = 10 * time.Millisecond
+	// Between distant sites the interval is roundTripPercent of the round trip, up to maxDistantBatchInterval.
+	roundTripPercent        = 60
+	maxDistantBatchInterval = 12 * time.Millisecond
 	// From this batch interval on, the store's output as a follower also waits for its next round as
 	// a leader, and shares that round's envelopes and sync. See journal/raft-batching.md.
 	minSharedRoundInterval = 6 * time.Millisecond
@@ -130,13 +133,18 @@ func (h *Host) runEventLoop() {
 				isHoldingOutput = false
 				break
 			}
-			interval := min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
+			interval := h.computeBatchInterval()
 			batchTimer.Reset(interval)
 			h.processReplicas()
 			h.flushOutput()
 			isHoldingOutput = interval >= minSharedRoundInterval
 		}
 	}
+}
+
+func (h *Host) computeBatchInterval() time.Duration {
+	interval := min(max(h.commitLatency/roundsPerCommitLatency, h.config.BatchInterval), maxBatchInterval)
+	return max(interval, min(h.slowness.MedianRoundTrip()*roundTripPercent/100, maxDistantBatchInterval))
 }
 
 func (h *Host) recordRoundLatency(latency time.Duration) {
