@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// A site is silent when it lags behind the others by siteLagMargin plus the larger of siteLagFactor
-	// times its peak lag and the average latency of all drives, and at least by minSiteLag.
-	siteLagMargin = 50 * time.Millisecond
-	minSiteLag    = 100 * time.Millisecond
-	siteLagFactor = 2
-	// The peak lag loses 1/peakLagDecayDivisor whenever the site answers last.
+	// A site is silent when it lags behind the others by siteLagMargin plus the larger of peakLagPercent
+	// of its peak lag and the average latency of all drives, and at least by minSiteLag.
+	siteLagMargin  = 50 * time.Millisecond
+	minSiteLag     = 100 * time.Millisecond
+	peakLagPercent = 125
+	// All peak lags lose 1/peakLagDecayDivisor whenever a site answers last, which the local one rarely does.
 	peakLagDecayDivisor = 128
 	// maxSiteSilence ends the verdict. By then the site's drives are stalled or unreachable one by one.
 	maxSiteSilence = 3 * minStallTimeout
@@ -48,7 +48,10 @@ func (m *siteMonitor) recordResult(site int, now time.Time) {
 	peakLag := m[site].peakLag
 	// A longer lag was an outage, and says nothing about the site's latency.
 	if startTime := m[site].lagStartTime; !startTime.IsZero() && now.Sub(startTime) < minStallTimeout {
-		peakLag = max(peakLag-peakLag/peakLagDecayDivisor, now.Sub(startTime))
+		for i := range m {
+			m[i].peakLag -= m[i].peakLag / peakLagDecayDivisor
+		}
+		peakLag = max(m[site].peakLag, now.Sub(startTime))
 	}
 	m[site] = siteActivity{peakLag: peakLag}
 	for i := range m {
@@ -74,7 +77,7 @@ func (m *siteMonitor) isSilent(site int, now time.Time, averageLatency time.Dura
 }
 
 func (a *siteActivity) computeTimeout(averageLatency time.Duration) time.Duration {
-	return max(minSiteLag, siteLagMargin+max(siteLagFactor*a.peakLag, averageLatency))
+	return max(minSiteLag, siteLagMargin+max(a.peakLag*peakLagPercent/100, averageLatency))
 }
 
 // LimitToSiteTimeout returns delay, or the shorter time after which a site that lags now will be silent.

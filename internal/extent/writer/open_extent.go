@@ -19,7 +19,8 @@ const (
 	// minDegradedAge limits how often a flapping drive makes a stream change extent.
 	minDegradedAge = time.Second
 	// siteReturnDelay keeps a stream in two sites while the nodes of the third reconnect one by one. An extent
-	// with just enough of them would wait for every handshake and every slow drive.
+	// with just enough of them would wait for every handshake and every slow drive. A site that was absent
+	// for less than minDegradedAge has kept its connections.
 	siteReturnDelay = 2 * time.Second
 	// stragglerTimeout is how long a seal waits for the last units before it marks their slots missing.
 	stragglerTimeout  = 2 * time.Second
@@ -115,7 +116,7 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		e.retireLocked()
 	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty):
 		e.retireLocked()
-	case !e.siteReturnTime.IsZero() && time.Since(e.siteReturnTime) < siteReturnDelay:
+	case e.siteReturnTime.Sub(e.openTime) >= minDegradedAge && time.Since(e.siteReturnTime) < siteReturnDelay:
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
 		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {
