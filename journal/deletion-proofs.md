@@ -30,6 +30,9 @@ so they are compared up to the earlier end.
   an extent whose files another was deleting. A crash between the two costs a second quarantine.
 - Quarantined extents are not repaired, so the second proof may be unable to read the directory. The search of the
   whole index takes over.
+- Moves first skipped quarantined extents too, which predates undelete. A drain of half of a group then left the extents of
+  deleted objects undecodable, and so could the rebalancing after a growth. Moves now copy them. A gateway also gave up on a
+  quarantined extent before it had tried the whole stripe, so one wrong unit made an undelete fail.
 - The audit restores a quarantined extent. It used to rewrite the records, without their version IDs.
 - A row calls a slot complete until someone notices that its drive has failed. The sweep of a former drive
   therefore verifies the current file, and fills its gaps, before it deletes.

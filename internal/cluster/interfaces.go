@@ -73,7 +73,7 @@ const (
 	CollectableExtents
 	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
 	UnscrubbedExtents
-	// UncopiedExtents are sealed, not empty, and in a group with a move that they have not completed.
+	// UncopiedExtents satisfy IsCopiedByMoves, and are in a group with a move that they have not completed.
 	UncopiedExtents
 	// UnrecoverableExtents are sealed or quarantined and marked unrecoverable, with an epoch at or below the collectable epoch.
 	UnrecoverableExtents

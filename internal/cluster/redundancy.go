@@ -55,6 +55,17 @@ func IsSealedData(class *clusterpb.ExtentClass) bool {
 	return class.State == clusterpb.Extent_SEALED && class.BlockCount > 0
 }
 
+// IsCopiedByMoves reports whether a move copies an extent, or the extents of a class. Undelete and the older recovery
+// points need the quarantined ones, but one that cannot be decoded must not block a drain.
+func IsCopiedByMoves[Count uint32 | uint64](extents interface {
+	GetState() clusterpb.Extent_State
+	GetBlockCount() Count
+	GetUnrecoverable() bool
+}) bool {
+	state := extents.GetState()
+	return extents.GetBlockCount() > 0 && (state == clusterpb.Extent_SEALED || state == clusterpb.Extent_QUARANTINED && !extents.GetUnrecoverable())
+}
+
 // ComputeClassMargin returns how many more shards the extents of class can lose when only the
 // available slots are readable. The class must satisfy IsSealedData.
 func ComputeClassMargin(class *clusterpb.ExtentClass, available erasure.SlotSet) int {

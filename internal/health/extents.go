@@ -163,7 +163,7 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 			if group.Move != nil && class.CopiedMoveId == group.Move.Id {
 				slotCount--
 			}
-			if cluster.IsSealedData(class) && slotCount > 0 {
+			if cluster.IsCopiedByMoves(class) && slotCount > 0 {
 				progress.BacklogBytes += countSlotBytes(class) * uint64(slotCount)
 				progress.BacklogExtents += class.ExtentCount
 			}

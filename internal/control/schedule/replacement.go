@@ -135,6 +135,6 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 func (o *Observation) isMoveComplete(group *clusterpb.Group) bool {
 	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) &&
 		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return class.State == clusterpb.Extent_OPEN || cluster.IsSealedData(class) && class.CopiedMoveId != group.Move.Id
+			return class.State == clusterpb.Extent_OPEN || cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id
 		})
 }

@@ -117,7 +117,7 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 			return nil
 		}
 		isSelected = func(row *clusterpb.Extent) bool {
-			return row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 && row.CopiedMoveId != group.Move.Id
+			return cluster.IsCopiedByMoves(row) && row.CopiedMoveId != group.Move.Id
 		}
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.AbandonedExtents:

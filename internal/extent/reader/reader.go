@@ -120,7 +120,7 @@ func (r *Reader) readPayload(ctx context.Context, extentID uint64, layout format
 
 // recoverPayload is readPayload from the whole stripe.
 func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout format.StripeLayout, offset, length int, consume func(*format.PayloadCursor) error) error {
-	if err := r.checkExtentExists(ctx, extentID); err != nil {
+	if _, err := r.checkExtentExists(ctx, extentID); err != nil {
 		return err
 	}
 	err := r.recoverSegments(ctx, extentID, layout, layout.FindSegments(offset, length), func(windows []format.BlockWindow) error {
@@ -130,25 +130,29 @@ func (r *Reader) recoverPayload(ctx context.Context, extentID uint64, layout for
 		return nil
 	}
 	// The deletion of the shard files may have begun after the first check.
-	if goneErr := r.checkExtentExists(ctx, extentID); goneErr != nil {
+	isQuarantined, goneErr := r.checkExtentExists(ctx, extentID)
+	if goneErr != nil {
 		return goneErr
+	}
+	// A client then resolves its key again. The collector must instead distinguish corruption from an outage.
+	if isQuarantined && r.class == drive.ClassClient {
+		return fmt.Errorf("read quarantined extent %#x: %w: %s", extentID, extent.ErrExtentDeleted, err.Error())
 	}
 	r.metrics.failedReads.Inc()
 	return fmt.Errorf("read the stripe at block %d of extent %#x: %w", layout.Blocks.Start, extentID, err)
 }
 
 // checkExtentExists returns ErrExtentDeleted if control says so, and brings the cached map up to date. If
-// control does not answer, the drives are still worth another attempt. A quarantined extent is deleted only
-// for clients: the collector scans it again, and must distinguish corruption from an outage.
-func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) error {
+// control does not answer, the drives are still worth another attempt. A quarantined extent exists: undelete reads it.
+func (r *Reader) checkExtentExists(ctx context.Context, extentID uint64) (isQuarantined bool, err error) {
 	controlContext, cancel := context.WithTimeout(ctx, extent.ControlTimeout)
 	defer cancel()
 	row, err := r.config.Table.GetExtent(controlContext, extentID)
-	if errors.Is(err, cluster.ErrExtentNotFound) || r.class == drive.ClassClient && row.GetState() == clusterpb.Extent_QUARANTINED {
-		return fmt.Errorf("read extent %#x: %w", extentID, extent.ErrExtentDeleted)
+	if errors.Is(err, cluster.ErrExtentNotFound) {
+		return false, fmt.Errorf("read extent %#x: %w", extentID, extent.ErrExtentDeleted)
 	}
 	if _, err := r.config.Source.RefreshMap(controlContext); err != nil {
 		r.config.Logger.Debug("cluster map was not refreshed after a failed read", "extent", extentID, "error", err)
 	}
-	return ctx.Err()
+	return row.GetState() == clusterpb.Extent_QUARANTINED, ctx.Err()
 }

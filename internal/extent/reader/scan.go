@@ -84,7 +84,7 @@ func (s *stripeScanner) readHeader(ctx context.Context, block, readAhead uint32)
 			return header, nil
 		}
 	}
-	if err := s.reader.checkExtentExists(ctx, s.row.Id); err != nil {
+	if _, err := s.reader.checkExtentExists(ctx, s.row.Id); err != nil {
 		return format.UnitHeader{}, err
 	}
 	contents := s.reader.readAllSlots(ctx, s.reader.class, s.row.Id, geometry, headerBlock)

@@ -39,12 +39,14 @@ type task struct {
 // step, so that one bad destination does not block the others.
 func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) *task {
 	geometry, group := erasure.Geometry(row.Geometry), clusterMap.Groups[cluster.ExtentGroupID(row.Id)]
-	if row.State != clusterpb.Extent_SEALED || row.BlockCount == 0 || group == nil {
+	if !cluster.IsCopiedByMoves(row) || group == nil {
 		return nil
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
-	missing := row.MissingSlots().Intersect(geometry.Slots())
-	slots := slices.Collect(missing.Intersect(t.online).All())
+	var slots []int
+	if row.State == clusterpb.Extent_SEALED { // A quarantined extent is copied, but not rebuilt.
+		slots = slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
+	}
 	stepCount := len(slots)
 	if move := group.Move; move != nil && row.CopiedMoveId != move.Id && clusterMap.IsDriveOnline(move.DestinationDriveId) {
 		stepCount++
@@ -130,7 +132,7 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	if response.UndecodableBlockCount > 0 {
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
-			isNew := !row.Unrecoverable && response.HasLostStripe && row.State == clusterpb.Extent_SEALED
+			isNew := !row.Unrecoverable && response.HasLostStripe
 			row.Unrecoverable, row.JudgedMs = true, 0 // The collector moves the other records out.
 			return isNew
 		}
@@ -150,7 +152,7 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
 	group := clusterMap.Groups[t.group.Id]
 	switch {
-	case row.State != clusterpb.Extent_SEALED || group.Generation != t.group.Generation:
+	case group.Generation != t.group.Generation:
 		return false
 	case t.isCopy && group.Move.EqualVT(t.group.Move):
 		row.CopiedMoveId = group.Move.Id
