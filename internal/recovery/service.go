@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -201,6 +202,11 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 		spec.Descriptor.GroupId = max(rand.Uint64(), 1)
 		spec.Finish = func(batch *replication.Batch) error {
 			rangestate.WriteRecoveredFloor(batch, r.request.EpochFloor)
+			if slices.ContainsFunc(r.response.Gaps, keys.Overlaps) {
+				if err := rangestate.RepairVersionRows(batch); err != nil {
+					return err
+				}
+			}
 			clusterMap, err := r.config.Source.RefreshMap(ctx)
 			if err != nil {
 				return err
