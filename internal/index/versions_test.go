@@ -160,6 +160,9 @@ func TestExpiryDeletesOnlyWhatItExamined(t *testing.T) {
 		f.expectVersionIDs("m")
 
 		f.put("m", 3)
+		otherRules := &indexpb.Expiry{Action: indexpb.Expiry_CURRENT_VERSION, ConfigurationVersion: 1, LifecycleRulesDigest: 1}
+		_, err := f.client.ExpireVersion(f.ctx, makeKey("m"), epoch, otherRules, f.listKeyVersions("m")[0].Object, &indexpb.Object{VersionId: 98})
+		f.expectError(err, index.ErrStaleConfiguration)
 		f.configureBucket(2, versioningEnabled)
 		expire(indexpb.Expiry_CURRENT_VERSION, f.listKeyVersions("m")[0], index.ErrStaleConfiguration)
 		f.expectVersionIDs("m", 3)
