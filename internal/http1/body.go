@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"io"
 	"net/http/httputil"
+
+	"github.com/tristore/tristore/internal/buffer"
 )
 
 // maxTrailerLines bounds the trailer of a chunked body; each line must fit the read buffer.
 const maxTrailerLines = 32
+
+// discardBufferBytes is held while a slow client sends an unread body, so every connection may need it.
+const discardBufferBytes = 16 << 10
 
 // body is the body of the current request.
 type body struct {
@@ -91,10 +96,16 @@ func (b *body) canDiscard() bool {
 	return b.err == nil && !b.isContinuePending && b.remainingBytes >= 0 && b.remainingBytes <= maxDrainBytes
 }
 
+// discard reads the rest of a body for which canDiscard holds. The connection's buffer would take a system
+// call for every readBufferBytes, and make a refusal expensive.
 func (b *body) discard() error {
-	if b.err != nil {
+	if b.err != nil || b.remainingBytes == 0 {
 		return b.err
 	}
-	_, err := b.connection.reader.Discard(int(b.remainingBytes))
-	return err
+	storage := buffer.Get(discardBufferBytes)
+	defer storage.Release()
+	for b.err == nil && b.remainingBytes > 0 {
+		_, _ = b.Read(storage.Bytes) // b.err has the failure.
+	}
+	return b.err
 }
