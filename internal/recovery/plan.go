@@ -154,17 +154,24 @@ func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan) []uint3
 	})
 }
 
+// chooseCell returns a cell with builders for base, if there is one, and prefers that of base. A range that was moving
+// can have lost its quorum in one cell, and still have replicas on all voters of the other.
+func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base) (cellID uint32, builderIDs []uint32) {
+	for _, cellID := range append([]uint32{base.CellId}, slices.Sorted(maps.Keys(votersByCell))...) {
+		if builderIDs := s.listBuilders(votersByCell[cellID], base.Span); len(builderIDs) > 0 {
+			return cellID, builderIDs
+		}
+	}
+	return 0, nil
+}
+
 // planRestorations spreads bases by size over the voters of their cells, and returns each node's request without the
 // fields that all have in common. votersByCell has control's voters as cell 0.
 func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
 	requests := map[uint32]*recoverypb.RestoreRequest{}
 	chunkCounts := map[uint32]int{}
 	for _, base := range bases {
-		cellID := base.CellId
-		if votersByCell[cellID] == nil {
-			cellID = slices.Min(slices.Collect(maps.Keys(votersByCell)))
-		}
-		builderIDs := s.listBuilders(votersByCell[cellID], base.Span)
+		cellID, builderIDs := s.chooseCell(votersByCell, base)
 		if len(builderIDs) == 0 {
 			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
 		}

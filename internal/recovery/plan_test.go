@@ -6,6 +6,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 func TestRangesThatAlternateBetweenCellsUseEveryVoter(t *testing.T) {
@@ -28,5 +29,16 @@ func TestRangesThatAlternateBetweenCellsUseEveryVoter(t *testing.T) {
 		if actual := len(requests[nodeID].GetBases()); actual != rangesPerNode {
 			t.Errorf("node %d restores %d ranges, expected %d", nodeID, actual, rangesPerNode)
 		}
+	}
+}
+
+func TestRangeWithReplicasOnAllVotersOfItsCellIsRestoredInAnother(t *testing.T) {
+	surveyed := surveys{
+		1: {StoreId: 1},
+		2: {StoreId: 2, Replicas: []*recoverypb.Survivor{{GroupDescriptor: &replication.Descriptor{CellId: 2}}}},
+	}
+	requests, err := surveyed.planRestorations(&cluster.Map{Header: &clusterpb.Header{}}, map[uint32][]uint32{1: {1}, 2: {2}}, []*recoverypb.Base{{CellId: 2}}, 1)
+	if err != nil || len(requests) != 1 || requests[1].GetTemplate().GetCellId() != 1 {
+		t.Errorf("the requests are %v with error %v, expected one for node 1 in cell 1", requests, err)
 	}
 }
