@@ -51,7 +51,7 @@ type readBacker struct {
 }
 
 // ReadBack reads every key that the histories tried to write or delete, lists them, and writes the
-// history of those requests to output. history.Check then judges the answers.
+// history of those requests to output. history.Check then verifies the responses.
 func ReadBack(ctx context.Context, config ReadBackConfig, histories []history.History, output io.Writer) error {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	clientConfig, err := config.Target.newClientConfig(config.Timeout)

@@ -32,7 +32,7 @@ func (f *fixture) restartWith(config drive.Config) {
 	f.node.Service = drive.NewService(config)
 }
 
-func TestEmptiedDriveNeverAnswersForItsPredecessor(t *testing.T) {
+func TestEmptiedDriveNeverRespondsForItsPredecessor(t *testing.T) {
 	for name, request := range map[string]func(*fixture) error{
 		"read":   func(f *fixture) error { return f.readBlocks(f.shard, 0, 1) },
 		"create": func(f *fixture) error { return <-f.startAppend(f.selectExtent(1, 2), 1, 0, 1) },

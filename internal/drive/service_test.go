@@ -234,13 +234,13 @@ func TestFencesCoverExtentsWithoutFileAndSurvivePowerLossAndDeletion(t *testing.
 // delayedSource has an old map until control answers.
 type delayedSource struct {
 	cluster.Source
-	old      *cluster.Map
-	answered chan struct{}
+	old       *cluster.Map
+	responded chan struct{}
 }
 
 func (s delayedSource) Map() *cluster.Map {
 	select {
-	case <-s.answered:
+	case <-s.responded:
 		return s.Source.Map()
 	default:
 		return s.old
@@ -249,7 +249,7 @@ func (s delayedSource) Map() *cluster.Map {
 
 func (s delayedSource) RefreshMap(ctx context.Context) (*cluster.Map, error) {
 	select {
-	case <-s.answered:
+	case <-s.responded:
 		return s.Source.Map(), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -272,7 +272,7 @@ func TestGroupFenceOfFailedDriveHoldsWhenTheDriveReturns(t *testing.T) {
 		f.node.Service = drive.NewService(drive.Config{Transport: f.node.Transport, Source: source, Directories: []drivefs.FS{f.node.Memory}})
 		time.Sleep(10 * time.Second)
 		f.requireError(f.appendBlocks(0, 1), drive.ErrUnavailable)
-		close(source.answered)
+		close(source.responded)
 		time.Sleep(10 * time.Second)
 		f.requireError(f.appendBlocks(0, 1), drive.ErrFenced)
 		f.requireError(f.Client.DeleteStale(f.Context(), f.shard, 1), drive.ErrFenced)

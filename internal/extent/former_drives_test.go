@@ -115,7 +115,7 @@ func TestRecoverySealWaitsForFormerDrivesThatHoldTheOnlyHeaders(t *testing.T) {
 	})
 }
 
-func TestRecoverySealOfUnwrittenExtentEndsWhenFormerDrivesAnswer(t *testing.T) {
+func TestRecoverySealOfUnwrittenExtentEndsWhenFormerDrivesRespond(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12))
 		f.replaceLiveDrives(erasure.AllSlots(12).InSite(2).Union(erasure.SlotSetOf(7, 10)))

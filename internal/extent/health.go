@@ -82,7 +82,7 @@ func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err err
 	switch {
 	case err == nil:
 		activity.progressTime, activity.backoff = now, 0
-		// One slow drive must not raise the timeout by which it is judged.
+		// One slow drive must not raise the timeout that applies to it.
 		h.averageLatency = flow.UpdateAverage(h.averageLatency, min(now.Sub(startTime), 2*h.averageLatency+time.Millisecond))
 	case errors.Is(err, drive.ErrAbsent), errors.Is(err, drive.ErrCorrupt), errors.Is(err, drive.ErrFenced):
 		activity.progressTime = now

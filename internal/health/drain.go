@@ -21,7 +21,7 @@ func (s *Snapshot) CheckDrain(targets Targets) adminapi.DrainResponse {
 // previewDrain runs the schedulers' choices on a snapshot in which the targets are draining.
 func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 	var response adminapi.DrainResponse
-	obstacles := map[string]bool{}
+	blockedReasons := map[string]bool{}
 	layout := schedule.BuildLayout(s.Map, s.summaries, func(uint32) bool { return false }, rand.New(rand.NewPCG(0, 0)))
 	for _, groupID := range s.ListGroupIDs() {
 		group := s.Groups[groupID]
@@ -31,7 +31,7 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 				response.Bytes += cluster.CountSlotBlocks(s.summaries[groupID]) * drive.BlockSize
 			}
 			if _, err := layout.ReplaceSlot(groupID, slot); err != nil {
-				obstacles[fmt.Sprintf("site %s has too few other online drives with free space", GetSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
+				blockedReasons[fmt.Sprintf("site %s has too few other online drives with free space", GetSiteName(s.Map, uint32(slot%cluster.SiteCount)))] = true
 			}
 		}
 	}
@@ -47,25 +47,25 @@ func (s *Snapshot) previewDrain(drained Targets) adminapi.DrainResponse {
 			response.VoterCount++
 		}
 		if slices.Contains(plannedVoters, nodeID) {
-			obstacles[fmt.Sprintf("no spare node with the control role can replace %s", node.Name)] = true
+			blockedReasons[fmt.Sprintf("no spare node with the control role can replace %s", node.Name)] = true
 		}
 		if cell := s.findCell(nodeID); cell != nil {
 			response.VoterCount++
 			if !slices.ContainsFunc(changedCells, func(next *clusterpb.Cell) bool { return next.Id == cell.Id && !slices.Contains(next.NodeIds, nodeID) }) {
-				obstacles[fmt.Sprintf("no spare node with the index role can replace %s", node.Name)] = true
+				blockedReasons[fmt.Sprintf("no spare node with the index role can replace %s", node.Name)] = true
 			}
 		}
 	}
 	if response.SlotCount > 0 && s.Settings().MaxConcurrentMoves == 0 {
-		obstacles["max_concurrent_moves is 0"] = true
+		blockedReasons["max_concurrent_moves is 0"] = true
 	}
 	if unavailableSites := s.FindUnavailableSites(); slices.Contains(unavailableSites[:], true) {
-		obstacles["a site is dark"] = true
+		blockedReasons["a site is dark"] = true
 	}
 	if len(drained.Nodes) > 0 && len(s.IndexSurvey.FindUnservedSpans()) > 0 {
-		obstacles["some index keys have no serving leader, so their replicas cannot move"] = true
+		blockedReasons["some index keys have no serving leader, so their replicas cannot move"] = true
 	}
-	response.Obstacles = slices.AppendSeq([]string{}, maps.Keys(obstacles))
+	response.Obstacles = slices.AppendSeq([]string{}, maps.Keys(blockedReasons))
 	slices.Sort(response.Obstacles)
 	return response
 }

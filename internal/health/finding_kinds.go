@@ -51,7 +51,7 @@ var (
 	noWritableGroup = defineKind("NO_WRITABLE_GROUP", critical, "no placement group accepts writes",
 		"Restore offline nodes, free or add space, or wait for a new cluster's storage nodes to start.")
 
-	siteDark = defineKind("SITE_DARK", warning, "sites have most of their nodes down",
+	siteUnavailable = defineKind("SITE_DARK", warning, "sites have most of their nodes down",
 		"Restore the site; it is not rebuilt elsewhere. If it will not return, add its new nodes and run 'tristore admin site-lost'.")
 	nodeDown = defineKind("NODE_DOWN", warning, "nodes send no heartbeats",
 		"Restart them. Their drives are rebuilt after rebuild_delay, or at once after 'tristore admin remove'.")

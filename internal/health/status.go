@@ -32,9 +32,9 @@ func (s *Snapshot) DescribeStatus() adminapi.Status {
 
 func (s *Snapshot) describeSites(nodes []adminapi.Node) []adminapi.SiteStatus {
 	sites := make([]adminapi.SiteStatus, cluster.SiteCount)
-	for index, isDark := range s.findKnownUnavailableSites() {
+	for index, isUnavailable := range s.findKnownUnavailableSites() {
 		site := &sites[index]
-		site.Name, site.Dark = GetSiteName(s.Map, uint32(index)), isDark
+		site.Name, site.Dark = GetSiteName(s.Map, uint32(index)), isUnavailable
 		for _, node := range nodes {
 			if node.Site != site.Name || node.State == stateRemoved {
 				continue

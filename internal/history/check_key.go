@@ -145,7 +145,7 @@ func selectEqual(sorted []int, value uint64, getField func(int) uint64) []int {
 	return sorted[:sort.Search(len(sorted), func(index int) bool { return getField(sorted[index]) > value })]
 }
 
-// checkReadBack judges the key by its last read-back.
+// checkReadBack checks the key against its last read-back.
 func (c *keyChecker) checkReadBack() {
 	var lastReadBack, acknowledged *Operation
 	for _, request := range c.history.requests {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-func TestEveryConnectionOverTheLimitIsAnswered(t *testing.T) {
+func TestEveryConnectionOverTheLimitGetsAResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := newTestOptions(echoRequest)
 		options.MaxConnections = 1

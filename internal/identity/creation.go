@@ -77,7 +77,7 @@ func (r *Resolver) prepareCreation(ctx context.Context) error {
 // checkCreation returns why no cluster may be created. Besides the voters, it waits for more than half of
 // the storage nodes: voters without data drives may start first, with their index drives unmounted.
 func (r *Resolver) checkCreation(responses map[uint32]*identitypb.SurveyResponse) error {
-	var storageCount, answeredStorageCount int
+	var storageCount, respondingStorageCount int
 	for _, seed := range r.config.Seeds {
 		response := responses[seed.Id]
 		if response.GetHasJoined() {
@@ -89,7 +89,7 @@ func (r *Resolver) checkCreation(responses map[uint32]*identitypb.SurveyResponse
 		if seed.Roles.GetStorage() {
 			storageCount++
 			if response != nil {
-				answeredStorageCount++
+				respondingStorageCount++
 			}
 		}
 	}
@@ -98,8 +98,8 @@ func (r *Resolver) checkCreation(responses map[uint32]*identitypb.SurveyResponse
 			return fmt.Errorf("control voter %s has not answered", r.describeNode(voterID))
 		}
 	}
-	if 2*answeredStorageCount <= storageCount {
-		return fmt.Errorf("%d of %d storage nodes have answered, expected more than half", answeredStorageCount, storageCount)
+	if 2*respondingStorageCount <= storageCount {
+		return fmt.Errorf("%d of %d storage nodes have answered, expected more than half", respondingStorageCount, storageCount)
 	}
 	return nil
 }

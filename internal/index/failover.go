@@ -72,12 +72,12 @@ func (m *storeMonitor) addBatch(added *batch, send func()) {
 }
 
 // removeBatch returns false if all operations of ended were redirected, which has finished it.
-func (m *storeMonitor) removeBatch(ended *batch, isAnswered bool) bool {
+func (m *storeMonitor) removeBatch(ended *batch, hasResponded bool) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	_, found := m.batches[ended]
 	delete(m.batches, ended)
-	if found && isAnswered {
+	if found && hasResponded {
 		m.progressTime = time.Now()
 		m.averageLatency = flow.UpdateAverage(m.averageLatency, m.progressTime.Sub(ended.sendTime))
 	}

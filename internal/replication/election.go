@@ -110,7 +110,7 @@ func (r *replica) probeMembers() { r.broadcast(pb.MessageKind_KIND_PROBE) }
 
 // broadcastStepDown reaches the followers that the next leader cannot: they would trust this
 // replica for as long as its store is live, and never learn that the group has removed them.
-func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_RESIGNATION) }
+func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_STEP_DOWN) }
 
 // prepareForVoteRequest decides, before Raft sees a vote request, whether to abandon the leader.
 func (r *replica) prepareForVoteRequest(request *pb.Message) {

@@ -141,7 +141,7 @@ func (h *Host) deliverEarlyMessages() {
 	for _, early := range deliverable {
 		h.routeMessage(early.nodeID, early.message)
 	}
-	// They do not prove that their sender still leads: a later resignation was not kept.
+	// They do not prove that their sender still leads: a later step-down was not kept.
 	for _, early := range deliverable {
 		h.replicaTable.byGroupID[early.message.GroupId].suspectLeader()
 	}
@@ -196,7 +196,7 @@ func (r *replica) handleMessage(message *pb.Message) {
 		r.handleHistoryRequest(message)
 	case pb.MessageKind_KIND_HISTORY_RESPONSE:
 		r.handleHistoryResponse(message)
-	case pb.MessageKind_KIND_RESIGNATION:
+	case pb.MessageKind_KIND_STEP_DOWN:
 		if message.FromReplicaId == r.leaderID {
 			r.suspectLeader()
 		}

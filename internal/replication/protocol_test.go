@@ -224,7 +224,7 @@ func TestChildDoesNotTrustLeaderThatResignedBeforeLocalSplit(t *testing.T) {
 		index := status.AppliedIndex + 1
 		peers.send(nil)
 		peers.send(&pb.Message{GroupId: childGroupID, RaftType: int32(raftpb.MsgHeartbeat), Term: firstLeaderTerm}, 2)
-		peers.send(&pb.Message{GroupId: childGroupID, Kind: pb.MessageKind_KIND_RESIGNATION}, 2)
+		peers.send(&pb.Message{GroupId: childGroupID, Kind: pb.MessageKind_KIND_STEP_DOWN}, 2)
 		peers.send(&pb.Message{
 			RaftType: int32(raftpb.MsgApp), Term: status.Term, Index: index - 1, LogTerm: status.Term, Commit: index,
 			Entries: []*pb.Entry{{Index: index, Term: status.Term, Data: append([]byte{2, 0, 0, 0, 0, 0, 0, 0, 0}, body...)}},

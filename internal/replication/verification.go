@@ -53,9 +53,9 @@ type historyPoll struct {
 	nextRetryTick uint64
 	// startIndex is the applied index at the start of the poll.
 	startIndex uint64
-	// pendingAnswers and isAgreeing are indexed by replica ID.
-	pendingAnswers map[uint64]*pb.LogPosition
-	isAgreeing     map[uint64]bool
+	// pendingResponses and isAgreeing are indexed by replica ID.
+	pendingResponses map[uint64]*pb.LogPosition
+	isAgreeing       map[uint64]bool
 }
 
 func (r *replica) isVerified() bool {
@@ -65,7 +65,7 @@ func (r *replica) isVerified() bool {
 func (r *replica) startHistoryPoll() {
 	r.historyPoll = &historyPoll{
 		nonce: newRandomID(), startIndex: r.applied.index,
-		pendingAnswers: map[uint64]*pb.LogPosition{}, isAgreeing: map[uint64]bool{r.id: true},
+		pendingResponses: map[uint64]*pb.LogPosition{}, isAgreeing: map[uint64]bool{r.id: true},
 	}
 }
 
@@ -118,14 +118,14 @@ func (r *replica) handleHistoryResponse(response *pb.Message) {
 }
 
 // recordHistory takes the answer of a voter, which is nil if that has no replica. It keeps the lower of
-// two pending answers, because a voter that stays ahead would otherwise never be compared.
-func (r *replica) recordHistory(replicaID uint64, answer *pb.LogPosition) {
+// two pending responses, because a voter that stays ahead would otherwise never be compared.
+func (r *replica) recordHistory(replicaID uint64, response *pb.LogPosition) {
 	poll := r.historyPoll
 	if poll == nil {
 		return
 	}
-	if pending := poll.pendingAnswers[replicaID]; pending == nil || answer.GetIndex() < pending.Index {
-		poll.pendingAnswers[replicaID] = answer
+	if pending := poll.pendingResponses[replicaID]; pending == nil || response.GetIndex() < pending.Index {
+		poll.pendingResponses[replicaID] = response
 	}
 	r.compareHistories()
 }
@@ -133,21 +133,21 @@ func (r *replica) recordHistory(replicaID uint64, answer *pb.LogPosition) {
 // compareHistories compares the answers whose index this replica has reached, and may end the poll.
 func (r *replica) compareHistories() {
 	poll := r.historyPoll
-	for replicaID, answer := range poll.pendingAnswers {
-		switch position := decodePosition(answer); {
+	for replicaID, response := range poll.pendingResponses {
+		switch position := decodePosition(response); {
 		case position.index > r.applied.index && !r.log.contains(position):
 			continue
 		case position.index >= r.log.truncated.index:
-			poll.isAgreeing[replicaID] = r.log.getHistoryDigest(position.index) == answer.HistoryDigest
+			poll.isAgreeing[replicaID] = r.log.getHistoryDigest(position.index) == response.HistoryDigest
 		case position.index < poll.startIndex:
 			poll.isAgreeing[replicaID] = true // The voter needs a snapshot.
 		}
-		delete(poll.pendingAnswers, replicaID)
+		delete(poll.pendingResponses, replicaID)
 	}
 	isMajority := func(expected bool) bool {
 		return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
-			isAgreeing, hasAnswered := poll.isAgreeing[member.ReplicaId]
-			return hasAnswered && isAgreeing == expected
+			isAgreeing, hasResponded := poll.isAgreeing[member.ReplicaId]
+			return hasResponded && isAgreeing == expected
 		})
 	}
 	switch {

@@ -26,8 +26,8 @@ func (r *request) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	current, isAnswered, err := r.getConditionally(r.store.Get)
-	if err != nil || isAnswered {
+	current, hasResponded, err := r.getConditionally(r.store.Get)
+	if err != nil || hasResponded {
 		return err
 	}
 	size := min(len(current.Parts), page.limit) * partElementBytes

@@ -44,7 +44,7 @@ func (r *request) storeCORS(document []byte, status int) error {
 	return r.writeEmpty(status)
 }
 
-func (r *request) answerPreflight() error {
+func (r *request) handlePreflight() error {
 	origin, method := r.getHeader("Origin"), r.getHeader("Access-Control-Request-Method")
 	if origin == "" || method == "" {
 		return errBadRequest.withMessage("OPTIONS requires the headers Origin and Access-Control-Request-Method.")

@@ -46,8 +46,8 @@ func (r *request) sendObject(overrides []object.Header) error {
 	if r.expectsWholeBody() {
 		get = r.store.GetForDownload
 	}
-	current, isAnswered, err := r.getConditionally(get)
-	if err != nil || isAnswered {
+	current, hasResponded, err := r.getConditionally(get)
+	if err != nil || hasResponded {
 		return err
 	}
 	response := &objectResponse{request: r, info: &current.Info, overrides: overrides}
@@ -70,8 +70,8 @@ func (r *request) expectsWholeBody() bool {
 		r.getHeader("Range") == "" && r.getHeader("If-None-Match") == "" && r.getHeader("If-Modified-Since") == ""
 }
 
-// getConditionally returns the object if the request's preconditions hold. isAnswered means that it sent a 304.
-func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, isAnswered bool, err error) {
+// getConditionally returns the object if the request's preconditions hold. hasResponded means that it sent a 304.
+func (r *request) getConditionally(get func(context.Context, object.Address) (*object.Object, error)) (current *object.Object, hasResponded bool, err error) {
 	if current, err = get(r.ctx, r.address()); err != nil {
 		return nil, false, r.describeAbsentVersion(err)
 	}

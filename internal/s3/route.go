@@ -35,7 +35,7 @@ func (r *request) route() error {
 		}
 	}
 	if r.http.Method == http.MethodOptions {
-		r.operation = operation{"Preflight", (*request).answerPreflight, targetUnauthenticated, 0}
+		r.operation = operation{"Preflight", (*request).handlePreflight, targetUnauthenticated, 0}
 		return nil
 	}
 	// The parameters of this signature would count as sub-resources.

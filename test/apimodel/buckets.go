@@ -54,7 +54,7 @@ func (w *Workload) recordBucketWrite(target *keyHistory, result response, write 
 	case "BucketNotEmpty":
 		w.recordStep(target, result, step{description: write.description, condition: write.condition.negate()})
 	case "BucketAlreadyExists":
-		w.recordWrongAnswer("%s: CreateBucket returned %s, but all buckets have one owner", target.name, result.errorCode)
+		w.recordViolation("%s: CreateBucket returned %s, but all buckets have one owner", target.name, result.errorCode)
 	default:
 		w.recordWrite(target, result, write)
 	}

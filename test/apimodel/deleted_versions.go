@@ -61,7 +61,7 @@ func (d *DeletedVersions) CheckRestored() error {
 		err := d.workload.repeatRead(func() error {
 			result := d.workload.sendToBucket(DeletedBucket, http.MethodGet, listed.Key+"?versionId="+listed.VersionID, nil, nil)
 			if result.isSuccess() && (computeETag(result.body) != listed.ETag || result.header.Get("X-Amz-Meta-Text") != ErasedText) {
-				d.workload.recordWrongAnswer("the restored version %v has the content %q and the headers %v", listed, result.body, result.header)
+				d.workload.recordViolation("the restored version %v has the content %q and the headers %v", listed, result.body, result.header)
 			}
 			return result.getError()
 		})

@@ -32,7 +32,7 @@ func (w *Workload) preparePartCopy(random *rand.Rand) func() {
 		if result := w.send(http.MethodPost, destination.name+"?uploads", nil, nil); !result.isSuccess() {
 			return
 		} else if err := xml.Unmarshal(result.body, &upload); err != nil {
-			w.recordWrongAnswer("%s: CreateMultipartUpload returned %q: %w", destination.name, result.body, err)
+			w.recordViolation("%s: CreateMultipartUpload returned %q: %w", destination.name, result.body, err)
 			return
 		}
 		path := destination.name + "?uploadId=" + url.QueryEscape(upload.ID)
@@ -64,7 +64,7 @@ func (w *Workload) completeUpload(key *keyHistory, path string, part version) {
 	result := w.send(http.MethodPost, path, header, fmt.Appendf(nil,
 		"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", part.copyETag))
 	if result.errorCode == "InvalidPart" {
-		w.recordWrongAnswer("%s: the copied part does not have the ETag of version %+v", key.name, part)
+		w.recordViolation("%s: the copied part does not have the ETag of version %+v", key.name, part)
 	}
 	w.recordWrite(key, result, step{description: "complete", condition: requireState(lastETag), written: etag})
 }

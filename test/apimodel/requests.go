@@ -123,10 +123,10 @@ func (w *Workload) recordCopySource(source *keyHistory, result response, descrip
 	}
 }
 
-func (w *Workload) recordWrongAnswer(format string, arguments ...any) {
+func (w *Workload) recordViolation(format string, arguments ...any) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.wrongAnswers = append(w.wrongAnswers, fmt.Errorf(format, arguments...))
+	w.violations = append(w.violations, fmt.Errorf(format, arguments...))
 }
 
 // recordWrite records what result shows about a write.
@@ -151,7 +151,7 @@ func (w *Workload) recordStep(key *keyHistory, result response, recorded step) {
 	defer w.mutex.Unlock()
 	recorded.start, recorded.end = result.start, result.end
 	key.steps = append(key.steps, recorded)
-	w.answerCounts[fmt.Sprint(recorded.description, " ", result.status)]++
+	w.responseCounts[fmt.Sprint(recorded.description, " ", result.status)]++
 	switch {
 	case recorded.end == never:
 		key.unresolvedCount++
@@ -191,7 +191,7 @@ func (w *Workload) verifyBody(key *keyHistory, selected *byteRange, result respo
 	payload.Fill(expected, written.seed, int64(written.offset+first))
 	isComplete := len(result.body) == len(expected)
 	if !bytes.HasPrefix(expected, result.body) || (result.isSuccess() && !isComplete) || result.header.Get("Content-Range") != expectedRange {
-		w.recordWrongAnswer("%s: a GET of range %v returned %d bytes with header %v, which are not those of version %+v",
+		w.recordViolation("%s: a GET of range %v returned %d bytes with header %v, which are not those of version %+v",
 			key.name, selected, len(result.body), result.header, written)
 	}
 }

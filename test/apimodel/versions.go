@@ -72,7 +72,7 @@ func (w *Workload) addVersion(key *keyHistory, method string, body []byte) {
 		return key.applyAddition(state, added.token, result.isSuccess())
 	}})
 	if result.isSuccess() && added.id == "" {
-		w.recordWrongAnswer("%s: %s returned no version ID", key.name, method)
+		w.recordViolation("%s: %s returned no version ID", key.name, method)
 	} else if result.isSuccess() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -138,7 +138,7 @@ func (w *Workload) readVersion(key *keyHistory, selected acknowledgedVersion) er
 		return result.getError()
 	}
 	if result.isSuccess() && computeETag(result.body) != selected.token {
-		w.recordWrongAnswer("%s: version %s has a body with ETag %s, expected %s", key.name, selected.id, computeETag(result.body), selected.token)
+		w.recordViolation("%s: version %s has a body with ETag %s, expected %s", key.name, selected.id, computeETag(result.body), selected.token)
 	}
 	w.recordStep(key, result, step{description: "get-version", written: selected.token, transition: func(state string) (bool, string) {
 		return slices.Contains(strings.Fields(state), selected.token) == exists, state
@@ -194,7 +194,7 @@ func (w *Workload) listVersions(prefix string) ([]listedVersion, response) {
 		Elements []listedVersion `xml:",any"`
 	}
 	if err := xml.Unmarshal(result.body, &document); err != nil && result.isSuccess() {
-		w.recordWrongAnswer("decode the versions with prefix %q: %v", prefix, err)
+		w.recordViolation("decode the versions with prefix %q: %v", prefix, err)
 	}
 	return slices.DeleteFunc(document.Elements, func(element listedVersion) bool { return element.Key == "" }), result
 }

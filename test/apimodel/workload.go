@@ -68,9 +68,9 @@ type Workload struct {
 	versionedKeys      []*keyHistory
 	activeVersionedKey *keyHistory
 	versions           map[string]version // by ETag
-	// answerCounts counts the responses by kind of request and status.
-	answerCounts map[string]int
-	wrongAnswers []error
+	// responseCounts counts the responses by kind of request and status.
+	responseCounts map[string]int
+	violations     []error
 }
 
 // keyHistory is the history of a key or of a bucket. It is guarded by Workload.mutex, except for name.
@@ -95,7 +95,7 @@ func New(config Config) *Workload {
 		clock:     history.NewClock(), random: rand.New(rand.NewPCG(config.Seed, 4)),
 		partCopyRandom: rand.New(rand.NewPCG(config.Seed, 5)), bucketRandom: rand.New(rand.NewPCG(config.Seed, 6)),
 		versionRandom: rand.New(rand.NewPCG(config.Seed, 7)), expiryRandom: rand.New(rand.NewPCG(config.Seed, 8)),
-		versions: map[string]version{}, answerCounts: map[string]int{},
+		versions: map[string]version{}, responseCounts: map[string]int{},
 	}
 }
 
@@ -207,7 +207,7 @@ func (w *Workload) DeleteKeys() error {
 
 // Check returns the wrong answers, and the keys and buckets that are not linearizable.
 func (w *Workload) Check() error {
-	violations := slices.Clone(w.wrongAnswers)
+	violations := slices.Clone(w.violations)
 	for _, key := range slices.Concat(w.keys, w.buckets, w.versionedKeys) {
 		if err := checkSteps(key.steps); err != nil {
 			violations = append(violations, fmt.Errorf("%s: %w", key.name, err))
@@ -216,5 +216,5 @@ func (w *Workload) Check() error {
 	return errors.Join(violations...)
 }
 
-// AnswerCounts returns the number of responses by kind of request and status, such as "copy 200".
-func (w *Workload) AnswerCounts() map[string]int { return w.answerCounts }
+// ResponseCounts returns the number of responses by kind of request and status, such as "copy 200".
+func (w *Workload) ResponseCounts() map[string]int { return w.responseCounts }

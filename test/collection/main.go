@@ -37,13 +37,13 @@ type scenario struct {
 func main() {
 	var options devcluster.Options
 	harness.AddFlags(&options, devcluster.DefaultNodesPerSite, devcluster.DefaultDrivesPerNode)
-	photoBytes := flag.Int64("photo-bytes", 4<<30, "bytes of the photo mix, whose extents are judged")
+	photoBytes := flag.Int64("photo-bytes", 4<<30, "bytes of the photo mix, whose extents are measured by the collector")
 	smallBytes := flag.Int64("small-bytes", 200<<20, "bytes of objects at 1/200 of its sizes, which lengthen the index scans")
 	harness.RunMain(&options, func(ctx context.Context) error {
 		return harness.RunCluster(ctx, options, func(c *harness.Cluster) error {
 			s := scenario{c, index.NewClient(index.ClientConfig{Transport: c.Transport, Source: c.Control})}
 			defer s.index.Close()
-			if err := s.measureJudgments(ctx, *photoBytes); err != nil {
+			if err := s.timeMeasurements(ctx, *photoBytes); err != nil {
 				return err
 			}
 			return s.measureScans(ctx, *smallBytes)
@@ -75,8 +75,8 @@ func (s scenario) listExtents(ctx context.Context) (rows []*clusterpb.Extent, er
 	return rows, err
 }
 
-// measureJudgments writes through one gateway, which fills its extents, and times the judgment of each full one.
-func (s scenario) measureJudgments(ctx context.Context, byteCount int64) error {
+// timeMeasurements writes through one gateway, which fills its extents, and times the measurement of each full one.
+func (s scenario) timeMeasurements(ctx context.Context, byteCount int64) error {
 	if err := s.writeObjects(ctx, 1, 1, byteCount); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (s scenario) measureJudgments(ctx context.Context, byteCount int64) error {
 		if row.State != clusterpb.Extent_SEALED || row.BlockCount == 0 {
 			continue
 		}
-		if row, err = s.waitForJudgment(ctx, row.Id); err != nil {
+		if row, err = s.waitForMeasurement(ctx, row.Id); err != nil {
 			return err
 		}
 		startTime := time.Now()
@@ -103,15 +103,15 @@ func (s scenario) measureJudgments(ctx context.Context, byteCount int64) error {
 		}); err != nil {
 			return err
 		}
-		if row, err = s.waitForJudgment(ctx, row.Id); err != nil {
+		if row, err = s.waitForMeasurement(ctx, row.Id); err != nil {
 			return err
 		}
-		log.Printf("judged an extent of %d MB in %.2f s", row.RecordBytes/1e6, time.Since(startTime).Seconds())
+		log.Printf("measured an extent of %d MB in %.2f s", row.RecordBytes/1e6, time.Since(startTime).Seconds())
 	}
 	return nil
 }
 
-func (s scenario) waitForJudgment(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
+func (s scenario) waitForMeasurement(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
 	for {
 		if row, err := s.Control.GetExtent(ctx, extentID); err != nil || row.JudgedMs != 0 {
 			return row, err

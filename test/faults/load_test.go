@@ -151,7 +151,7 @@ func (c *testCluster) verifyHistory() {
 	}
 	c.waitUntil(recoveryTimeout, c.modelWorkload.ReadBack)
 	c.requireSuccess(c.modelWorkload.Check())
-	c.logEvent("model checked: %v", c.modelWorkload.AnswerCounts())
+	c.logEvent("model checked: %v", c.modelWorkload.ResponseCounts())
 	c.logEvent("history checked: %d operations, %d keys read back, %d key observations by LIST, %d operations in outages, %d ambiguous reads",
 		report.OperationCount, report.ReadBackKeyCount, report.ListObservationCount, report.OutageOperationCount, report.AmbiguousReadCount)
 }

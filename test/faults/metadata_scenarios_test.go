@@ -32,7 +32,7 @@ func (c *testCluster) findVoter(site int) *member {
 
 // The stores of one node return to an older state, except for their newest WALs. Pebble opens them,
 // with a gap in the applied commands.
-func TestStoreWithLostFlushesGivesNoWrongAnswer(t *testing.T) {
+func TestStoreWithLostFlushesGivesNoWrongResponse(t *testing.T) {
 	skipUnlessFullSize(t)
 	c, running := startMetadataScenario(t)
 	c.damageStores(c.findVoter(0), c.findVoter(1), func(current storedamage.Image, older []storedamage.Image) (storedamage.Image, string) {

@@ -175,7 +175,7 @@ func (f *fixture) waitUntilDeleted(extentID uint64) {
 	})
 }
 
-// waitUntilCollected waits until every extent that exists now is deleted, or sealed and judged.
+// waitUntilCollected waits until every extent that exists now is deleted, or sealed and measured.
 func (f *fixture) waitUntilCollected() {
 	f.t.Helper()
 	epoch, startMs := f.Node(0).Control.Map().Header.Epoch+1, time.Now().UnixMilli()

@@ -12,14 +12,14 @@ import (
 // The two remaining drives of the site are too few to fence a 6+6 group without the failed ones.
 func TestTwoDrivesOfOneSiteAreRebuiltDuringOutageOfAnother(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		const darkSite, damagedSite = 2, 1
+		const unavailableSite, damagedSite = 2, 1
 		data := generateBytes(1, 200_000)
 		f.putObject("key", data)
 		extentID := f.getFirstLocator("key").ExtentId
 		f.waitUntilCollected()
-		f.Kill(f.ListSite(darkSite)...)
+		f.Kill(f.ListSite(unavailableSite)...)
 		f.WaitUntil(func() error {
-			if !f.Node(0).Control.Map().FindUnavailableSites()[darkSite] {
+			if !f.Node(0).Control.Map().FindUnavailableSites()[unavailableSite] {
 				return errors.New("the site is not dark")
 			}
 			return nil

@@ -181,7 +181,7 @@ func (s *simulation) verify(checkOptions history.Options) {
 	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
 	recoveryExtents := harness.RecoveryExtentBound{}
 	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
-	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.AnswerCounts())
+	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.ResponseCounts())
 	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
 		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")
 	}

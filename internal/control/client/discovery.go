@@ -131,24 +131,24 @@ func (c *Client) listCandidates(isWide bool) []uint32 {
 // and zero if none leads.
 func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 	var foreignLeaderID uint32
-	type answer struct {
+	type probeResult struct {
 		nodeID   uint32
 		response *controlpb.FindLeaderResponse
 	}
 	// Each candidate causes at most two probes: its own, and that of the leader that it names.
-	answers := make(chan answer, 2*len(queue))
+	results := make(chan probeResult, 2*len(queue))
 	probed := map[uint32]bool{}
 	for pendingCount := 0; len(queue) > 0 || pendingCount > 0; {
 		if len(queue) > 0 {
 			nodeID := queue[0]
-			if queue = queue[1:]; probed[nodeID] || len(probed) == cap(answers) {
+			if queue = queue[1:]; probed[nodeID] || len(probed) == cap(results) {
 				continue
 			}
 			probed[nodeID] = true
 			pendingCount++
 			control.FindLeaderMethod.CallAsync(c.transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}, rpc.Payload{}, control.ProbeTimeout,
 				func(response *controlpb.FindLeaderResponse, _ rpc.Payload, _ error) {
-					answers <- answer{nodeID, response}
+					results <- probeResult{nodeID, response}
 				})
 		}
 		// Once the candidates are exhausted, unreachable ones must not delay the next search for long.
@@ -157,7 +157,7 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 			nextProbe = time.After(control.ProbeTimeout / 4)
 		}
 		select {
-		case received := <-answers:
+		case received := <-results:
 			pendingCount--
 			if received.response.GetIsLeader() {
 				if clusterID := c.config.Identity.ClusterID(); clusterID == 0 || clusterID == received.response.ClusterId {

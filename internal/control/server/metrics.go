@@ -15,11 +15,11 @@ import (
 
 // serverMetrics describes the whole cluster. Only the leader exports the vectors.
 type serverMetrics struct {
-	isLeader                      prometheus.Gauge
-	nodesDown, siteDark, drives   *prometheus.GaugeVec
-	repackBacklog                 *prometheus.GaugeVec
-	backlog, writableGroups       *prometheus.GaugeVec
-	capacityBytes, availableBytes *prometheus.GaugeVec
+	isLeader                           prometheus.Gauge
+	nodesDown, siteUnavailable, drives *prometheus.GaugeVec
+	repackBacklog                      *prometheus.GaugeVec
+	backlog, writableGroups            *prometheus.GaugeVec
+	capacityBytes, availableBytes      *prometheus.GaugeVec
 }
 
 func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
@@ -28,21 +28,21 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: "tristore_cluster_" + name, Help: help}, labels)
 	}
 	return &serverMetrics{
-		isLeader:       factory.NewGauge(prometheus.GaugeOpts{Name: "tristore_control_leader", Help: "1 on the control leader."}),
-		nodesDown:      newVector("nodes_down", "Nodes whose heartbeats are overdue, except those in maintenance.", "site"),
-		siteDark:       newVector("site_dark", "1 if more than half of the site's nodes are down.", "site"),
-		drives:         newVector("drives", "Drives by state.", "state", "full"),
-		capacityBytes:  newVector("capacity_bytes", "Size of the online drives.", "site"),
-		availableBytes: newVector("available_bytes", "Available space of the online drives.", "site"),
-		backlog:        newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
-		repackBacklog:  newVector("repack_backlog_bytes", "Object bytes that await repacking, compaction or re-encoding."),
-		writableGroups: newVector("writable_groups", "Placement groups that can take new extents."),
+		isLeader:        factory.NewGauge(prometheus.GaugeOpts{Name: "tristore_control_leader", Help: "1 on the control leader."}),
+		nodesDown:       newVector("nodes_down", "Nodes whose heartbeats are overdue, except those in maintenance.", "site"),
+		siteUnavailable: newVector("site_dark", "1 if more than half of the site's nodes are down.", "site"),
+		drives:          newVector("drives", "Drives by state.", "state", "full"),
+		capacityBytes:   newVector("capacity_bytes", "Size of the online drives.", "site"),
+		availableBytes:  newVector("available_bytes", "Available space of the online drives.", "site"),
+		backlog:         newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
+		repackBacklog:   newVector("repack_backlog_bytes", "Object bytes that await repacking, compaction or re-encoding."),
+		writableGroups:  newVector("writable_groups", "Placement groups that can take new extents."),
 	}
 }
 
 func (s *serverMetrics) reset() {
 	s.isLeader.Set(0)
-	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteDark, s.drives, s.backlog, s.repackBacklog, s.writableGroups, s.capacityBytes, s.availableBytes} {
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteUnavailable, s.drives, s.backlog, s.repackBacklog, s.writableGroups, s.capacityBytes, s.availableBytes} {
 		vector.Reset()
 	}
 }
@@ -62,12 +62,12 @@ func (s *serverMetrics) update(observation *schedule.Observation) {
 		}
 	}
 	for site, isUnavailable := range m.FindUnavailableSites() {
-		name, darkValue := m.Header.Sites[site].Name, 0.0
+		name, unavailableValue := m.Header.Sites[site].Name, 0.0
 		if isUnavailable {
-			darkValue = 1
+			unavailableValue = 1
 		}
 		s.nodesDown.WithLabelValues(name).Set(downCounts[site])
-		s.siteDark.WithLabelValues(name).Set(darkValue)
+		s.siteUnavailable.WithLabelValues(name).Set(unavailableValue)
 		s.capacityBytes.WithLabelValues(name).Set(capacityBytes[site])
 		s.availableBytes.WithLabelValues(name).Set(availableBytes[site])
 	}

@@ -45,8 +45,8 @@ func TestOutageDuringRebuildAtScale(t *testing.T) {
 	options := testOptions{nodesPerSite: *scaleNodesPerSite, drivesPerNode: 9, metadataNodesPerSite: 4}
 	options.configure = func(settings *clusterpb.Settings) { settings.EpochIntervalMs = time.Hour.Milliseconds() }
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
-		darkSite := getSite(c.findLeader(c.nodes[1]))
-		darkNodes, liveNodes := c.listSite(darkSite), c.listNodes(func(nodeID uint32) bool { return getSite(nodeID) != darkSite })
+		unavailableSite := getSite(c.findLeader(c.nodes[1]))
+		unavailableNodes, liveNodes := c.listSite(unavailableSite), c.listNodes(func(nodeID uint32) bool { return getSite(nodeID) != unavailableSite })
 		observer := c.nodes[liveNodes[len(liveNodes)-1]]
 		initial := observer.Map()
 		t.Logf("formed %d drives in %d groups after %v, in %d map versions; the map has %d kB; voters sent %d kB, all nodes %d kB",
@@ -58,11 +58,11 @@ func TestOutageDuringRebuildAtScale(t *testing.T) {
 		}
 
 		versionCount := c.measurePhase("outage of the leader's site", observer, func() {
-			c.network.Partition(darkNodes, liveNodes)
-			c.waitUntil("the outage", func() bool { return countDownNodes(observer.Map()) >= len(darkNodes) })
+			c.network.Partition(unavailableNodes, liveNodes)
+			c.waitUntil("the outage", func() bool { return countDownNodes(observer.Map()) >= len(unavailableNodes) })
 		})
-		if downCount := countDownNodes(observer.Map()); versionCount > 2 || downCount != len(darkNodes) {
-			t.Errorf("%d map versions marked %d nodes down, expected %d", versionCount, downCount, len(darkNodes))
+		if downCount := countDownNodes(observer.Map()); versionCount > 2 || downCount != len(unavailableNodes) {
+			t.Errorf("%d map versions marked %d nodes down, expected %d", versionCount, downCount, len(unavailableNodes))
 		}
 
 		c.measurePhase("replacement of 2.5% of the live drives", observer, func() {
@@ -84,9 +84,9 @@ func TestOutageDuringRebuildAtScale(t *testing.T) {
 		})
 
 		c.measurePhase("return of the site after a restart", observer, func() {
-			c.stop(darkNodes...)
+			c.stop(unavailableNodes...)
 			c.network.Heal()
-			c.start(darkNodes...)
+			c.start(unavailableNodes...)
 			version := observer.Map().Version
 			c.waitForAllMaps("the return", func(m *cluster.Map) bool { return m.Version > version && countDownNodes(m) == 0 })
 		})

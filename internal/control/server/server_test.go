@@ -69,26 +69,26 @@ func TestRetriedAllocationsTakeEffectOnce(t *testing.T) {
 	})
 }
 
-func TestLeaderSiteOutageMisjudgesNoNodeAndRebuildsNothing(t *testing.T) {
+func TestLeaderSiteOutageMarksNoLiveNodeDownAndRebuildsNothing(t *testing.T) {
 	configure := func(settings *clusterpb.Settings) {
 		settings.RebuildDelayMs, settings.VoterReplacementDelayMs = 10_000, 10_000
 	}
 	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
-		darkSite := getSite(c.findLeader(c.nodes[1]))
-		darkNodes := c.listSite(darkSite)
-		liveNodes := c.listNodes(func(nodeID uint32) bool { return getSite(nodeID) != darkSite })
+		unavailableSite := getSite(c.findLeader(c.nodes[1]))
+		unavailableNodes := c.listSite(unavailableSite)
+		liveNodes := c.listNodes(func(nodeID uint32) bool { return getSite(nodeID) != unavailableSite })
 		writer := c.nodes[liveNodes[0]]
 		c.sealInEveryGroup(writer)
 		open := c.allocate(writer, 1)[0]
 		before := writer.Map()
 
-		c.network.Partition(darkNodes, liveNodes)
+		c.network.Partition(unavailableNodes, liveNodes)
 		c.allocate(writer, 1)
 		time.Sleep(30 * time.Second)
 		c.allocate(writer, 1)
 		for nodeID, node := range writer.Map().Nodes {
-			if isDark := getSite(nodeID) == darkSite; node.Down != isDark || !isDark && node != before.Nodes[nodeID] {
-				t.Errorf("node %d changed to %v; site %d is dark", nodeID, node, darkSite)
+			if isUnavailable := getSite(nodeID) == unavailableSite; node.Down != isUnavailable || !isUnavailable && node != before.Nodes[nodeID] {
+				t.Errorf("node %d changed to %v; site %d is dark", nodeID, node, unavailableSite)
 			}
 		}
 		if abandoned := c.listExtents(writer, cluster.AbandonedExtents); len(abandoned) > 0 {
@@ -97,7 +97,7 @@ func TestLeaderSiteOutageMisjudgesNoNodeAndRebuildsNothing(t *testing.T) {
 
 		// One node returns later than its site, but within the delays counted from that return.
 		c.network.Heal()
-		c.network.Isolate(darkNodes[0])
+		c.network.Isolate(unavailableNodes[0])
 		time.Sleep(7 * time.Second)
 		c.network.Heal()
 		c.waitForAllMaps("all nodes up", func(m *cluster.Map) bool { return m.Version > before.Version && countDownNodes(m) == 0 })

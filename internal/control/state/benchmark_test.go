@@ -56,7 +56,7 @@ func BenchmarkFourPetabytes(b *testing.B) {
 		s.expectCode(controlpb.Result_OK, s.changeGroup(groupID, enterFencing))
 		s.expectCode(controlpb.Result_OK, s.changeGroup(groupID, swapFirstSlot))
 	})
-	measure("AllocateSealJudge", func(groupID uint32) {
+	measure("AllocateSealMeasure", func(groupID uint32) {
 		writeExtent(groupID)
 		s.flush()
 	})

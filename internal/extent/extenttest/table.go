@@ -157,7 +157,7 @@ func (t *Table) GetExtents(ctx context.Context, extentIDs []uint64) ([]*clusterp
 }
 
 // ListExtents implements cluster.ExtentTable. Of the collectable extents it returns the sealed ones
-// that were never judged.
+// that were never measured.
 func (t *Table) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]*clusterpb.Extent, error) {
 	if err := t.lock(ctx); err != nil {
 		return nil, err

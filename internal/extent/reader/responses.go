@@ -14,15 +14,15 @@ type responseQueue struct {
 	isClosed     bool
 }
 
-// add never blocks. After close, it releases the result of answered.
-func (q *responseQueue) add(answered *fetch) {
+// add never blocks. After close, it releases the result of response.
+func (q *responseQueue) add(response *fetch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
-		answered.result.Release()
+		response.result.Release()
 		return
 	}
-	q.responses, q.hasFailure = append(q.responses, answered), q.hasFailure || answered.err != nil
+	q.responses, q.hasFailure = append(q.responses, response), q.hasFailure || response.err != nil
 	q.signalLocked()
 }
 

@@ -47,9 +47,9 @@ func (r *Reader) readStripeFromAllSlots(ctx context.Context, class drive.Class, 
 	geometry := erasure.Geometry(row.Geometry)
 	read := func(blocks format.BlockRange) (*slotContents, error) {
 		contents := r.readAllSlots(ctx, class, row.Id, geometry, blocks)
-		if answered := geometry.Slots().Subtract(contents.unreachable); !geometry.IsDecodable(answered) {
+		if reachable := geometry.Slots().Subtract(contents.unreachable); !geometry.IsDecodable(reachable) {
 			contents.release()
-			return nil, fmt.Errorf("%w: only slots %v of extent %#x answered", extent.ErrUnavailable, answered, row.Id)
+			return nil, fmt.Errorf("%w: only slots %v of extent %#x answered", extent.ErrUnavailable, reachable, row.Id)
 		}
 		return contents, nil
 	}

@@ -193,10 +193,10 @@ func (s *segmentRead) countSpareSources() int {
 }
 
 func (s *segmentRead) receiveResponses() {
-	for _, answered := range s.responses.take() {
-		answered.isFinished = true
-		if answered.err != nil {
-			s.failed = s.failed.With(answered.Slot)
+	for _, response := range s.responses.take() {
+		response.isFinished = true
+		if response.err != nil {
+			s.failed = s.failed.With(response.Slot)
 		}
 	}
 }

@@ -36,7 +36,7 @@ const (
 	// arrives in fewer.
 	severeWindowCount = 3
 	sustainedDuration = 500 * time.Millisecond
-	// After this many hot windows, a key distribution that drifts is judged by the first window.
+	// After this many hot windows, a key distribution that drifts is evaluated by the first window.
 	driftWindowCount  = 10
 	driftRangeCount   = 4
 	maxDriftShare     = 0.85

@@ -49,19 +49,19 @@ func (f *GroupFencer) FenceGroup(ctx context.Context, group *clusterpb.Group) er
 	}
 	var lastErr error
 	gracePeriod := time.After(fenceGracePeriod)
-	for answerCount := 0; !awaited.IsEmpty() || !erasure.IsGroupFenced(width, fenced); {
-		if answerCount == width {
+	for responseCount := 0; !awaited.IsEmpty() || !erasure.IsGroupFenced(width, fenced); {
+		if responseCount == width {
 			return fmt.Errorf("fence group %d at generation %d: slots %v of %d are too few: %w", group.Id, group.Generation, fenced, width, lastErr)
 		}
 		select {
 		case <-gracePeriod:
 			awaited = erasure.SlotSet{}
-		case answer := <-results:
-			answerCount++
-			if awaited = awaited.Without(answer.slot); answer.err == nil {
-				fenced = fenced.With(answer.slot)
+		case response := <-results:
+			responseCount++
+			if awaited = awaited.Without(response.slot); response.err == nil {
+				fenced = fenced.With(response.slot)
 			} else {
-				lastErr = answer.err
+				lastErr = response.err
 			}
 		}
 	}

@@ -213,7 +213,7 @@ func TestLowestMarginIsRepairedFirst(t *testing.T) {
 	})
 }
 
-func TestRunningRebuildGainsPriorityWhenSiteGoesDark(t *testing.T) {
+func TestRunningRebuildGainsPriorityDuringSiteOutage(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 8)...)
 		f.replaceSlots(1, 0)
@@ -316,7 +316,7 @@ func TestPausedSweepCannotDeleteFileOfDriveThatRejoined(t *testing.T) {
 	})
 }
 
-func TestGroupFenceNeedsEnoughDrivesAndDoesNotWaitForDarkSite(t *testing.T) {
+func TestGroupFenceNeedsEnoughDrivesAndDoesNotWaitForUnavailableSite(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		group := f.modifyGroup(1, func(group *clusterpb.Group) { group.Generation++ })
 		fencer := NewGroupFencer(f.Client, f.Source)

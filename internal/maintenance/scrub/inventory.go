@@ -209,7 +209,7 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		}
 		s.logDamage(row, damaged)
 	}
-	return s.trimFiles(ctx, row, untrimmed.Subtract(result.damaged.Union(result.unanswered)))
+	return s.trimFiles(ctx, row, untrimmed.Subtract(result.damaged.Union(result.unresponsive)))
 }
 
 // trimFiles shortens the files of slots, if two sites agree on the block count of row and permit deletions.

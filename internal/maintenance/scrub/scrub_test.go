@@ -269,7 +269,7 @@ func TestFileIsNotTrimmedWhileDeletionsAreSuspended(t *testing.T) {
 	})
 }
 
-func TestUnansweringDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
+func TestUnresponsiveDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
 	for _, isDownInMap := range []bool{false, true} {
 		t.Run(fmt.Sprint("down in the map: ", isDownInMap), func(t *testing.T) {
 			runWithExtent(t, func(t *testing.T, f *fixture) {

@@ -24,7 +24,7 @@ const (
 
 // verification is the result of reading some slots of an extent.
 type verification struct {
-	damaged, unanswered erasure.SlotSet
+	damaged, unresponsive erasure.SlotSet
 	// hasMismatch is set if blocks with valid trailers do not form a code word.
 	hasMismatch bool
 }
@@ -88,7 +88,7 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 		inspection, inspectionErr = s.inspectExtent(ctx, row)
 		result.damaged = result.damaged.Union(inspection.DamagedSlots.Intersect(slots))
 	}
-	isFinished := inspectionErr == nil && (result.unanswered.IsEmpty() || isOverdue && result.unanswered != slots.Intersect(online))
+	isFinished := inspectionErr == nil && (result.unresponsive.IsEmpty() || isOverdue && result.unresponsive != slots.Intersect(online))
 	hasWrongParity := inspection.InconsistentStripeCount > 0
 	if !isFinished && result.damaged.IsEmpty() && !hasWrongParity {
 		return inspectionErr
@@ -135,12 +135,12 @@ func (s *Scrubber) verifySlots(ctx context.Context, row *clusterpb.Extent, slots
 		cancel()
 		for slot := range slots.All() {
 			if failures[slot] != nil {
-				result.unanswered = result.unanswered.With(slot)
+				result.unresponsive = result.unresponsive.With(slot)
 			} else if !states[slot].AllValid() {
 				result.damaged = result.damaged.With(slot) // Repair verifies the rest of its file.
 			}
 		}
-		slots = slots.Subtract(result.unanswered.Union(result.damaged))
+		slots = slots.Subtract(result.unresponsive.Union(result.damaged))
 		result.hasMismatch = result.hasMismatch || !geometry.IsCodeWord(folds, slots)
 		s.metrics.verifiedBytes.Add(float64(slots.Count() * int(blockCount) * drive.BlockSize))
 	}

@@ -51,7 +51,7 @@ const (
 	// The check ID in nonce, the log index in index, and the digest in context.
 	MessageKind_KIND_CHECKSUM_RESULT MessageKind = 10
 	// The sender no longer leads.
-	MessageKind_KIND_RESIGNATION MessageKind = 12
+	MessageKind_KIND_STEP_DOWN MessageKind = 12
 	// Asks for the result of the check with the ID in nonce again.
 	MessageKind_KIND_CHECKSUM_REMINDER MessageKind = 13
 	// From an unverified replica: nonce, proof_level, and its applied position in index and log_term.
@@ -89,7 +89,7 @@ var (
 		8:  "KIND_SNAPSHOT_REQUEST",
 		9:  "KIND_DESCRIPTOR_NOTICE",
 		10: "KIND_CHECKSUM_RESULT",
-		12: "KIND_RESIGNATION",
+		12: "KIND_STEP_DOWN",
 		13: "KIND_CHECKSUM_REMINDER",
 		14: "KIND_HISTORY_REQUEST",
 		15: "KIND_HISTORY_RESPONSE",
@@ -113,7 +113,7 @@ var (
 		"KIND_SNAPSHOT_REQUEST":     8,
 		"KIND_DESCRIPTOR_NOTICE":    9,
 		"KIND_CHECKSUM_RESULT":      10,
-		"KIND_RESIGNATION":          12,
+		"KIND_STEP_DOWN":            12,
 		"KIND_CHECKSUM_REMINDER":    13,
 		"KIND_HISTORY_REQUEST":      14,
 		"KIND_HISTORY_RESPONSE":     15,
@@ -1031,7 +1031,7 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12%\n" +
-	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xdb\x04\n" +
+	"\x0epayload_crc32c\x18\x04 \x01(\aR\rpayloadCrc32c*\xd9\x04\n" +
 	"\vMessageKind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1045,8 +1045,8 @@ const file_internal_replication_replicationpb_wire_proto_rawDesc = "" +
 	"\x15KIND_SNAPSHOT_REQUEST\x10\b\x12\x1a\n" +
 	"\x16KIND_DESCRIPTOR_NOTICE\x10\t\x12\x18\n" +
 	"\x14KIND_CHECKSUM_RESULT\x10\n" +
-	"\x12\x14\n" +
-	"\x10KIND_RESIGNATION\x10\f\x12\x1a\n" +
+	"\x12\x12\n" +
+	"\x0eKIND_STEP_DOWN\x10\f\x12\x1a\n" +
 	"\x16KIND_CHECKSUM_REMINDER\x10\r\x12\x18\n" +
 	"\x14KIND_HISTORY_REQUEST\x10\x0e\x12\x19\n" +
 	"\x15KIND_HISTORY_RESPONSE\x10\x0f\x12\x1b\n" +
