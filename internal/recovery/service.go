@@ -203,7 +203,7 @@ func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recove
 		spec.Finish = func(batch *replication.Batch) error {
 			rangestate.WriteRecoveredFloor(batch, r.request.EpochFloor)
 			if slices.ContainsFunc(r.response.Gaps, keys.Overlaps) {
-				if err := rangestate.RepairVersionRows(batch); err != nil {
+				if err := rangestate.RepairRowsAfterGap(batch); err != nil {
 					return err
 				}
 			}

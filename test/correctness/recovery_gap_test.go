@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // The first mutation of each key falls into the gap that a restart of all voters leaves in the log, and the second does not.
-func TestGapInTheLogOfTheIndexLeavesVersionsConsistent(t *testing.T) {
+func TestGapInTheLogOfTheIndexLeavesVersionsAndUploadsConsistent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
@@ -22,12 +23,15 @@ func TestGapInTheLogOfTheIndexLeavesVersionsConsistent(t *testing.T) {
 		time.Sleep(maxLostWrites)
 		f.waitForLogWrite()
 		f.deleteURLs("hidden", reverted[1])
+		uploadID, err := f.Node(0).Store.CreateUpload(t.Context(), f.toAddress("video"), object.Upload{})
+		requireNoError(t, err)
 		f.putObjects(0, "later", 3) // A restart applies and logs the last entries again.
 		f.Kill(f.ListNodes()...)
 		f.Start(f.ListNodes()...)
 		f.failReads(cluster.CheckpointExtent)
 		f.WaitUntilReady()
 		f.deleteURLs("hidden", reverted[0])
+		f.requireSuccess(http.MethodPut, "video?partNumber=1&uploadId="+uploadID, "part")
 		time.Sleep(maxLostWrites)
 		f.Crash(f.ListNodes()...)
 		f.failReads()
@@ -36,6 +40,7 @@ func TestGapInTheLogOfTheIndexLeavesVersionsConsistent(t *testing.T) {
 		}
 		f.requireKeys(0, nil, []string{"hidden"})
 		f.requireContents("hidden", "a -")
+		f.requireSuccess(http.MethodGet, "?uploads", "")
 		// The log lacks one of the two deletions, so a version may remain.
 		isReadable := f.readObjects(0, []string{"reverted"}).NoSuchKeyCount == 0
 		if listing := f.requireSuccess(http.MethodGet, "?list-type=2", "").body; strings.Contains(listing, "reverted") != isReadable {

@@ -11,10 +11,28 @@ import (
 // version without the counter.
 const maxLostVersionCount = 1 << 40
 
-// RepairVersionRows restores the invariants of version_rows.go in a range that was recovered across a gap in its
-// change log. Each row then has its last logged value, but one mutation changes several rows of a key, so they
-// can be from different times.
-func RepairVersionRows(batch Batch) error {
+// RepairRowsAfterGap restores the invariants of a range that was recovered across a gap in its change log. Each row
+// then has its last logged value, so the rows of one key can be from different times.
+func RepairRowsAfterGap(batch Batch) error {
+	if err := deletePartsWithoutUpload(batch); err != nil {
+		return err
+	}
+	return repairVersionRows(batch)
+}
+
+func deletePartsWithoutUpload(batch Batch) error {
+	var uploadKey []byte
+	return scanUploadRows(batch, makeUploadSpan(GetSpan(batch.Descriptor())), func(rowKey []byte, part *indexpb.Part) error {
+		if part == nil {
+			uploadKey = bytes.Clone(rowKey)
+		} else if !bytes.Equal(rowKey, makePartKey(uploadKey, part.Number)) {
+			batch.Delete(rowKey)
+		}
+		return nil
+	})
+}
+
+func repairVersionRows(batch Batch) error {
 	var lastNumber indexpb.VersionNumber
 	if _, err := loadRow(batch.GetLocal, []byte{localVersionNumber}, &lastNumber); err != nil {
 		return err

@@ -41,17 +41,17 @@ func TestRepairOfRowsFromALogWithGaps(t *testing.T) {
 
 	counterKey := string(source.makeLocalKey([]byte{localVersionNumber}))
 	completeRows := source.readAllRows()
-	source.requireNoError(RepairVersionRows(source))
+	source.requireNoError(RepairRowsAfterGap(source))
 	repairedRows := source.readAllRows()
 	completeRows[counterKey] = repairedRows[counterKey]
 	if !maps.Equal(repairedRows, completeRows) {
 		t.Error("the repair changed the rows of a complete log")
 	}
-	expected := buildExpectedVersionRows(recovered, keys)
+	expected := buildExpectedRows(recovered, keys)
 	if maps.Equal(recovered.readAllRows(), expected) {
 		t.Fatal("the gaps left nothing to repair")
 	}
-	recovered.requireNoError(RepairVersionRows(recovered))
+	recovered.requireNoError(RepairRowsAfterGap(recovered))
 	recovered.restart()
 	if actual, assigned := recovered.machine.versions.lastNumber.Number, source.machine.versions.lastNumber.Number; actual < assigned {
 		t.Errorf("the last version number is %d, expected at least %d", actual, assigned)
@@ -86,12 +86,16 @@ func (b loggedBatch) Delete(key []byte) {
 	b.destination.Delete(key)
 }
 
-// buildExpectedVersionRows returns the rows of a range that has, in their order, the newest version with each ID in any row of recovered.
-func buildExpectedVersionRows(recovered *testReplica, keys [][]byte) map[string]string {
+// buildExpectedRows returns the rows of a range that has the uploads of recovered, and its newest version with each ID.
+func buildExpectedRows(recovered *testReplica, keys [][]byte) map[string]string {
 	expected := newTestStore(recovered.t, true).replicas[0]
 	recovered.requireNoError(recovered.Scan(makeUploadSpan(indexkey.Span{}), func(rowKey, row []byte) error {
-		expected.Set(rowKey, row)
-		return nil
+		const partNumberSize = 4
+		_, hasUpload, err := recovered.Get(rowKey[:len(rowKey)-partNumberSize])
+		if _, isPart := parseUploadKey(rowKey); hasUpload || !isPart {
+			expected.Set(rowKey, row)
+		}
+		return err
 	}))
 	for _, key := range keys {
 		object, err := loadObject(recovered, key)
