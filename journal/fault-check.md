@@ -22,9 +22,6 @@ All clients ran on one machine, so the checker compared their timestamps exactly
 | Random schedule 2005 at `99dc196`: 101 stale shard files on one node outlasted the 3 minutes | Inferred: all clocks had jumped 10 minutes ahead, so the files' quarantines began in the future. The sweeper restarted those only at every 15th sweep, after 5 minutes. | The next sweep restarts them. |
 | Random schedule 2005 at `b2b2f82`: 85 recovery extents outlasted the 3 minutes | All were last written within 20 s of the same jump, and their retention waited for seal times in the future. | `628b7c0` resets such times. At `5f6d012` the seed passed, and the files were gone after 59 s. |
 
-Found by reading, and neither reproduced nor changed: the retention of recovery extents compares `SealedMs` without discarding a future
-time. After the clocks of two sites were ahead, an extent that was sealed meanwhile could be retained until that time, and request checkpoints repeatedly.
-
 ## Release 0.2.0
 
 This check replaced one of 250 s on 12 servers at `bc626e7`, which had 367,628 operations and no violation.
