@@ -82,6 +82,23 @@ func TestWideHedgeWithoutTripleWaitsForSecondTimeout(t *testing.T) {
 	})
 }
 
+func TestHedgesWithoutTripleAreLimitedEvenIfTheyWin(t *testing.T) {
+	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+		record := f.writeSealedRecords(100)[0]
+		reader := f.startReader(readerConfig{})
+		f.markDrivesFailed([]drive.Address{f.Nodes[1].Address()})
+		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 500 * time.Millisecond})
+		for range maxWastedHedges {
+			f.requireReadable(reader, record)
+			time.Sleep(time.Second)
+		}
+		// Each hedge asks 21 slots, which costs as much as four wasted hedges.
+		if count := f.getCounter("tristore_extent_hedged_reads_total"); count == 0 || count > maxWastedHedges/4 {
+			t.Errorf("%v hedges, expected 1 to %d", count, maxWastedHedges/4)
+		}
+	})
+}
+
 func TestDegradedScanReadsTwoSlots(t *testing.T) {
 	runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(300_000)[0]

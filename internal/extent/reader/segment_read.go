@@ -159,12 +159,9 @@ func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
 	return slots
 }
 
-// needsWideHedge reports whether only k slots of a wide stripe can replace one of slots, as in a site outage. Such a
+// needsWideHedge reports whether only k slots can replace one of slots, as in a site outage. Such a
 // hedge waits for the second timeout, as it does if the triple is asked first.
 func (s *segmentRead) needsWideHedge(slots erasure.SlotSet) bool {
-	if s.geometry.Width() <= erasure.MaxIngestWidth {
-		return false
-	}
 	var sources erasure.SlotSet
 	for slot := range slots.All() {
 		sources = sources.Union(s.geometry.LocalSources(slot))
@@ -286,7 +283,7 @@ func (s *segmentRead) requestGlobalSources(columns format.BlockRange) error {
 	if s.geometry.Surplus(expected) < spareCount {
 		candidates := s.sortCandidates(s.geometry.Slots().Subtract(expected.Union(late).Union(s.failed)))
 		sources := s.geometry.SelectSources(expected, slices.Values(candidates), spareCount)
-		if spareCount > 0 && s.geometry.Width() > erasure.MaxIngestWidth {
+		if spareCount > 0 && (s.geometry.Width() > erasure.MaxIngestWidth || s.needsWideHedge(s.findOutstandingSlots())) {
 			s.reader.hedger.ChargeWideHedge(sources.Count())
 		}
 		for slot := range sources.All() {
