@@ -55,6 +55,13 @@ type StripeConfig struct {
 	TargetLatency, ExtensionPerSecond, MaxExtension, MinExtendedLatency time.Duration
 	LateFraction                                                        float64
 	ExtensionFactor                                                     int
+	// Without an extension, the interval is reduced while more than LateFraction take longer than MaxLatency, at
+	// most to MinReducedInterval. That applies to stripes of at least MinReducedBytes, and not while stripes spend
+	// MaxJoinQueueDelay in queues, which more stripes would lengthen (journal/put-tail.md).
+	MaxLatency, MinReducedInterval time.Duration
+	MinReducedBytes                int
+	// From MaxExtendedBytes on, a stripe closes without the extension, which would save few units per record.
+	MaxExtendedBytes int
 	// At ReferenceWidth, a small stripe closes early when it holds half of the uploads.
 	ReferenceWidth int
 	// ConcurrencyPeriod is the time over which the peak number of uploads is taken.
@@ -91,11 +98,11 @@ type PacingConfig struct {
 	// payload rate, within at most that time again (journal/stripe-sharing.md).
 	SmallRateFactor float64
 	MaxSmallDelay   time.Duration
-	// While CongestedRateFactor applies, large objects are also received from clients, and read for them, at
-	// TransferRateFactor times their own rate over TransferRateWindow, and at least MinTransferBytesPerSecond.
-	TransferRateFactor        float64
-	TransferRateWindow        time.Duration
-	MinTransferBytesPerSecond float64
+	// While CongestedRateFactor applies, large objects are also received from clients at
+	// UploadRateFactor times their own rate over UploadRateWindow, and at least MinUploadBytesPerSecond.
+	UploadRateFactor        float64
+	UploadRateWindow        time.Duration
+	MinUploadBytesPerSecond float64
 }
 
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
@@ -139,6 +146,7 @@ func DefaultConfig() Config {
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
 			TargetLatency: 200 * ms, LateFraction: 0.01, ExtensionPerSecond: 15 * ms,
 			MaxExtension: 60 * ms, ExtensionFactor: 6, MinExtendedLatency: 10 * ms,
+			MaxLatency: 230 * ms, MinReducedInterval: 45 * ms, MinReducedBytes: 1 << 20, MaxExtendedBytes: 2 << 20,
 			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
 			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
@@ -147,7 +155,7 @@ func DefaultConfig() Config {
 			RateFactor: 2, CongestedRateFactor: 1.2, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
 			MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 2000 * ms, MaxQueuedBytes: 64 << 20,
 			SmallRateFactor: 3, MaxSmallDelay: 35 * ms,
-			TransferRateFactor: 1.5, TransferRateWindow: 2000 * ms, MinTransferBytesPerSecond: 40e6,
+			UploadRateFactor: 1.5, UploadRateWindow: 2000 * ms, MinUploadBytesPerSecond: 40e6,
 		},
 		Hedging: HedgingConfig{
 			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,

@@ -14,7 +14,7 @@ type Pacer struct {
 	config       PacingConfig
 	pacedStripes prometheus.Counter
 
-	transfers       [directionCount]transferPacer
+	uploads         uploadPacer
 	average         rateAverage // Of the payload of both streams.
 	smallStripeTime time.Time
 	isCongested     bool
@@ -26,10 +26,7 @@ func (p *Policy) NewPacer() *Pacer {
 	return &Pacer{
 		config:       p.Pacing,
 		pacedStripes: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace"),
-		transfers: [directionCount]transferPacer{
-			Upload:   {config: p.Pacing, pacedRecords: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace_transfer")},
-			Download: {config: p.Pacing, pacedRecords: p.decisions.WithLabelValues(p.Reads.Name, "pace_transfer")},
-		},
+		uploads:      uploadPacer{config: p.Pacing, pacedRecords: p.decisions.WithLabelValues(p.BulkWrites.Name, "pace_body")},
 	}
 }
 
@@ -80,9 +77,9 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 	return sendDuration
 }
 
-// ScheduleTransfer returns how long a large upload or download waits before it transfers a record of byteCount bytes.
-func (p *Pacer) ScheduleTransfer(now time.Time, direction Direction, byteCount int) time.Duration {
-	return p.transfers[direction].scheduleRecord(now, byteCount, p.isCongested && now.Sub(p.smallStripeTime) < p.config.Period)
+// ScheduleUpload returns how long a large upload waits before it receives a record of byteCount bytes.
+func (p *Pacer) ScheduleUpload(now time.Time, byteCount int) time.Duration {
+	return p.uploads.scheduleRecord(now, byteCount, p.isCongested && now.Sub(p.smallStripeTime) < p.config.Period)
 }
 
 // rateAverage is an exponentially weighted average of a rate.

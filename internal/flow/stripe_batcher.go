@@ -8,11 +8,12 @@ const baseLatencyDrift = 1024
 // StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
 //
 // Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval that
-// grows with congestion, and further while uploads complete well within the latency objective. A stripe closes earlier once it holds enough of the uploads that are likely to
+// grows with congestion, and further while uploads complete well within the latency objective. It shrinks
+// while they miss the objective. A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
 // await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
 // full or one of its uploads has no more to add. Beside a steady flow of small stripes, bulk records
-// that fill no stripe join those instead.
+// that fill no stripe join those instead or, if those are congested, wait longer for each other.
 type StripeBatcher struct {
 	config StripeConfig
 	isBulk bool
@@ -23,8 +24,8 @@ type StripeBatcher struct {
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
 
-	extension time.Duration // Of the interval.
-	// The uploads that have committed since closeTime, and those of them that exceeded TargetLatency.
+	extension time.Duration // Of the interval. A negative one lowers MaxInterval.
+	// The uploads that have committed since closeTime, and those of them that were late.
 	commitCount, lateCommitCount int
 }
 
@@ -32,12 +33,13 @@ type StripeBatcher struct {
 type StripeQueue struct {
 	RecordCount      int
 	OldestAppendTime time.Time
-	// IsHalfFull is set if they would fill half of a stripe. A longer interval then saves few units per record.
-	IsHalfFull bool
+	ByteCount        int
 	// IsAwaited is set if they are bulk records, and one of their uploads has no more to add.
 	IsAwaited bool
 	// CanJoin is set if the oldest is a bulk record that the next small stripe would take.
 	CanJoin bool
+	// IsCongested is set if they are bulk records, and the small stream is congested.
+	IsCongested bool
 }
 
 // NewStripeBatcher returns the batcher of a small or a bulk stream.
@@ -73,7 +75,7 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 	switch {
 	case b.isBulk && peakUploadCount < config.MinBulkSharingUploads:
 		return 0
-	case queue.CanJoin:
+	case queue.CanJoin || queue.IsCongested:
 		return queue.OldestAppendTime.Add(config.MaxJoinDelay).Sub(now)
 	case queue.IsAwaited:
 		return 0
@@ -84,16 +86,25 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
 	interval := min(baseInterval+b.QueueDelay(), config.MaxInterval)
-	if !queue.IsHalfFull {
+	switch {
+	case b.extension > 0 && queue.ByteCount < config.MaxExtendedBytes:
 		interval += b.extension
+	case b.extension < 0 && queue.ByteCount >= config.MinReducedBytes && !b.IsCongested(now):
+		interval = min(interval, config.MaxInterval+b.extension)
 	}
 	return b.closeTime.Add(interval).Sub(now)
+}
+
+// IsCongested reports whether recent stripes have spent MaxJoinQueueDelay in queues. Additional
+// stripes would then lengthen those queues.
+func (b *StripeBatcher) IsCongested(now time.Time) bool {
+	return now.Sub(b.closeTime) < b.config.MaxJoinDelay && b.QueueDelay() >= b.config.MaxJoinQueueDelay
 }
 
 // ComputeJoinLimit returns the bytes of bulk records that the next small stripe may take. It is zero if
 // no such stripe is expected, or if links or drives are too slow for small records to wait for more bytes.
 func (b *StripeBatcher) ComputeJoinLimit(now time.Time) int {
-	if now.Sub(b.closeTime) >= b.config.MaxJoinDelay || b.QueueDelay() >= b.config.MaxJoinQueueDelay {
+	if now.Sub(b.closeTime) >= b.config.MaxJoinDelay || b.IsCongested(now) {
 		return 0
 	}
 	return b.config.MaxJoinedBytes
@@ -110,7 +121,7 @@ func (b *StripeBatcher) RecordClose(now time.Time, width, payloadBytes int) {
 // RecordCommit reports the time from the append of an upload's only record to the end of its commit.
 func (b *StripeBatcher) RecordCommit(latency time.Duration) {
 	b.commitCount++
-	if latency > b.config.TargetLatency {
+	if latency > b.config.MaxLatency || b.extension > 0 && latency > b.config.TargetLatency {
 		b.lateCommitCount++
 	}
 }
@@ -126,7 +137,11 @@ func (b *StripeBatcher) updateExtension(elapsed time.Duration) {
 	growth := float64(config.ExtensionPerSecond) * min(elapsed, config.TargetLatency).Seconds()
 	extension := b.extension + time.Duration(growth*(1-lateFraction/config.LateFraction))
 	limit := min(config.MaxExtension, time.Duration(config.ExtensionFactor)*(b.baseLatency-config.MinExtendedLatency))
-	b.extension = max(0, min(extension, limit))
+	minExtension := config.MinReducedInterval - config.MaxInterval
+	if b.extension > 0 {
+		minExtension = 0 // These commits were compared with TargetLatency, which justifies no reduction.
+	}
+	b.extension = max(minExtension, min(extension, max(0, limit)))
 	b.commitCount = 0
 	b.lateCommitCount = 0
 }

@@ -102,7 +102,7 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 	for isLast := content.Size == 0; !isLast; {
 		spanSize := chooseRecordSize(content.Size, size)
 		if max(content.Size, size) > smallRecordSize {
-			w.store.config.Writer.PaceTransfer(ctx, flow.Upload, spanSize)
+			w.store.config.Writer.PaceUpload(ctx, spanSize)
 			w.transfer.StartBuffer() // The delay does not make the client slow.
 		}
 		firstRecord := w.countRecords()

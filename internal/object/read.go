@@ -54,7 +54,7 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 		<-object.prefetchDone
 	}
 	for {
-		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length), length > smallRecordSize)
+		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))
 		if !errors.Is(err, extent.ErrExtentDeleted) {
 			if err == nil && written != length {
 				return fmt.Errorf("locators cover %d of %d requested bytes", written, length)

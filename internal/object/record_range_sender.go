@@ -22,7 +22,6 @@ const shortRecordRangeSize = 256 << 10
 type recordRangeSender struct {
 	store    *Store
 	transfer *flow.Transfer
-	isLarge  bool // The response exceeds smallRecordSize.
 	// The bytes that remain to be sent are those of reads, followed by those of unread.
 	reads  []*recordRangeRead
 	unread []recordRange
@@ -56,10 +55,10 @@ func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange) (
 }
 
 // writeRecordRanges returns the number of bytes that it wrote to w.
-func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange, isLarge bool) (int64, error) {
+func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange) (int64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	// The initial window lets an object of one small record take one read.
-	sender := &recordRangeSender{store: s, isLarge: isLarge, unread: recordRanges, promptBytes: smallRecordSize}
+	sender := &recordRangeSender{store: s, unread: recordRanges, promptBytes: smallRecordSize}
 	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
 	defer func() {
 		sender.transfer.Close()
@@ -89,7 +88,7 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 			return err
 		}
 		// The first read needs no goroutine, and runs after the others have started.
-		defer func() { read.download, read.err = s.fetchPaced(ctx, read.unsent) }()
+		defer func() { read.download, read.err = s.store.fetchRecordRange(ctx, read.unsent) }()
 	}
 	for _, read := range s.reads {
 		windowBytes -= read.unsent.length
@@ -102,16 +101,9 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 		}
 		windowBytes -= next.length
 		read := s.addRead(next.length, memory)
-		read.done.Go(func() { read.download, read.err = s.fetchPaced(ctx, next) })
+		read.done.Go(func() { read.download, read.err = s.store.fetchRecordRange(ctx, next) })
 	}
 	return nil
-}
-
-func (s *recordRangeSender) fetchPaced(ctx context.Context, recordRange recordRange) (*reader.Download, error) {
-	if s.isLarge {
-		s.store.config.Writer.PaceTransfer(ctx, flow.Download, recordRange.length)
-	}
-	return s.store.fetchRecordRange(ctx, recordRange)
 }
 
 // reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short record range.

@@ -21,10 +21,10 @@ func (w *Writer) Admit(client flow.Client, size int64) error {
 	return w.bulk.limiter.Admit(time.Now(), client, flow.ComputeTransferCost(size))
 }
 
-// PaceTransfer waits until a large upload or download may transfer its next byteCount bytes, or until ctx ends.
-func (w *Writer) PaceTransfer(ctx context.Context, direction flow.Direction, byteCount int) {
+// PaceUpload waits until a large upload may receive its next byteCount bytes, or until ctx ends.
+func (w *Writer) PaceUpload(ctx context.Context, byteCount int) {
 	w.mutex.Lock()
-	delay := w.pacer.ScheduleTransfer(time.Now(), direction, byteCount)
+	delay := w.pacer.ScheduleUpload(time.Now(), byteCount)
 	w.mutex.Unlock()
 	if delay > 0 {
 		timing.Sleep(ctx, delay)

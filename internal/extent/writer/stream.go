@@ -81,9 +81,10 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 		queue := flow.StripeQueue{
 			RecordCount:      len(s.queue),
 			OldestAppendTime: s.queue[0].appendTime,
-			IsHalfFull:       s.queuedBytes >= format.MaxRecordSize/2,
+			ByteCount:        s.queuedBytes,
 			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
 			CanJoin:          s.isBulk && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
+			IsCongested:      s.isBulk && s.writer.small.batcher.IsCongested(now),
 		}
 		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
 	}

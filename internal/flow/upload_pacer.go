@@ -6,20 +6,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// Direction is that of a transfer between a client and the gateway.
-type Direction int
-
-// The directions have separate rates, because links are full duplex.
-const (
-	Upload Direction = iota
-	Download
-	directionCount
-)
-
-// transferPacer spaces the records of all large transfers in one direction. A client with a fast link would
+// uploadPacer spaces the records of all large uploads. A client with a fast link would
 // otherwise saturate the gateway's link and processors for the duration of a video. Its rate exceeds the
 // average, so it does not limit a steady load.
-type transferPacer struct {
+type uploadPacer struct {
 	config       PacingConfig
 	pacedRecords prometheus.Counter
 
@@ -27,11 +17,11 @@ type transferPacer struct {
 	idleTime time.Time // When the next record is due.
 }
 
-// scheduleRecord returns the delay before the transfer of a record of byteCount bytes. It only
+// scheduleRecord returns the delay before the reception of a record of byteCount bytes. It only
 // measures the rate unless isEnabled is set.
-func (p *transferPacer) scheduleRecord(now time.Time, byteCount int, isEnabled bool) time.Duration {
+func (p *uploadPacer) scheduleRecord(now time.Time, byteCount int, isEnabled bool) time.Duration {
 	config := &p.config
-	rate := max(config.TransferRateFactor*p.average.addBytes(now, byteCount, config.TransferRateWindow), config.MinTransferBytesPerSecond)
+	rate := max(config.UploadRateFactor*p.average.addBytes(now, byteCount, config.UploadRateWindow), config.MinUploadBytesPerSecond)
 	delay := max(0, p.idleTime.Sub(now))
 	// A delayed request holds buffer memory, so a record that would exceed this backlog is not delayed.
 	maxDelay := min(computeSendDuration(config.MaxQueuedBytes/4, rate), config.MaxDelay)

@@ -8,38 +8,36 @@ import (
 const recordBytes = 1e6
 
 // scheduleInCongestion schedules a record while small stripes are queueing.
-func scheduleInCongestion(pacer *Pacer, now time.Time, direction Direction) time.Duration {
+func scheduleInCongestion(pacer *Pacer, now time.Time) time.Duration {
 	pacer.RecordQueueDelay(pacer.config.MaxQueueDelay)
 	pacer.ScheduleSmallStripe(now, 100, now)
-	return pacer.ScheduleTransfer(now, direction, recordBytes)
+	return pacer.ScheduleUpload(now, recordBytes)
 }
 
-func TestTransfersArePacedOnlyWhileSmallStripesQueue(t *testing.T) {
+func TestUploadsArePacedOnlyWhileSmallStripesQueue(t *testing.T) {
 	pacer := newTestPolicy().NewPacer()
 	now := time.Now()
-	recordDuration := computeSendDuration(recordBytes, pacer.config.MinTransferBytesPerSecond)
-	for _, direction := range []Direction{Upload, Download} {
-		for index := range time.Duration(15) {
-			if actual := scheduleInCongestion(pacer, now, direction); actual != index*recordDuration {
-				t.Fatalf("direction %d, record %d: delay is %v, expected %v", direction, index, actual, index*recordDuration)
-			}
+	recordDuration := computeSendDuration(recordBytes, pacer.config.MinUploadBytesPerSecond)
+	for index := range time.Duration(15) {
+		if actual := scheduleInCongestion(pacer, now); actual != index*recordDuration {
+			t.Fatalf("record %d: delay is %v, expected %v", index, actual, index*recordDuration)
 		}
 	}
-	if delay := pacer.ScheduleTransfer(now.Add(pacer.config.Period), Download, recordBytes); delay != 0 {
+	if delay := pacer.ScheduleUpload(now.Add(pacer.config.Period), recordBytes); delay != 0 {
 		t.Errorf("delay without recent small stripes is %v, expected 0", delay)
 	}
 	pacer.RecordQueueDelay(0)
-	if delay := pacer.ScheduleTransfer(now, Upload, recordBytes); delay != 0 {
+	if delay := pacer.ScheduleUpload(now, recordBytes); delay != 0 {
 		t.Errorf("delay without a queue is %v, expected 0", delay)
 	}
 }
 
-func TestBurstOfTransfersHasBoundedBacklog(t *testing.T) {
+func TestBurstOfUploadsHasBoundedBacklog(t *testing.T) {
 	pacer := newTestPolicy().NewPacer()
 	now := time.Now()
 	delayedBytes := 0
 	for range 1000 {
-		if scheduleInCongestion(pacer, now, Upload) > 0 {
+		if scheduleInCongestion(pacer, now) > 0 {
 			delayedBytes += recordBytes
 		}
 	}
@@ -48,13 +46,13 @@ func TestBurstOfTransfersHasBoundedBacklog(t *testing.T) {
 	}
 }
 
-func TestTransferRateGrowsUnderSustainedLoad(t *testing.T) {
+func TestUploadRateGrowsUnderSustainedLoad(t *testing.T) {
 	const timeLimit = 10 * time.Second
 	pacer := newTestPolicy().NewPacer()
 	start := time.Now()
 	now := start
 	for range 1000 {
-		now = now.Add(scheduleInCongestion(pacer, now, Upload))
+		now = now.Add(scheduleInCongestion(pacer, now))
 	}
 	if elapsed := now.Sub(start); elapsed > timeLimit {
 		t.Errorf("1 GB took %v, expected at most %v", elapsed, timeLimit)
