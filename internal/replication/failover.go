@@ -42,6 +42,8 @@ type replicaFailoverState struct {
 	activeEndTick uint64
 	// isCampaignUrgent makes campaignTicks count round trips, until there is a leader or the group is idle.
 	isCampaignUrgent bool
+	// lastLeaderTerm is the last term whose leader the replica knew.
+	lastLeaderTerm uint64
 	// reportedPositions holds, by replica ID, the log positions of followers that suspect the leader.
 	// They are valid until reportEndTick.
 	reportedPositions map[uint64]logPosition

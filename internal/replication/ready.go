@@ -109,6 +109,7 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
 		r.isCampaignUrgent = false
+		r.lastLeaderTerm = r.hardState.term
 	}
 	if wasLeader {
 		r.broadcastStepDown()

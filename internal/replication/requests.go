@@ -172,10 +172,15 @@ func (r *replica) rejectAllButChecks(requests []request) (checks []request) {
 
 // getLeaderHint returns the node to which a client should turn, or 0.
 func (r *replica) getLeaderHint() uint32 {
-	if r.leaderID == 0 {
+	switch {
+	case r.leaderID != 0:
+		return r.leaderNodeID
+	case r.isCampaignUrgent && r.hardState.term > r.lastLeaderTerm && r.role != raft.StatePreCandidate:
+		// A candidate has won a pre-vote, and holds its requests, so clients turn to it during its last two round trips.
+		return r.findNodeID(r.hardState.vote)
+	default:
 		return r.successorNodeID
 	}
-	return r.leaderNodeID
 }
 
 func (r *replica) makeNotLeaderError() error {

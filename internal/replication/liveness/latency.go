@@ -9,8 +9,8 @@ import (
 const (
 	// The peak round trip loses 1/peakDecayDivisor at each heartbeat, which is half in 18 s.
 	peakDecayDivisor = 128
-	// maxPeakRoundTrip already gives a ping timeout above TimeoutTicks.
-	maxPeakRoundTrip = TimeoutTicks * TickInterval / pingTimeoutFactor
+	// A base and a peak of maxPeakRoundTrip already give a ping timeout above TimeoutTicks.
+	maxPeakRoundTrip = TimeoutTicks * TickInterval / 2
 	// The jitter averages about jitterSampleCount heartbeats, which take 6 s. One stall, of any length,
 	// adds one sample of at most maxJitterSample, because the heartbeats that it delays arrive together.
 	jitterSampleCount = 32

@@ -114,8 +114,8 @@ func TestLateResponseEndsTheSuspicionAndRaisesTheTimeout(t *testing.T) {
 			t.Fatalf("300 ms after the ping the state is %+v, expected an unresponsive peer", p.pingState)
 		}
 		p.RecordEnvelope(3)
-		if p.IsSilent(3) || p.IsUnresponsive() || p.IsMonitored() || p.computePingTimeout() != 650*time.Millisecond {
-			t.Errorf("after the response the state is %+v, expected a responsive peer with a ping timeout of 650 ms", *p)
+		if p.IsSilent(3) || p.IsUnresponsive() || p.IsMonitored() || p.computePingTimeout() != 351*time.Millisecond {
+			t.Errorf("after the response the state is %+v, expected a responsive peer with a ping timeout of 351 ms", *p)
 		}
 	})
 }

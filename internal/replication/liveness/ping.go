@@ -7,11 +7,10 @@ const (
 	PingTickInterval = 20 * time.Millisecond
 	// pingDelayTicks after the last envelope of a monitored peer, it is sent a ping.
 	pingDelayTicks = 3
-	// The timeout of a ping is pingTimeoutMargin plus pingTimeoutFactor times the peer's peak round trip,
+	// The timeout of a ping is pingTimeoutMargin plus the peer's base and peak round trips,
 	// and at least minPingTimeout.
 	minPingTimeout    = 100 * time.Millisecond
 	pingTimeoutMargin = 50 * time.Millisecond
-	pingTimeoutFactor = 2
 )
 
 // PingAction is what the host must do after CheckPing.
@@ -129,7 +128,7 @@ func (p *Peer) computePingTimeout() time.Duration {
 
 func (p *Peer) computeTimeoutFor(roundTrip time.Duration) time.Duration {
 	if p.roundTrip == 0 {
-		return pingTimeoutFactor * maxPeakRoundTrip // nothing is measured yet
+		return TimeoutTicks * TickInterval // nothing is measured yet
 	}
-	return max(minPingTimeout, pingTimeoutMargin+pingTimeoutFactor*min(roundTrip, maxPeakRoundTrip))
+	return max(minPingTimeout, pingTimeoutMargin+min(p.baseRoundTrip, maxPeakRoundTrip)+min(roundTrip, maxPeakRoundTrip))
 }
