@@ -1,0 +1,46 @@
+# Reads without the leader
+
+## Problem
+
+A read went to its range's leader, which confirmed it with a Raft round. From two of three sites that is two round trips: on separate machines
+48 ms, or 90% of the median GET. Reads also stopped for every election, and a site outage gave a GET p99 of up to 565 ms.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A follower asks the leader for a read index | By reasoning: still two round trips, and needs the leader |
+| It asks the leader for its commit index, and a quorum for their terms, at once | By reasoning: one round trip, but needs the leader |
+| It asks a quorum for their last positions, and waits until it has applied the highest | By reasoning: under writes that entry is uncommitted, so every read waits for a commit |
+| **The same, but it waits only for entries that hold the read's keys** | Chosen |
+
+[An earlier design](failover-time.md#reads-without-a-leader) let each voter check the keys, and had nine stores run rounds. Neither is needed. The reader's own log has
+the entries, because the condition is that of a vote. And if all gateways of a site use the store that leads there anyway, its polls share the envelopes of its appends.
+
+## Result
+
+`test/cost -gateways-per-site 10 -index-nodes-per-site 3 -nodes-per-site 4 -drives-per-node 1 -rate 167 -size-scale 0.02`, with drives on tmpfs: 5,000 PUT/s of the main
+job on an otherwise idle 32-core machine, in three alternating runs of 4 s of commit 38b85da.
+
+| | GET p50, ms | GET p99 | Mean commit, ms | Index CPU, µs per PUT | Gateway CPU | Envelopes per PUT |
+| --- | --- | --- | --- | --- | --- | --- |
+| `maxLocalAttempts = 0` | 47, 47, 47 | 59, 58, 58 | 43.1, 43.1, 43.0 | 678, 652, 664 | 1,007, 966, 992 | 0.94, 0.94, 0.95 |
+| **Quorum reads** | 30, 30, 30 | 56, 55, 55 | 43.7, 43.4, 43.4 | 683, 653, 649 | 960, 943, 927 | 0.96, 0.98, 0.99 |
+
+In `TestFailureAndReturnDelayNoRequestForLong`, the longest GET during the loss of a leader or its site fell from about 260 ms to between 65 and 86 ms (one run).
+
+## Wrong guesses
+
+- **Less CPU time.** Peeks were 11% of the index's profile, and the second peek at the leader is gone. Their share fell to 6%, but applies rose from 14 to 20%:
+  a follower with reads no longer defers them.
+- **Batched peeks.** A peek now travels with its batch of reads. On a shared machine the index took 616, 634 and 638 µs before, and 627, 623 and 618 after, which
+  shows no gain. At 83 reads a second per gateway, most batches have one read.
+- **The index's tests covered the new path.** They passed at once, because their cluster version was too old to enable it.
+- **A second attempt in the same site.** With all index and storage processes of a site paused, and its gateways running, a read waited for two local timeouts and then
+  for the leader. GET p99 was 406 to 430 ms, against 340 to 381 ms before quorum reads. The attempt after a timeout now goes to another site.
+
+## Limits
+
+- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second, reads therefore return to the leaders. The limit was not tuned.
+- When a leader fails, the commit of its last entries is unknown. Reads of those keys, which are the newest and most popular, wait for the election.
+- With a site down, five of six voters must not be ahead of the reader, so only the replicas with the longest logs can serve before the election.
