@@ -143,10 +143,10 @@ func printConnectionHelp(output io.Writer, cluster devcluster.Description) {
   export AWS_REGION=%[6]s AWS_ENDPOINT_URL=%[2]s
   aws s3 cp photo.jpg s3://%[7]s/
 
-  tristore admin status --config %[8]s
+  %[11]s admin status --config %[8]s
 
 The dashboard is at %[10]s/; sign in with the access key and the secret key.
 Logs are in %[9]s. Press Ctrl-C to stop.
 `, len(cluster.Nodes), cluster.Endpoints[0], cluster.Endpoints[len(cluster.Endpoints)-1], cluster.AccessKey, cluster.SecretKey,
-		cluster.Region, cluster.Bucket, cluster.ConfigPath, filepath.Join(filepath.Dir(cluster.ConfigPath), "logs"), cluster.Nodes[0].AdminEndpoint)
+		cluster.Region, cluster.Bucket, cluster.ConfigPath, filepath.Join(filepath.Dir(cluster.ConfigPath), "logs"), cluster.Nodes[0].AdminEndpoint, os.Args[0])
 }
