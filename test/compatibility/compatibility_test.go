@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +26,7 @@ func TestCurrentVersion(t *testing.T) {
 	var entries []entry
 	synctest.Test(t, func(t *testing.T) { entries = writeDataDirectory(t) })
 	archive := encodeArchive(t, entries)
-	checkArchive(t, archive)
+	checkArchive(t, archive, true)
 	if *archivePath != "" && !t.Failed() {
 		requireNoError(t, os.WriteFile(*archivePath, archive, 0o644))
 	}
@@ -41,40 +42,77 @@ func TestReleasedVersions(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			requireNoError(t, err)
-			checkArchive(t, archive)
+			isBeforeVersion4 := strings.HasPrefix(path, "testdata/v0.1.") || strings.HasPrefix(path, "testdata/v0.2.")
+			checkArchive(t, archive, !isBeforeVersion4)
 		})
 	}
 }
 
 // checkArchive starts a cluster on the archive's files, and reads everything in it.
-func checkArchive(t *testing.T, archive []byte) {
+// With hasVersion4Features, it also reads the versioned bucket, and recovers the metadata from the archive's drives.
+func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
 	entries, options := decodeArchive(t, archive), newClusterOptions()
 	options.RestoreDisks = func(member *config.Node, disks testcluster.Disks) error { return importDisks(entries, member, disks) }
 	synctest.Test(t, func(t *testing.T) {
 		// Every bubble starts at the same time, and the files must be in the past.
 		time.Sleep(max(time.Until(entries[0].modifiedAt), 0) + time.Hour)
 		cluster := testcluster.New(t, options)
-		// The archive's map can have other addresses, and a node learns of the new ones only with its next heartbeat.
-		for _, nodeIndex := range cluster.ListNodes() {
-			_, err := cluster.Node(nodeIndex).Control.RefreshMap(t.Context())
-			requireNoError(t, err)
-		}
+		refreshMaps(t, cluster)
 		objects := append(slices.Clone(sealedObjects), twoSiteObject)
-		checkListing(t, cluster, objects)
-		checkSplit(t, cluster)
-		checkTwoSiteGeometry(t, cluster)
-		for _, stored := range objects {
-			checkObject(t, cluster, 0, stored, len(stored.partSizes) > 1)
+		checkUnversionedBucket(t, cluster, objects)
+		if hasVersion4Features {
+			checkVersionedBucket(t, cluster)
 		}
-		completeUpload(t, cluster)
-		checkObject(t, cluster, 0, incompleteUpload, true)
 
 		// Without the data shards of a site, another gateway decodes the stored parity.
 		cluster.Kill(cluster.ListSite(0)...)
 		for _, stored := range objects {
 			checkObject(t, cluster, 1, stored, len(stored.partSizes) > 1)
 		}
+
+		if hasVersion4Features {
+			recoverFromDrives(t, cluster, entries)
+			checkUnversionedBucket(t, cluster, objects)
+			checkVersionedBucket(t, cluster)
+		}
 	})
+}
+
+// recoverFromDrives restarts the cluster on the drives in entries and empty index directories, and recovers its metadata.
+func recoverFromDrives(t *testing.T, cluster *testcluster.Cluster, entries []entry) {
+	for nodeIndex := range cluster.Config.Nodes {
+		disks := cluster.NewEmptyDisks(nodeIndex)
+		requireNoError(t, importDisks(entries, &cluster.Config.Nodes[nodeIndex], disks))
+		disks.Index = cluster.NewEmptyDisks(nodeIndex).Index
+		cluster.ReplaceDisks(nodeIndex, disks)
+	}
+	cluster.Start(cluster.ListNodes()...)
+	client := cluster.NewRecoveryClient()
+	defer client.Close()
+	_, err := client.Recover(t.Context())
+	requireNoError(t, err)
+	cluster.WaitUntilReady()
+	refreshMaps(t, cluster)
+}
+
+// refreshMaps gives every node the current addresses. The archive's map can have others, and a node
+// learns of the new ones only with its next heartbeat.
+func refreshMaps(t *testing.T, cluster *testcluster.Cluster) {
+	for _, nodeIndex := range cluster.ListNodes() {
+		_, err := cluster.Node(nodeIndex).Control.RefreshMap(t.Context())
+		requireNoError(t, err)
+	}
+}
+
+func checkUnversionedBucket(t *testing.T, cluster *testcluster.Cluster, objects []storedObject) {
+	checkListing(t, cluster, objects)
+	checkSplit(t, cluster)
+	checkTwoSiteGeometry(t, cluster)
+	for _, stored := range objects {
+		checkObject(t, cluster, 0, stored, len(stored.partSizes) > 1)
+	}
+	completeUpload(t, cluster)
+	checkObject(t, cluster, 0, incompleteUpload, true)
 }
 
 func checkListing(t *testing.T, cluster *testcluster.Cluster, objects []storedObject) {
@@ -109,15 +147,21 @@ func checkTwoSiteGeometry(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
-func checkObject(t *testing.T, cluster *testcluster.Cluster, gatewayIndex int, stored storedObject, isMultipart bool) {
-	store, expectedContent := cluster.Node(gatewayIndex).Store, stored.generateContent()
-	actual, err := store.Get(t.Context(), toAddress(cluster, stored.key))
+// checkContent returns the object at address, after comparing its bytes with expectedContent.
+func checkContent(t *testing.T, store *object.Store, address object.Address, expectedContent []byte) *object.Object {
+	actual, err := store.Get(t.Context(), address)
 	requireNoError(t, err)
 	var actualContent bytes.Buffer
 	requireNoError(t, store.WriteRange(t.Context(), &actualContent, actual, 0, actual.Size))
 	if !bytes.Equal(actualContent.Bytes(), expectedContent) {
-		t.Errorf("key %q has other content of %d bytes, expected %d bytes", stored.key, actualContent.Len(), len(expectedContent))
+		t.Errorf("key %q has other content of %d bytes, expected %d bytes", address.Key, actualContent.Len(), len(expectedContent))
 	}
+	return actual
+}
+
+func checkObject(t *testing.T, cluster *testcluster.Cluster, gatewayIndex int, stored storedObject, isMultipart bool) {
+	expectedContent := stored.generateContent()
+	actual := checkContent(t, cluster.Node(gatewayIndex).Store, toAddress(cluster, stored.key), expectedContent)
 	if expected := computeETag(stored.generateParts(), isMultipart); actual.ETag != expected {
 		t.Errorf("key %q has ETag %s, expected %s", stored.key, actual.ETag, expected)
 	}

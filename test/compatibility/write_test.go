@@ -13,6 +13,7 @@ import (
 // writeDataDirectory fills a new cluster, kills it, and returns its files.
 func writeDataDirectory(t *testing.T) []entry {
 	cluster := testcluster.New(t, newClusterOptions())
+	writeVersionedBucket(t, cluster)
 	writeObject(t, cluster, storedObject{"2027/01/01/overwritten", []int{900}})
 	writeObject(t, cluster, storedObject{"2027/01/01/deleted", []int{900}})
 	requireNoError(t, cluster.Node(0).Store.Delete(t.Context(), toAddress(cluster, "2027/01/01/deleted"), object.Conditions{}))
@@ -30,6 +31,7 @@ func writeDataDirectory(t *testing.T) []entry {
 	cluster.Kill(cluster.ListSite(2)...)
 	time.Sleep(15 * time.Second)
 	writeObject(t, cluster, twoSiteObject)
+	time.Sleep(10 * time.Second) // The recovery point then includes every write.
 	cluster.Kill(cluster.ListNodes()...)
 	time.Sleep(time.Minute)
 	return exportDisks(t, cluster)
