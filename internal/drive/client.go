@@ -68,23 +68,15 @@ func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firs
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	blocks, _, err := c.ReadTimed(ctx, class, shard, firstBlock, blockCount)
-	return blocks, err
-}
-
-// ReadTimed is Read that also returns, for a background class, the duration of the call without its time at the drive.
-func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, time.Duration, error) {
-	startTime := time.Now()
-	response, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
-	blocks, err := checkReadResult(shard, blockCount, payload, err)
-	return blocks, time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond, err
+	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	return checkReadResult(shard, blockCount, payload, err)
 }
 
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
 // the calling goroutine.
 func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
 	request := newShardRequest(class, shard, firstBlock, blockCount)
-	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *drivepb.ReadResponse, payload rpc.Payload, err error) {
+	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
 }
@@ -100,12 +92,20 @@ func checkReadResult(shard Shard, blockCount uint32, payload rpc.Payload, err er
 // ReadAvailable reads blockCount blocks from the medium and returns them with their states. Absent and
 // corrupt blocks, and a missing file, are not errors; such blocks have undefined contents.
 func (c *Client) ReadAvailable(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, BlockStates, error) {
+	blocks, states, _, err := c.ReadTimed(ctx, class, shard, firstBlock, blockCount)
+	return blocks, states, err
+}
+
+// ReadTimed is ReadAvailable that also returns the duration of the call without its time at the drive.
+func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, BlockStates, time.Duration, error) {
+	startTime := time.Now()
 	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
 	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {
 		payload.Release()
-		return nil, nil, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
+		return nil, nil, 0, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
 	}
-	return payload.Buffer, response.GetStates(), annotateError(shard, err)
+	transferDuration := time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond
+	return payload.Buffer, response.GetStates(), transferDuration, annotateError(shard, err)
 }
 
 // Verify is ReadAvailable without the transfer of the blocks.

@@ -13,7 +13,7 @@ import (
 var (
 	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
 	writeRepairMethod    = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](401, "drive.WriteRepair", rpc.StorageNodes)
-	readMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.ReadResponse](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
+	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	verifyMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](404, "drive.Verify", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	fenceExtentMethod    = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](405, "drive.FenceExtent", rpc.StorageNodes)
@@ -141,8 +141,7 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 	call.drive.submitWrite(call.key, call.Generation, operation{class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, done: done})
 }
 
-func handleRead(ctx context.Context, call shardCall) (*drivepb.ReadResponse, rpc.Payload, error) {
-	startTime := time.Now()
+func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
 	if err == nil {
 		err = states.Err(call.FirstBlock)
@@ -151,17 +150,15 @@ func handleRead(ctx context.Context, call shardCall) (*drivepb.ReadResponse, rpc
 		blocks.Release()
 		return nil, rpc.Payload{}, err
 	}
-	response := &drivepb.ReadResponse{}
-	if call.class != ClassClient {
-		response.DriveTimeUs = uint64(time.Since(startTime).Microseconds())
-	}
-	return response, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+	return &rpc.Empty{}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
 }
 
 func handleReadAvailable(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
+	startTime := time.Now()
 	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, false)
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}
-	return &drivepb.BlockStates{States: states}, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
+	response := &drivepb.BlockStates{States: states, DriveTimeUs: uint64(time.Since(startTime).Microseconds())}
+	return response, rpc.Payload{Buffer: blocks, Bytes: blocks.Bytes}, nil
 }

@@ -114,61 +114,17 @@ func (x *ShardRequest) GetGeneration() uint64 {
 	return 0
 }
 
-// ReadResponse accompanies the blocks of a read.
-type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DriveTimeUs   uint64                 `protobuf:"varint,1,opt,name=drive_time_us,json=driveTimeUs,proto3" json:"drive_time_us,omitempty"` // In the drive's queue and at the device. It is zero for the client class.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadResponse) Reset() {
-	*x = ReadResponse{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadResponse) ProtoMessage() {}
-
-func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
-func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ReadResponse) GetDriveTimeUs() uint64 {
-	if x != nil {
-		return x.DriveTimeUs
-	}
-	return 0
-}
-
 type BlockStates struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"` // One drive.BlockState per block.
+	States        []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`                                 // One drive.BlockState per block.
+	DriveTimeUs   uint64                 `protobuf:"varint,2,opt,name=drive_time_us,json=driveTimeUs,proto3" json:"drive_time_us,omitempty"` // In the drive's queue and at the device.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockStates) Reset() {
 	*x = BlockStates{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +136,7 @@ func (x *BlockStates) String() string {
 func (*BlockStates) ProtoMessage() {}
 
 func (x *BlockStates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +149,7 @@ func (x *BlockStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStates.ProtoReflect.Descriptor instead.
 func (*BlockStates) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{2}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BlockStates) GetStates() []byte {
@@ -201,6 +157,13 @@ func (x *BlockStates) GetStates() []byte {
 		return x.States
 	}
 	return nil
+}
+
+func (x *BlockStates) GetDriveTimeUs() uint64 {
+	if x != nil {
+		return x.DriveTimeUs
+	}
+	return 0
 }
 
 type FileLength struct {
@@ -212,7 +175,7 @@ type FileLength struct {
 
 func (x *FileLength) Reset() {
 	*x = FileLength{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[3]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +187,7 @@ func (x *FileLength) String() string {
 func (*FileLength) ProtoMessage() {}
 
 func (x *FileLength) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[3]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +200,7 @@ func (x *FileLength) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLength.ProtoReflect.Descriptor instead.
 func (*FileLength) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{3}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileLength) GetBlockCount() uint32 {
@@ -259,7 +222,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[4]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +234,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[4]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +247,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{4}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRequest) GetDriveId() uint64 {
@@ -317,7 +280,7 @@ type ShardFileList struct {
 
 func (x *ShardFileList) Reset() {
 	*x = ShardFileList{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +292,7 @@ func (x *ShardFileList) String() string {
 func (*ShardFileList) ProtoMessage() {}
 
 func (x *ShardFileList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +305,7 @@ func (x *ShardFileList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardFileList.ProtoReflect.Descriptor instead.
 func (*ShardFileList) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{5}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardFileList) GetFiles() []*ShardFile {
@@ -363,7 +326,7 @@ type ShardFile struct {
 
 func (x *ShardFile) Reset() {
 	*x = ShardFile{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +338,7 @@ func (x *ShardFile) String() string {
 func (*ShardFile) ProtoMessage() {}
 
 func (x *ShardFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +351,7 @@ func (x *ShardFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardFile.ProtoReflect.Descriptor instead.
 func (*ShardFile) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{6}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardFile) GetExtentId() uint64 {
@@ -421,7 +384,7 @@ type GroupList struct {
 
 func (x *GroupList) Reset() {
 	*x = GroupList{}
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[7]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +396,7 @@ func (x *GroupList) String() string {
 func (*GroupList) ProtoMessage() {}
 
 func (x *GroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[7]
+	mi := &file_internal_drive_drivepb_drive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +409,7 @@ func (x *GroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupList.ProtoReflect.Descriptor instead.
 func (*GroupList) Descriptor() ([]byte, []int) {
-	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{7}
+	return file_internal_drive_drivepb_drive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupList) GetGroupIds() []uint32 {
@@ -472,11 +435,10 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"blockCount\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"2\n" +
-	"\fReadResponse\x12\"\n" +
-	"\rdrive_time_us\x18\x01 \x01(\x04R\vdriveTimeUs\"%\n" +
+	"generation\"I\n" +
 	"\vBlockStates\x12\x16\n" +
-	"\x06states\x18\x01 \x01(\fR\x06states\"-\n" +
+	"\x06states\x18\x01 \x01(\fR\x06states\x12\"\n" +
+	"\rdrive_time_us\x18\x02 \x01(\x04R\vdriveTimeUs\"-\n" +
 	"\n" +
 	"FileLength\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\rR\n" +
@@ -509,19 +471,18 @@ func file_internal_drive_drivepb_drive_proto_rawDescGZIP() []byte {
 	return file_internal_drive_drivepb_drive_proto_rawDescData
 }
 
-var file_internal_drive_drivepb_drive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_drive_drivepb_drive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_drive_drivepb_drive_proto_goTypes = []any{
 	(*ShardRequest)(nil),  // 0: tristore.drive.ShardRequest
-	(*ReadResponse)(nil),  // 1: tristore.drive.ReadResponse
-	(*BlockStates)(nil),   // 2: tristore.drive.BlockStates
-	(*FileLength)(nil),    // 3: tristore.drive.FileLength
-	(*GroupRequest)(nil),  // 4: tristore.drive.GroupRequest
-	(*ShardFileList)(nil), // 5: tristore.drive.ShardFileList
-	(*ShardFile)(nil),     // 6: tristore.drive.ShardFile
-	(*GroupList)(nil),     // 7: tristore.drive.GroupList
+	(*BlockStates)(nil),   // 1: tristore.drive.BlockStates
+	(*FileLength)(nil),    // 2: tristore.drive.FileLength
+	(*GroupRequest)(nil),  // 3: tristore.drive.GroupRequest
+	(*ShardFileList)(nil), // 4: tristore.drive.ShardFileList
+	(*ShardFile)(nil),     // 5: tristore.drive.ShardFile
+	(*GroupList)(nil),     // 6: tristore.drive.GroupList
 }
 var file_internal_drive_drivepb_drive_proto_depIdxs = []int32{
-	6, // 0: tristore.drive.ShardFileList.files:type_name -> tristore.drive.ShardFile
+	5, // 0: tristore.drive.ShardFileList.files:type_name -> tristore.drive.ShardFile
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -540,7 +501,7 @@ func file_internal_drive_drivepb_drive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_drive_drivepb_drive_proto_rawDesc), len(file_internal_drive_drivepb_drive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

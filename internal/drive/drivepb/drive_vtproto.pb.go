@@ -43,28 +43,12 @@ func (m *ShardRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReadResponse) CloneVT() *ReadResponse {
-	if m == nil {
-		return (*ReadResponse)(nil)
-	}
-	r := new(ReadResponse)
-	r.DriveTimeUs = m.DriveTimeUs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ReadResponse) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *BlockStates) CloneVT() *BlockStates {
 	if m == nil {
 		return (*BlockStates)(nil)
 	}
 	r := new(BlockStates)
+	r.DriveTimeUs = m.DriveTimeUs
 	if rhs := m.States; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -217,25 +201,6 @@ func (this *ShardRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.DriveTimeUs != that.DriveTimeUs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ReadResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReadResponse)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *BlockStates) EqualVT(that *BlockStates) bool {
 	if this == that {
 		return true
@@ -243,6 +208,9 @@ func (this *BlockStates) EqualVT(that *BlockStates) bool {
 		return false
 	}
 	if string(this.States) != string(that.States) {
+		return false
+	}
+	if this.DriveTimeUs != that.DriveTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -452,44 +420,6 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReadResponse) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ReadResponse) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DriveTimeUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DriveTimeUs))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *BlockStates) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -519,6 +449,11 @@ func (m *BlockStates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DriveTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DriveTimeUs))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.States) > 0 {
 		i -= len(m.States)
@@ -795,19 +730,6 @@ func (m *ShardRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReadResponse) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.DriveTimeUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DriveTimeUs))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *BlockStates) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -817,6 +739,9 @@ func (m *BlockStates) SizeVT() (n int) {
 	l = len(m.States)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DriveTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DriveTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1072,76 +997,6 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ReadResponse: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadResponse: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DriveTimeUs", wireType)
-			}
-			m.DriveTimeUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DriveTimeUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *BlockStates) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -1205,6 +1060,25 @@ func (m *BlockStates) UnmarshalVT(dAtA []byte) error {
 				m.States = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DriveTimeUs", wireType)
+			}
+			m.DriveTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DriveTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

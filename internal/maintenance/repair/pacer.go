@@ -9,11 +9,13 @@ import (
 
 const (
 	// pacingFactor is the interval between two source reads, divided by the time for which one occupies the link.
-	pacingFactor = 4
+	pacingFactor = 8
 	// maxReadInterval guarantees progress on a link that clients saturate.
-	maxReadInterval = 100 * time.Millisecond
+	maxReadInterval = 400 * time.Millisecond
 	// sampleCount is the number of transfers over which the link's speed is averaged.
 	sampleCount = 8
+	// maxEstimateAge is how long that speed is valid without a transfer.
+	maxEstimateAge = 5 * time.Second
 )
 
 // readPacer spaces the source reads of a node that also serves clients.
@@ -32,18 +34,15 @@ type readPacer struct {
 	nextReadTime     time.Time
 }
 
-// newReadPacer assumes a slow link, because all rebuilds start together, before the first response.
-func newReadPacer() *readPacer {
-	return &readPacer{
-		transferDuration: sampleCount * maxReadInterval / pacingFactor,
-		transferBytes:    sampleCount * windowBlocks * drive.BlockSize,
-	}
-}
-
 // reserveRead returns the delay after which the caller may start a read of byteCount bytes.
 func (p *readPacer) reserveRead(now time.Time, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// Rebuilds start together, before the first response, so they assume a slow link.
+	if now.Sub(p.lastArrivalTime) > maxEstimateAge {
+		p.transferDuration = sampleCount * maxReadInterval / pacingFactor
+		p.transferBytes = sampleCount * windowBlocks * drive.BlockSize
+	}
 	delay := max(p.nextReadTime.Sub(now), 0)
 	expectedDuration := p.transferDuration * time.Duration(byteCount) / time.Duration(p.transferBytes)
 	p.nextReadTime = now.Add(delay + min(pacingFactor*expectedDuration, maxReadInterval))

@@ -24,7 +24,7 @@ func TestReadIntervalFollowsTransferTime(t *testing.T) {
 		"overlapping transfers": {200, transferTime, 20 * transferTime, pacingFactor * transferTime},
 		"saturated link":        {200, time.Second, time.Second, maxReadInterval},
 	} {
-		pacer, now := newReadPacer(), time.Unix(1e9, 0)
+		pacer, now := &readPacer{}, time.Unix(1e9, 0)
 		for range test.transferCount {
 			now = now.Add(test.arrivalPeriod)
 			pacer.recordTransfer(now, windowBytes, test.duration)
@@ -34,19 +34,23 @@ func TestReadIntervalFollowsTransferTime(t *testing.T) {
 		if first != 0 || second != test.expected {
 			t.Errorf("%s: delays are %v and %v, expected 0 and %v", name, first, second, test.expected)
 		}
+		now = now.Add(2 * maxEstimateAge)
+		pacer.reserveRead(now, windowBytes)
+		if actual := pacer.reserveRead(now, windowBytes); actual != maxReadInterval {
+			t.Errorf("%s: delay after an idle period is %v, expected %v", name, actual, maxReadInterval)
+		}
 	}
 }
 
 // measureRebuild returns the virtual time from the first write of a rebuild of 6 MB to its end.
-func measureRebuild(t *testing.T, hasClients bool, linkBytesPerSecond int64, speed drivefs.Speed) (duration time.Duration) {
+func measureRebuild(t *testing.T, hasClients bool) (duration time.Duration) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 12)...)
 		if !hasClients {
 			time.Sleep(time.Minute)
 		}
 		for _, node := range f.Nodes {
-			f.Network.SetBandwidth(linkBytesPerSecond, node.ID)
-			node.Throttled.SetSpeed(speed)
+			f.Network.SetBandwidth(50e6, node.ID)
 		}
 		f.replaceSlots(1, 0)
 		resume := f.pauseAt(PointAfterWrite)
@@ -61,7 +65,7 @@ func measureRebuild(t *testing.T, hasClients bool, linkBytesPerSecond int64, spe
 }
 
 func TestRepairYieldsLinkOnlyToClients(t *testing.T) {
-	alone, besideClients := measureRebuild(t, false, 50e6, drivefs.Speed{}), measureRebuild(t, true, 50e6, drivefs.Speed{})
+	alone, besideClients := measureRebuild(t, false), measureRebuild(t, true)
 	if besideClients < 2*alone || besideClients > 2*pacingFactor*alone {
 		t.Errorf("the rebuild takes %v beside clients, expected 2 to %d times %v", besideClients, 2*pacingFactor, alone)
 	}
@@ -85,7 +89,7 @@ func TestTransferTimeExcludesTimeAtDrive(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 1000)
 		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: time.Second})
-		blocks, duration, err := f.Client.ReadTimed(f.Context(), drive.ClassRepair, drive.LocateShard(f.Source.Map(), stored.Id, 0), 0, 1)
+		blocks, _, duration, err := f.Client.ReadTimed(f.Context(), drive.ClassRepair, drive.LocateShard(f.Source.Map(), stored.Id, 0), 0, 1)
 		f.requireNoError(err)
 		blocks.Release()
 		if duration <= 0 || duration > 10*time.Millisecond {

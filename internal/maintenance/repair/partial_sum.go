@@ -49,8 +49,12 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 
 // selectSources returns k independent candidates, from the site of slot and as few other sites as possible,
 // because each of those costs one inter-site transfer. Among those sites the choice is uniform, which
-// spreads the reads over all of their drives. It returns the rest of the triple if that needs no more transfers.
+// spreads the reads over all of their drives. It returns the rest of the triple if that needs no more transfers,
+// or is the single mirror of a two-site code.
 func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) erasure.SlotSet {
+	if mirror := geometry.LocalSources(slot); mirror.Count() == 1 && geometry.CanDecodeLocally(slot, candidates) {
+		return mirror
+	}
 	local := erasure.SlotSite(slot)
 	first, second := (local+1)%erasure.SiteCount, (local+2)%erasure.SiteCount
 	if rand.IntN(2) == 0 {

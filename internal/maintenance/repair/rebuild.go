@@ -80,10 +80,13 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 	var failure error // A drive that failed once is not awaited again for every unit.
 	reader.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
 		if failure == nil {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
+			blockCount := uint32(len(blocks) / drive.BlockSize)
+			if shard.NodeID != r.destination.NodeID {
+				r.waitForPacer(ctx, blockCount)
+			}
 			var read *buffer.Buffer
-			if read, states, failure = r.service.drives.ReadAvailable(ctx, r.class, shard, firstBlock, uint32(len(blocks)/drive.BlockSize)); failure == nil {
+			read, states, failure = r.readShard(ctx, shard, firstBlock, blockCount)
+			if failure == nil {
 				copy(blocks, read.Bytes)
 				read.Release()
 			}

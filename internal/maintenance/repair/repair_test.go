@@ -43,6 +43,13 @@ func TestTripleIsUsedOnlyIfItNeedsNoMoreTransfers(t *testing.T) {
 	}
 }
 
+func TestTwoSiteShardIsCopiedFromItsMirror(t *testing.T) {
+	geometry, err := erasure.TwoSiteGeometry(36, 2)
+	if sources := selectSources(geometry, 0, geometry.Slots().Without(0)); err != nil || sources != erasure.SlotSetOf(1) {
+		t.Errorf("sources are %v and the error is %v, expected slot 1 alone", sources, err)
+	}
+}
+
 func TestWholeTriplesAreRebuilt(t *testing.T) {
 	runWithCluster(t, 36, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, 500_000, 4000)

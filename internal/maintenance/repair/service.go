@@ -89,7 +89,7 @@ type Service struct {
 	drives                        *drive.Client
 	metrics                       *metrics
 	rebuildLimit, partialSumLimit *prioritySemaphore
-	pacer                         *readPacer
+	pacer                         readPacer
 	workers                       *worker.Group
 	maintained                    atomic.Pointer[maintainedGroups]
 }
@@ -106,7 +106,6 @@ func Start(config Config) *Service {
 	s := &Service{
 		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
 		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), workers: worker.NewGroup(),
-		pacer: newReadPacer(),
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)
 	partialSumMethod.HandleWithPayload(config.Transport, s.handlePartialSum)

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -47,13 +46,10 @@ func (t *target) locateShard(slot int) drive.Shard {
 // readSources reads the same blocks from slots in parallel. The result is indexed by slot, and is nil for
 // a drive that did not answer or has an invalid block. The latter is reported to control.
 func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) []*buffer.Buffer {
-	isPaced := t.service.config.HasRecentClient()
 	buffers := make([]*buffer.Buffer, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
-		if isPaced {
-			timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), int(blockCount)*drive.BlockSize))
-		}
+		t.waitForPacer(ctx, blockCount)
 		if ctx.Err() != nil {
 			break
 		}
@@ -64,14 +60,29 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 }
 
 func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	blocks, transferDuration, err := t.service.drives.ReadTimed(ctx, t.class, t.locateShard(slot), firstBlock, blockCount)
-	if err == nil && t.NodeIds[slot] != t.service.config.Transport.NodeID() {
-		t.service.pacer.recordTransfer(time.Now(), len(blocks.Bytes), transferDuration)
-	}
-	if errors.Is(err, drive.ErrCorrupt) || errors.Is(err, drive.ErrAbsent) {
+	blocks, states, err := t.readShard(ctx, t.locateShard(slot), firstBlock, blockCount)
+	if err == nil && !states.AllValid() {
+		blocks.Release()
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
+		return nil
 	}
 	return blocks
+}
+
+// waitForPacer returns when a read of blockCount blocks may start, or ctx has ended.
+func (t *target) waitForPacer(ctx context.Context, blockCount uint32) {
+	if t.service.config.HasRecentClient() {
+		timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), int(blockCount)*drive.BlockSize))
+	}
+}
+
+// readShard reads blocks with their states, and reports a transfer from another node to the pacer.
+func (t *target) readShard(ctx context.Context, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	blocks, states, transferDuration, err := t.service.drives.ReadTimed(ctx, t.class, shard, firstBlock, blockCount)
+	if err == nil && shard.NodeID != t.service.config.Transport.NodeID() {
+		t.service.pacer.recordTransfer(time.Now(), len(blocks.Bytes), transferDuration)
+	}
+	return blocks, states, err
 }
