@@ -68,7 +68,7 @@ const (
 	// DegradedExtents are sealed and have missing slots.
 	DegradedExtents
 	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
-	// never judged or assessed, last judged before the audit period, at the compaction threshold or in need of
+	// never measured or assessed, last measured before the audit period, at the compaction threshold or in need of
 	// re-encoding, or are quarantined for longer than the quarantine period.
 	CollectableExtents
 	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.

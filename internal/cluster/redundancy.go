@@ -43,11 +43,11 @@ func (m *Map) FindUnavailableSites() [SiteCount]bool {
 			downExcess[node.Site]--
 		}
 	}
-	var dark [SiteCount]bool
+	var unavailable [SiteCount]bool
 	for site, excess := range downExcess {
-		dark[site] = excess > 0
+		unavailable[site] = excess > 0
 	}
-	return dark
+	return unavailable
 }
 
 // IsSealedData reports whether the extents of class are sealed and not empty.

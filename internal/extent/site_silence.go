@@ -29,11 +29,11 @@ type siteActivity struct {
 	// firstNodeID is the node of the first request since the site's last result, or zero.
 	firstNodeID     uint32
 	hasSeveralNodes bool
-	// hasAnswered marks the other sites that have answered since hasSeveralNodes was set.
-	hasAnswered   [erasure.SiteCount]bool
-	answeredCount int
-	lagStartTime  time.Time
-	peakLag       time.Duration
+	// hasResponded marks the other sites that have answered since hasSeveralNodes was set.
+	hasResponded   [erasure.SiteCount]bool
+	respondedCount int
+	lagStartTime   time.Time
+	peakLag        time.Duration
 }
 
 func (m *siteMonitor) recordRequest(site int, nodeID uint32) {
@@ -56,12 +56,12 @@ func (m *siteMonitor) recordResult(site int, now time.Time) {
 	m[site] = siteActivity{peakLag: peakLag}
 	for i := range m {
 		other := &m[i]
-		if !other.hasSeveralNodes || other.hasAnswered[site] {
+		if !other.hasSeveralNodes || other.hasResponded[site] {
 			continue
 		}
-		other.hasAnswered[site] = true
-		other.answeredCount++
-		if other.answeredCount == erasure.SiteCount-1 {
+		other.hasResponded[site] = true
+		other.respondedCount++
+		if other.respondedCount == erasure.SiteCount-1 {
 			other.lagStartTime = now
 		}
 	}

@@ -50,7 +50,7 @@ func UndoQuarantine(ctx context.Context, table cluster.ExtentTable, row *cluster
 		}
 		current.State = clusterpb.Extent_SEALED
 		current.QuarantinedMs = 0
-		current.JudgedMs = 0
+		current.MeasuredMs = 0
 		current.GarbageBytes = 0
 		return true
 	})

@@ -98,7 +98,7 @@ func (s scenario) timeMeasurements(ctx context.Context, byteCount int64) error {
 		}
 		startTime := time.Now()
 		if _, err := cluster.ModifyExtent(ctx, s.Control, row, func(row *clusterpb.Extent) bool {
-			row.JudgedMs = 0
+			row.MeasuredMs = 0
 			return true
 		}); err != nil {
 			return err
@@ -113,7 +113,7 @@ func (s scenario) timeMeasurements(ctx context.Context, byteCount int64) error {
 
 func (s scenario) waitForMeasurement(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
 	for {
-		if row, err := s.Control.GetExtent(ctx, extentID); err != nil || row.JudgedMs != 0 {
+		if row, err := s.Control.GetExtent(ctx, extentID); err != nil || row.MeasuredMs != 0 {
 			return row, err
 		}
 		timing.Sleep(ctx, pollInterval)

@@ -115,7 +115,7 @@ func (f *deletionFixture) waitForRow(isExpected func(*clusterpb.Extent) bool) (r
 }
 
 func isMeasured(row *clusterpb.Extent) bool {
-	return row.State == clusterpb.Extent_SEALED && row.JudgedMs != 0
+	return row.State == clusterpb.Extent_SEALED && row.MeasuredMs != 0
 }
 
 func (f *deletionFixture) setSuspensionReason(reason string) {

@@ -277,7 +277,7 @@ func TestUnrecoverableExtentsShareOneScanOfTheIndex(t *testing.T) {
 				})
 			}
 		}
-		waitForRows(func(row *clusterpb.Extent) bool { return row.Unrecoverable && row.JudgedMs == 0 })
+		waitForRows(func(row *clusterpb.Extent) bool { return row.Unrecoverable && row.MeasuredMs == 0 })
 		var scanCount atomic.Int32
 		f.setHook(func(_ context.Context, _ int, point fault.Point) {
 			if point == gc.PointBeforeSearch {
@@ -285,7 +285,7 @@ func TestUnrecoverableExtentsShareOneScanOfTheIndex(t *testing.T) {
 			}
 		})
 		f.setCollectionInterval(2 * time.Second)
-		waitForRows(func(row *clusterpb.Extent) bool { return row.JudgedMs != 0 && row.State == clusterpb.Extent_SEALED })
+		waitForRows(func(row *clusterpb.Extent) bool { return row.MeasuredMs != 0 && row.State == clusterpb.Extent_SEALED })
 		if actual := scanCount.Load(); actual != 1 {
 			t.Errorf("%d unrecoverable extents caused %d scans, expected 1", len(damaged), actual)
 		}

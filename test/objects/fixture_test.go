@@ -181,7 +181,7 @@ func (f *fixture) waitUntilCollected() {
 	epoch, startMs := f.Node(0).Control.Map().Header.Epoch+1, time.Now().UnixMilli()
 	f.WaitUntil(func() error {
 		for _, row := range f.listExtents() {
-			if row.Epoch <= epoch && (row.State != clusterpb.Extent_SEALED || row.JudgedMs < startMs) {
+			if row.Epoch <= epoch && (row.State != clusterpb.Extent_SEALED || row.MeasuredMs < startMs) {
 				return fmt.Errorf("extent is not collected: %v", row)
 			}
 		}

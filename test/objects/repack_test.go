@@ -257,5 +257,5 @@ func TestOutputThatLacksSlotIsNeverReferenced(t *testing.T) {
 // findNewOutput returns the only extent with data that the collector has not measured.
 func (f *fixture) findNewOutput() *clusterpb.Extent {
 	rows := f.listExtents()
-	return rows[slices.IndexFunc(rows, func(row *clusterpb.Extent) bool { return row.BlockCount > 0 && row.JudgedMs == 0 })]
+	return rows[slices.IndexFunc(rows, func(row *clusterpb.Extent) bool { return row.BlockCount > 0 && row.MeasuredMs == 0 })]
 }

@@ -2544,7 +2544,7 @@ type Extent struct {
 	GarbageBytes     uint64                 `protobuf:"varint,11,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // Measured by the collector, plus hints received since.
 	SealedMs         int64                  `protobuf:"varint,12,opt,name=sealed_ms,json=sealedMs,proto3" json:"sealed_ms,omitempty"`
 	ScrubbedMs       int64                  `protobuf:"varint,13,opt,name=scrubbed_ms,json=scrubbedMs,proto3" json:"scrubbed_ms,omitempty"`
-	JudgedMs         int64                  `protobuf:"varint,14,opt,name=judged_ms,json=judgedMs,proto3" json:"judged_ms,omitempty"` // When the collector last compared the extent with the index.
+	MeasuredMs       int64                  `protobuf:"varint,14,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"` // When the collector last compared the extent with the index.
 	QuarantinedMs    int64                  `protobuf:"varint,15,opt,name=quarantined_ms,json=quarantinedMs,proto3" json:"quarantined_ms,omitempty"`
 	Unrecoverable    bool                   `protobuf:"varint,16,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`                           // Repair found a stripe that it cannot decode.
 	CopiedMoveId     uint64                 `protobuf:"varint,17,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`       // The SlotMove whose destination holds a complete, synced shard file.
@@ -2685,9 +2685,9 @@ func (x *Extent) GetScrubbedMs() int64 {
 	return 0
 }
 
-func (x *Extent) GetJudgedMs() int64 {
+func (x *Extent) GetMeasuredMs() int64 {
 	if x != nil {
-		return x.JudgedMs
+		return x.MeasuredMs
 	}
 	return 0
 }
@@ -3410,7 +3410,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xbe\x06\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xc2\x06\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3428,8 +3428,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rgarbage_bytes\x18\v \x01(\x04R\fgarbageBytes\x12\x1b\n" +
 	"\tsealed_ms\x18\f \x01(\x03R\bsealedMs\x12\x1f\n" +
 	"\vscrubbed_ms\x18\r \x01(\x03R\n" +
-	"scrubbedMs\x12\x1b\n" +
-	"\tjudged_ms\x18\x0e \x01(\x03R\bjudgedMs\x12%\n" +
+	"scrubbedMs\x12\x1f\n" +
+	"\vmeasured_ms\x18\x0e \x01(\x03R\n" +
+	"measuredMs\x12%\n" +
 	"\x0equarantined_ms\x18\x0f \x01(\x03R\rquarantinedMs\x12$\n" +
 	"\runrecoverable\x18\x10 \x01(\bR\runrecoverable\x12$\n" +
 	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\x12(\n" +

@@ -668,7 +668,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.GarbageBytes = m.GarbageBytes
 	r.SealedMs = m.SealedMs
 	r.ScrubbedMs = m.ScrubbedMs
-	r.JudgedMs = m.JudgedMs
+	r.MeasuredMs = m.MeasuredMs
 	r.QuarantinedMs = m.QuarantinedMs
 	r.Unrecoverable = m.Unrecoverable
 	r.CopiedMoveId = m.CopiedMoveId
@@ -1913,7 +1913,7 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.ScrubbedMs != that.ScrubbedMs {
 		return false
 	}
-	if this.JudgedMs != that.JudgedMs {
+	if this.MeasuredMs != that.MeasuredMs {
 		return false
 	}
 	if this.QuarantinedMs != that.QuarantinedMs {
@@ -4146,8 +4146,8 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.JudgedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JudgedMs))
+	if m.MeasuredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeasuredMs))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -5405,8 +5405,8 @@ func (m *Extent) SizeVT() (n int) {
 	if m.ScrubbedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubbedMs))
 	}
-	if m.JudgedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.JudgedMs))
+	if m.MeasuredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeasuredMs))
 	}
 	if m.QuarantinedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuarantinedMs))
@@ -11009,9 +11009,9 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 			}
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JudgedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredMs", wireType)
 			}
-			m.JudgedMs = 0
+			m.MeasuredMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11021,7 +11021,7 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.JudgedMs |= int64(b&0x7F) << shift
+				m.MeasuredMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -92,11 +92,11 @@ func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterp
 // canFenceGroup reports whether enough drives would answer a fence. A live node answers for its failed
 // drives, which count if the online slots can rebuild them in either three-site code.
 func (o *Observation) canFenceGroup(group *clusterpb.Group, online erasure.SlotSet) bool {
-	answering := online
+	responding := online
 	if erasure.DefaultGeometry(len(group.DriveIds)).WithoutLocalParity().IsDecodable(online) {
-		answering = cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
+		responding = cluster.SelectSlots(group, func(driveID uint64) bool { return !o.Map.Nodes[o.Map.Drives[driveID].NodeId].Down })
 	}
-	return erasure.IsGroupFenced(len(group.DriveIds), answering)
+	return erasure.IsGroupFenced(len(group.DriveIds), responding)
 }
 
 // findLostDrives returns the drives whose slots should be rebuilt elsewhere.

@@ -20,7 +20,7 @@ func BenchmarkFourPetabytes(b *testing.B) {
 	writeExtent := func(groupID uint32) {
 		row := s.execute(buildAllocation(2, groupID)).Extents[0]
 		row = s.execute(buildSeal(row.Id, geometry, extentBytes/(width/2)/4096, 0)).Extents[0]
-		s.execute(buildUpdate(row, func(row *clusterpb.Extent) { row.JudgedMs, row.RecordBytes = s.nowMs, extentBytes }))
+		s.execute(buildUpdate(row, func(row *clusterpb.Extent) { row.MeasuredMs, row.RecordBytes = s.nowMs, extentBytes }))
 	}
 	start := time.Now()
 	for index := range groupCount * extentsPerGroup {

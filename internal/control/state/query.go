@@ -18,13 +18,13 @@ import (
 type workIndex byte
 
 const (
-	openIndex       workIndex = 'o' // rank 0
-	degradedIndex   workIndex = 'd' // rank 0
-	judgmentIndex   workIndex = 'j' // time of the last judgment; 0 if the extent needs one now
-	garbageIndex    workIndex = 'g' // percentage of live bytes
-	quarantineIndex workIndex = 'q' // time of the quarantine
-	scrubIndex      workIndex = 's' // time of the seal or of the last scrub
-	repackIndex     workIndex = 'r' // time of the seal; 0 if the reason is urgent
+	openIndex        workIndex = 'o' // rank 0
+	degradedIndex    workIndex = 'd' // rank 0
+	measurementIndex workIndex = 'j' // time of the last measurement; 0 if the extent needs one now
+	garbageIndex     workIndex = 'g' // percentage of live bytes
+	quarantineIndex  workIndex = 'q' // time of the quarantine
+	scrubIndex       workIndex = 's' // time of the seal or of the last scrub
+	repackIndex      workIndex = 'r' // time of the seal; 0 if the reason is urgent
 )
 
 var errStopScan = errors.New("scan stopped")
@@ -44,9 +44,9 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 		switch {
 		case cluster.IsRecoveryExtent(row.Id): // Package backup ends its retention.
 		case cluster.NeedsReencoding(row):
-			addKey(judgmentIndex, 0)
+			addKey(measurementIndex, 0)
 		default:
-			addKey(judgmentIndex, row.JudgedMs)
+			addKey(measurementIndex, row.MeasuredMs)
 		}
 		if row.GarbageBytes > 0 && row.RecordBytes > 0 {
 			addKey(garbageIndex, 100-int64(min(row.GarbageBytes, row.RecordBytes)*100/row.RecordBytes))
@@ -136,9 +136,9 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		return scanGroup(l.Reader, group.Id, query.AfterID, visitIfSelected)
 	case cluster.CollectableExtents:
 		maxRanks = map[workIndex]int64{
-			judgmentIndex:   l.NowMs - settings.AuditPeriodMs,
-			garbageIndex:    100 - int64(settings.CompactionGarbagePercent),
-			quarantineIndex: l.NowMs - settings.QuarantinePeriodMs,
+			measurementIndex: l.NowMs - settings.AuditPeriodMs,
+			garbageIndex:     100 - int64(settings.CompactionGarbagePercent),
+			quarantineIndex:  l.NowMs - settings.QuarantinePeriodMs,
 		}
 		isSelected = func(row *clusterpb.Extent) bool { return row.Epoch <= header.CollectableEpoch }
 		var err error
@@ -214,7 +214,7 @@ func (l Lister) visitIndexed(groupID uint32, maxRanks map[workIndex]int64, after
 	}
 	settings := l.Map.Settings()
 	periodsMs := map[workIndex]int64{
-		judgmentIndex: settings.AuditPeriodMs, quarantineIndex: settings.QuarantinePeriodMs, scrubIndex: settings.ScrubPeriodMs,
+		measurementIndex: settings.AuditPeriodMs, quarantineIndex: settings.QuarantinePeriodMs, scrubIndex: settings.ScrubPeriodMs,
 		repackIndex: settings.RepackAgeMs,
 	}
 	for index, maxRank := range maxRanks {

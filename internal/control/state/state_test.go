@@ -343,8 +343,8 @@ func drawCommand(s *testStore, random *rand.Rand) *controlpb.Command {
 	return buildUpdate(row, []func(*clusterpb.Extent){
 		func(row *clusterpb.Extent) { row.SetMissingSlots(erasure.SlotSet{}) },
 		func(row *clusterpb.Extent) { row.ScrubbedMs = s.nowMs },
-		func(row *clusterpb.Extent) { row.JudgedMs, row.RecordBytes = s.nowMs, 1000 },
-		func(row *clusterpb.Extent) { row.JudgedMs, row.RecordBytes, row.Unrecoverable = s.nowMs, 500, true },
+		func(row *clusterpb.Extent) { row.MeasuredMs, row.RecordBytes = s.nowMs, 1000 },
+		func(row *clusterpb.Extent) { row.MeasuredMs, row.RecordBytes, row.Unrecoverable = s.nowMs, 500, true },
 		func(row *clusterpb.Extent) { row.State = clusterpb.Extent_QUARANTINED },
 	}[choice-15])
 }
@@ -363,7 +363,7 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs
 	}
 	needsCompaction := row.RecordBytes > 0 && 100*row.GarbageBytes >= uint64(settings.CompactionGarbagePercent)*row.RecordBytes
-	return isCollectable && (isSealed && (isTwoSite || needsCompaction || s.nowMs-row.JudgedMs >= settings.AuditPeriodMs) ||
+	return isCollectable && (isSealed && (isTwoSite || needsCompaction || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||
 		row.State == clusterpb.Extent_QUARANTINED && s.nowMs-row.QuarantinedMs >= settings.QuarantinePeriodMs)
 }
 

@@ -180,7 +180,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.DegradedExtents:
 		return isSealed && !row.MissingSlots().IsEmpty()
 	case cluster.CollectableExtents:
-		return isSealed && row.JudgedMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
+		return isSealed && row.MeasuredMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
 		return isSealed && max(row.SealedMs, row.ScrubbedMs) <= max(time.Now().UnixMilli()-clusterMap.Settings().ScrubPeriodMs, clusterMap.Header.ScrubRequestedMs)
 	default:

@@ -124,7 +124,7 @@ func (c *collector) collectRows(ctx context.Context, visitRows func(collect func
 // isWaitingForRewrite reports whether row is listed only because the repacker has not yet moved its records.
 func (c *collector) isWaitingForRewrite(row *clusterpb.Extent) bool {
 	clusterMap := c.Source.Map()
-	ageMs := c.Clock.Now().UnixMilli() - row.JudgedMs
+	ageMs := c.Clock.Now().UnixMilli() - row.MeasuredMs
 	isMeasured := row.State == clusterpb.Extent_SEALED && row.GarbageBytes < row.RecordBytes && 0 <= ageMs && ageMs < clusterMap.Settings().AuditPeriodMs
 	// New garbage can turn a re-encoding into a compaction, which may use the reserve.
 	hasFinalReason := row.RepackReason == clusterpb.RepackReason_COMPACT || cluster.IsUrgent(row.RepackReason) && !repack.IsSparse(row, clusterMap.Settings())

@@ -48,7 +48,7 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 		newHintBytes := current.GarbageBytes - min(current.GarbageBytes, row.GarbageBytes)
 		current.RecordBytes = measured.RecordBytes
 		current.GarbageBytes = measured.RecordBytes - measured.referencedBytes
-		current.JudgedMs = c.Clock.Now().UnixMilli()
+		current.MeasuredMs = c.Clock.Now().UnixMilli()
 		if current.GarbageBytes == 0 && measured.referencedBytes > 0 && measured.startedMs != 0 && c.Source.Map().HasErasurePeriod() {
 			current.ErasedBeforeMs = measured.startedMs
 		}

@@ -71,8 +71,8 @@ func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) 
 	if row.State == clusterpb.Extent_QUARANTINED {
 		return planAction(row, clusterMap.Header.CollectableEpoch, now, cluster.Duration(settings.QuarantinePeriodMs)) == actionEndQuarantine
 	}
-	ageMs := now.UnixMilli() - row.JudgedMs
-	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs || row.JudgedMs < clusterMap.ComputeErasureCutoff(now.UnixMilli())
+	ageMs := now.UnixMilli() - row.MeasuredMs
+	return row.GarbageBytes > 0 || ageMs < 0 || ageMs >= settings.AuditPeriodMs || row.MeasuredMs < clusterMap.ComputeErasureCutoff(now.UnixMilli())
 }
 
 // reclaimUnrecoverable moves the readable records out of the extents, and quarantines or deletes those that no

@@ -63,7 +63,7 @@ func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Conte
 		return clusterpb.RepackReason_COMPACT
 	case cluster.NeedsReencoding(row):
 		return clusterpb.RepackReason_REENCODE
-	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.JudgedMs):
+	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.MeasuredMs):
 		return clusterpb.RepackReason_ERASE
 	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth()), limits):
 		return clusterpb.RepackReason_PACK

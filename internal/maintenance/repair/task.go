@@ -133,7 +133,7 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
 			isNew := !row.Unrecoverable && response.HasLostStripe
-			row.Unrecoverable, row.JudgedMs = true, 0 // The collector moves the other records out.
+			row.Unrecoverable, row.MeasuredMs = true, 0 // The collector moves the other records out.
 			return isNew
 		}
 	}
