@@ -66,8 +66,10 @@ func measureRebuild(t *testing.T, hasClients bool) (duration time.Duration) {
 
 func TestRepairYieldsLinkOnlyToClients(t *testing.T) {
 	alone, besideClients := measureRebuild(t, false), measureRebuild(t, true)
-	if besideClients < 2*alone || besideClients > 2*pacingFactor*alone {
-		t.Errorf("the rebuild takes %v beside clients, expected 2 to %d times %v", besideClients, 2*pacingFactor, alone)
+	// A node reads at most 4 slots of its site for each of the remaining 5 windows.
+	const maxPacedDuration = 4*5*maxReadInterval + time.Second
+	if alone > time.Second || besideClients < 2*alone || besideClients > maxPacedDuration {
+		t.Errorf("the rebuild takes %v alone and %v beside clients, expected at most 1s, and from twice that to %v", alone, besideClients, maxPacedDuration)
 	}
 }
 
