@@ -53,6 +53,26 @@ A default development cluster on tmpfs, without added latency, in alternating cl
 In the second row, a PUT took 2,031 to 2,256 µs of all roles before, and 1,759 to 1,960 after. PUTs of 4 KiB were slower in four of the five pairs on a contended machine,
 and two overloaded photo runs had 492 and 74 refusals, against none before. I did not find the cause of either.
 
+## Counts per PUT
+
+One second of tracepoints in `test/cost`, at 167 PUT/s per gateway, with 18+18, a stripe every 100 ms and no injected delay. A PUT had 2.4 units and 1.5 drive reads.
+
+| | Gateway | Storage |
+| --- | --- | --- |
+| `write` and `writev` | 6.3 | 4.0 |
+| `read` | 13.4 | 7.1 |
+| `epoll_pwait`; `futex`; `nanosleep` | 14.6; 12.5; 1.6 | 15.8; 14.3; 6.3 |
+| Context switches | 14.7 | 24.5 |
+| Page faults | 0.1 | 0.4 |
+
+A unit, a read and each of their replies already take one write. On separate machines with an MTU of 60,000, a gateway sent 16.8 packets per PUT, for 7.9 writes and 420 KB.
+So only fewer messages, which means fewer and fuller stripes, can remove many packets.
+
+The rest of a gateway's profile is flat: sockets 19%, the scheduler 17%, MD5 10%, AES-GCM 7%, copies 7% and CRC32C 4%. In a process's first seconds, page faults
+add up to 17% on these virtual machines, while buffer pools and the record cache fill.
+
+An upload's slow-client timer kept firing every 50 ms while the upload waited for its stripe. It now stops when the body has arrived.
+
 ## Built and removed
 
 - A custom TLS record layer and cipher ([node-encryption.md](node-encryption.md)).

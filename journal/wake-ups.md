@@ -88,17 +88,21 @@ take two wake-ups per second in place of thirteen.
 
 ## Hand-offs: not kept
 
-Two clusters ran side by side, twice for each row, as in [node-encryption.md](node-encryption.md#measurements). Figures are µs per PUT.
+Commit `58e29de` has the storage prototypes. Two clusters ran side by side, as in [node-encryption.md](node-encryption.md#measurements). Figures are µs per PUT.
 
 | Change | Role | Before | After |
 | --- | --- | --- | --- |
 | The stripe's goroutine encrypts and writes its 36 units itself | gateway | 1,608; 1,567; 1,867; 1,818 | 1,582; 1,608; 1,925; 1,895 |
 | Appends and reads reuse goroutines, which wait on channels | storage | 1,469; 1,508 | 1,459; 1,515 |
 | Those of appends wait on an eventfd, so the hand-off wakes no second thread | storage | 1,664; 1,633 | 1,582; 1,543 |
+| The eventfd, and `io_submit` as a raw call that does not wake the monitor; 12 storage nodes with 6+6 | storage | 1,507; 1,419; 1,678 | 1,125; 1,219; 1,427 |
 | `GOMAXPROCS=1`, one run after the other | gateway; storage | 1,955; 1,861 | 1,748; 1,948 |
 
 I expected 18% from the eventfd and got 5%. The thread that it saves also polls the network while the first one blocks in `io_submit`, so
 other requests could wait for the monitor's 10 ms. One processor cut a gateway's context switches from 15.2 to 5.8 per PUT, and raised GET p99 from 9 to 35 ms.
+
+The raw call shows the most that any other hand-off or I/O interface could gain: a sixth of storage CPU, or about 280 µs per PUT. Context switches fell from 20 to 13.
+It is unsafe, because one hung drive would stop the process. io_uring with `IOSQE_ASYNC` would be safe, but it wakes a kernel thread instead; I did not build it.
 
 Cached reads use `pread` again. `io_submit` performs them synchronously, and its completion event woke the polling thread for nothing.
 
