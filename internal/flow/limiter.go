@@ -32,8 +32,7 @@ func ComputeTransferCost(size int64) int {
 //	throughput * (1 + (TargetDelay - delay) / DrainTime)
 //
 // which keeps the queue at its target, and the resource busy. The overload ends when nothing has been
-// refused for two rate windows. It ends at once if the delay would be below the target even with all the
-// refused work: the queue was then a burst, and a rate that follows the throughput would take seconds to recover.
+// refused for two rate windows.
 //
 // It limits a rate and not the requests in progress, because a request is admitted before its body is
 // read: a slow client would occupy a share of the resource long before it used any.
@@ -61,7 +60,6 @@ type Limiter struct {
 	lastQueueTime   time.Time     // When the delay last exceeded half of the target.
 	overloadEnd     time.Time     // Each refusal postpones it.
 	lastRefusalTime time.Time
-	refusedCost     float64 // Since the overload began.
 	bucket          fairBucket
 }
 
@@ -89,7 +87,6 @@ func (l *Limiter) Admit(now time.Time, client Client, cost int) error {
 	}
 	l.extendOverloadLocked(now)
 	l.lastRefusalTime = now
-	l.refusedCost += float64(cost)
 	l.refusals.Inc()
 	return l.resource.Refusal
 }
@@ -169,17 +166,8 @@ func (l *Limiter) RecordDelay(now time.Time, delay time.Duration) {
 	} else if l.detectOverloadLocked(now, meanDelay) && !now.Before(l.overloadEnd) {
 		l.overloads.Inc()
 		l.bucket.reset(now)
-		l.refusedCost = 0
 		l.extendOverloadLocked(now)
 	}
-	if l.wouldRefusedWorkFitLocked(meanDelay) {
-		l.overloadEnd = time.Time{}
-	}
-}
-
-// wouldRefusedWorkFitLocked reports whether the queue delay would be below the target if nothing had been refused.
-func (l *Limiter) wouldRefusedWorkFitLocked(delay time.Duration) bool {
-	return l.refusedCost < (l.resource.TargetDelay-delay).Seconds()*l.pastCost/l.pastSeconds
 }
 
 func (l *Limiter) extendOverloadLocked(now time.Time) {

@@ -159,16 +159,3 @@ func TestDelaysBeforeAStallDoNotPostponeItsDetection(t *testing.T) {
 		t.Fatalf("no overload after a delay of 3s for %v", policy.Admission.Period)
 	}
 }
-
-func TestOverloadEndsWhenItsQueueDrainsWithoutTheRefusals(t *testing.T) {
-	model := newQueueModel()
-	model.capacity = modelCapacity / 4
-	for !model.limiter.IsOverloaded(model.now) {
-		model.run(time.Millisecond, 0.8)
-	}
-	model.capacity = 8 * modelCapacity
-	model.run(300*time.Millisecond, 0.8)
-	if refusedCount := model.run(200*time.Millisecond, 8).refusedCounts[0]; refusedCount > 0 {
-		t.Fatalf("%d requests of a burst refused after the queue had drained, expected none", refusedCount)
-	}
-}
