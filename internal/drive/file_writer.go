@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 )
 
@@ -126,6 +127,7 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 	}
 	if !isRepair {
 		if grant, err := w.acquireGrant(class, byteCount); err == nil {
+			grant.isRecoveryWrite = cluster.IsRecoveryExtent(w.key.extentID)
 			defer d.scheduler.release(grant)
 		} else if !errors.Is(err, context.Canceled) {
 			return valid, err

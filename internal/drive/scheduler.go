@@ -66,6 +66,8 @@ type waiter struct {
 type grant struct {
 	class     Class
 	startTime time.Time
+	// isRecoveryWrite marks a write of a recovery point. It has the client class, but does not show that there are clients.
+	isRecoveryWrite bool
 }
 
 func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: source} }
@@ -80,7 +82,7 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 	}
 	if err != nil || len(state.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
 		s.mutex.Unlock()
-		return grant{class, now}, err
+		return grant{class: class, startTime: now}, err
 	}
 	self := &waiter{byteCount: byteCount, result: make(chan error, 1)}
 	state.waiters = append(state.waiters, self)
@@ -98,7 +100,7 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 		s.mutex.Unlock()
 		err = <-self.result
 	}
-	return grant{class, time.Now()}, err
+	return grant{class: class, startTime: time.Now()}, err
 }
 
 func (s *scheduler) release(finished grant) {
@@ -106,7 +108,9 @@ func (s *scheduler) release(finished grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state.runningCount--
-	state.finishTime = now
+	if !finished.isRecoveryWrite {
+		state.finishTime = now
+	}
 	s.finishedCount++
 	s.finishedDuration += now.Sub(finished.startTime)
 	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))

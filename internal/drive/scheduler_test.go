@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/rpc"
@@ -86,6 +87,23 @@ func TestOccasionalClientWaitsBehindAtMostOneRepairOperation(t *testing.T) {
 			if elapsed := time.Since(start); elapsed > 5*seekTime/2 {
 				f.Fatalf("read took %v of virtual time, expected at most two operations of %v", elapsed, seekTime)
 			}
+		}
+	})
+}
+
+func TestRecoveryAppendIsNoSignOfClients(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		shard := f.shard
+		shard.ExtentID = cluster.CatalogExtent.MakeExtentID(1, 1)
+		appended := make(chan error, 1)
+		f.Client.Append(drive.ClassClient, shard, 1, 0, rpc.Payload{Bytes: makeBlocks(shard, 0, 1)}, time.Second, func(err error) { appended <- err })
+		f.requireError(<-appended, nil)
+		if f.node.Service.HasRecentClient() {
+			f.Error("the node has a recent client after a recovery append")
+		}
+		f.requireError(f.appendBlocks(0, 1), nil)
+		if !f.node.Service.HasRecentClient() {
+			f.Error("the node has no recent client after an append of objects")
 		}
 	})
 }
