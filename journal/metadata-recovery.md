@@ -56,8 +56,10 @@ The test was wrong twice. It audited while a date change every 7 s kept adding r
 no attempt returned in five minutes. And the load's own check counted reads of the writes that may be lost as wrong answers, which failed the first of the three runs.
 
 The simulation ends three schedules in eleven, or all with `-lose-metadata`, with such a loss: of all index disks, of two sites' with the third down, or of five to nine voters.
-Some first crash all nodes, and half interrupt the recovery. One of the first 40 seeds failed: the recovery began 100 ms after the loss, a survivor applied one more entry
-after the survey, and its rows were refused. The command now surveys until the survivors' positions are stable.
+Some first crash all nodes, and half interrupt the recovery. Two of the seeds 100 to 202 failed, neither with a wrong answer:
+
+- **133.** The recovery began 100 ms after the loss, a survivor applied one more entry after the survey, and its rows were refused. The command now surveys until the survivors' positions are stable.
+- **138.** A range had lost its quorum while all voters of its cell had replicas, as during a move, so no store could restore it. It is now restored in another cell.
 
 ## Measurements
 
