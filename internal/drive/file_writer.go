@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,6 +173,8 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		return err
 	}
 	w.writtenSize = max(w.writtenSize, end)
+	// Stripes are encoded concurrently, so their units arrive in any order. Each contiguous run costs a sync.
+	slices.SortStableFunc(batch, func(a, b operation) int { return cmp.Compare(a.firstBlock, b.firstBlock) })
 	parts := make([][]byte, 0, len(batch))
 	for len(batch) > 0 {
 		firstBlock := batch[0].firstBlock

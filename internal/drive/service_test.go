@@ -131,13 +131,21 @@ func TestAcknowledgedAppendsSurvivePowerLoss(t *testing.T) {
 	}
 }
 
-func TestQueuedAppendsShareOneSync(t *testing.T) {
+func TestQueuedAppendsShareOneSync(t *testing.T) { checkAppendsShareOneSync(t, 1) }
+
+func TestAppendsQueuedOutOfOrderShareOneSync(t *testing.T) { checkAppendsShareOneSync(t, 7) }
+
+// checkAppendsShareOneSync appends 20 blocks, in the order of the multiples of stride.
+func checkAppendsShareOneSync(t *testing.T, stride uint32) {
 	runWithFixture(t, 1, func(f *fixture) {
 		f.node.Throttled.SetSpeed(drivefs.HardDiskSpeed())
 		syncCount := f.countSyncs(nil)
 		var results []<-chan error
 		for index := range uint32(20) {
-			results = append(results, f.startAppend(f.shard, 1, index, 1))
+			results = append(results, f.startAppend(f.shard, 1, index*stride%20, 1))
+			if index == 0 {
+				time.Sleep(time.Millisecond) // The other appends arrive during the sync of this one.
+			}
 		}
 		for _, result := range results {
 			f.requireError(<-result, nil)
