@@ -147,6 +147,11 @@ site and needed 9. With the destroyed drive and one rollback, 10 slots of that s
 drives therefore cannot show that it was unacknowledged, and the seal keeps it. Repair then marks the extent, and the scrubber logs it. No GET
 failed as corrupt, and the collector found no reference to a lost record and deleted the extents.
 
+Seeds 200122, 201170, 202656 and 203568 logged the same at `99dc196`. I ran them 24 times in all, with a log line for each stripe that a gateway or a
+writer of recovery points sent or acknowledged. All runs passed, and 9 reported 10 extents, 6 of them recovery extents. Recovery had sealed every one. In 9, the first lost
+block came after the writer's last acknowledgment. Neither writer had sent the tenth, which leaves an abandoned output of the repacker, to which no row refers.
+So no acknowledged stripe was involved.
+
 Only the dead writer and the index know whether such a stripe was acknowledged. Ending the seal before it would save no bytes, and would hide
 a real loss when the faults exceed P1. So the report stays, and `tristore admin damaged` tells the two cases apart.
 

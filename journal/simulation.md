@@ -166,7 +166,7 @@ The last runs of release 0.2.0 were 500 schedules from seed 80000 at `c8f9abe`, 
 | `bcf135e` | 100000 | 4,142 of 5,040, when the run was stopped | 131 |
 | `99dc196` | 200000 | 5,040 | 9 |
 
-In the second run, seed 202099 was still running when its machine was released, and passed on another. Four schedules that passed logged an unrecoverable stripe; they were not traced.
+In the second run, seed 202099 was still running when its machine was released, and passed on another. Four schedules that passed logged an unrecoverable stripe; [none of those that recurred was acknowledged](sealing.md#the-case-that-remains).
 
 | Run | Count | Failure | Fix |
 | --- | --- | --- | --- |
