@@ -127,4 +127,4 @@ Latency: the same with `-drives-per-node 3 -failed-drives 6 -preload-bytes 50000
 ## Not built
 
 Repair has its own connections, so it never queues in front of client bytes in a socket, but nothing
-gives clients priority on a saturated inter-site link or processor. `repair_bytes_per_second` is the limit.
+gives clients priority on a saturated inter-site link. `repair_bytes_per_second` is the limit. [repair-pacing.md](repair-pacing.md) covers the machines' own links.
