@@ -12,6 +12,9 @@ const (
 	pacingFactor = 8
 	// maxReadInterval guarantees progress on a link that clients saturate.
 	maxReadInterval = 400 * time.Millisecond
+	// criticalSpeedup divides the interval after a read for a stripe that is close to unreadable. It is the ratio
+	// of the two classes' weights in the drives' schedulers.
+	criticalSpeedup = 4
 	// sampleCount is the number of transfers over which the link's speed is averaged.
 	sampleCount = 8
 	// maxEstimateAge is how long that speed is valid without a transfer.
@@ -35,7 +38,7 @@ type readPacer struct {
 }
 
 // reserveRead returns the delay after which the caller may start a read of byteCount bytes.
-func (p *readPacer) reserveRead(now time.Time, byteCount int) time.Duration {
+func (p *readPacer) reserveRead(now time.Time, class drive.Class, byteCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// Rebuilds start together, before the first response, so they assume a slow link.
@@ -45,7 +48,11 @@ func (p *readPacer) reserveRead(now time.Time, byteCount int) time.Duration {
 	}
 	delay := max(p.nextReadTime.Sub(now), 0)
 	expectedDuration := p.transferDuration * time.Duration(byteCount) / time.Duration(p.transferBytes)
-	p.nextReadTime = now.Add(delay + min(pacingFactor*expectedDuration, maxReadInterval))
+	interval := min(pacingFactor*expectedDuration, maxReadInterval)
+	if class == drive.ClassRepairCritical {
+		interval /= criticalSpeedup
+	}
+	p.nextReadTime = now.Add(delay + interval)
 	return delay
 }
 

@@ -29,17 +29,29 @@ func TestReadIntervalFollowsTransferTime(t *testing.T) {
 			now = now.Add(test.arrivalPeriod)
 			pacer.recordTransfer(now, windowBytes, test.duration)
 		}
-		first := pacer.reserveRead(now, windowBytes)
-		second := pacer.reserveRead(now, windowBytes).Round(time.Millisecond)
+		first := pacer.reserveRead(now, drive.ClassRepair, windowBytes)
+		second := pacer.reserveRead(now, drive.ClassRepair, windowBytes).Round(time.Millisecond)
 		if first != 0 || second != test.expected {
 			t.Errorf("%s: delays are %v and %v, expected 0 and %v", name, first, second, test.expected)
 		}
 		now = now.Add(2 * maxEstimateAge)
-		pacer.reserveRead(now, windowBytes)
-		if actual := pacer.reserveRead(now, windowBytes); actual != maxReadInterval {
+		pacer.reserveRead(now, drive.ClassRepair, windowBytes)
+		if actual := pacer.reserveRead(now, drive.ClassRepair, windowBytes); actual != maxReadInterval {
 			t.Errorf("%s: delay after an idle period is %v, expected %v", name, actual, maxReadInterval)
 		}
 	}
+}
+
+// requireMeasuredLink fails unless recent transfers have taken some node's pacer out of its slow start.
+func (f *fixture) requireMeasuredLink() {
+	for _, service := range f.services {
+		now := time.Now()
+		first := service.pacer.reserveRead(now, drive.ClassRepair, windowBytes)
+		if service.pacer.reserveRead(now, drive.ClassRepair, windowBytes)-first < maxReadInterval {
+			return
+		}
+	}
+	f.Errorf("every pacer has a read interval of %v after a rebuild on a fast link, expected less", maxReadInterval)
 }
 
 // measureRebuild returns the virtual time from the first write of a rebuild of 6 MB to its end.
@@ -58,6 +70,7 @@ func measureRebuild(t *testing.T, hasClients bool) (duration time.Duration) {
 		resume()
 		resume = f.pauseAt(PointBeforeRecord)
 		duration = time.Since(startTime)
+		f.requireMeasuredLink()
 		resume()
 		f.requireRestored(stored, erasure.SlotSet{})
 	})
@@ -71,6 +84,22 @@ func TestRepairYieldsLinkOnlyToClients(t *testing.T) {
 	if alone > time.Second || besideClients < 2*alone || besideClients > maxPacedDuration {
 		t.Errorf("the rebuild takes %v alone and %v beside clients, expected at most 1s, and from twice that to %v", alone, besideClients, maxPacedDuration)
 	}
+}
+
+func TestCriticalRepairGetsLargerShareOfLink(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		f.writeExtent(1, true, 1000)
+		for class, expected := range map[drive.Class]time.Duration{drive.ClassRepair: maxReadInterval, drive.ClassRepairCritical: maxReadInterval / 4} {
+			time.Sleep(maxReadInterval)
+			paced := target{service: f.services[f.Nodes[0].ID], class: class}
+			startTime := time.Now()
+			paced.waitForPacer(f.Context(), windowBlocks)
+			paced.waitForPacer(f.Context(), windowBlocks)
+			if actual := time.Since(startTime); actual != expected {
+				f.Errorf("reads of class %v start %v apart, expected %v", class, actual, expected)
+			}
+		}
+	})
 }
 
 func TestShortTimeSlicesStayWithinInterSiteBudget(t *testing.T) {

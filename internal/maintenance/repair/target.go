@@ -72,7 +72,7 @@ func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCoun
 // waitForPacer returns when a read of blockCount blocks may start, or ctx has ended.
 func (t *target) waitForPacer(ctx context.Context, blockCount uint32) {
 	if t.service.config.HasRecentClient() {
-		timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), int(blockCount)*drive.BlockSize))
+		timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), t.class, int(blockCount)*drive.BlockSize))
 	}
 }
 
