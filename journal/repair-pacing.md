@@ -28,9 +28,10 @@ On separate machines at 6,000 PUT/s, that version still had only 49% of the PUTs
 - The other machines received 5 to 13 MB/s for repair, about the pacer's minimum of 10, although some were saturated.
 
 Copies are now paced, the factor is 8, the minimum is 2.6 MB/s, and an estimate expires after 5 s. A two-site shard is read from its mirror, because
-an overload creates backfills, which cost ten reads each. These were not measured one by one. Their price on the slow links above is high: about 2 MB/s beside clients.
+an overload creates backfills, which cost ten reads each. These were not measured one by one. Their price on the slow links above is high: 1.2 and 1.6 MB/s beside clients.
+Those two runs had twice the GETs, which overloaded the links even without repair: PUT p99 was 512 / 631 and 340 / 340 ms. Critical repair has since been given four times the share, which was not measured.
 
-That run also stayed slow after its clients had stopped. Repair changes control's rows, and their log is written with the client class. Those writes no longer count as clients.
+One of them also stayed slow after its clients had stopped. Repair changes control's rows, and their log is written with the client class. Those writes no longer count as clients.
 
 ## The start of a large rebuild
 
