@@ -72,6 +72,8 @@ The rest of a gateway's profile is flat: sockets 19%, the scheduler 17%, MD5 10%
 add up to 17% on these virtual machines, while buffer pools and the record cache fill.
 
 An upload's slow-client timer kept firing every 50 ms while the upload waited for its stripe. It now stops when the body has arrived.
+Together with `pread` for cached reads, in three runs side by side with 20 ms between sites, gateways went from 20.1, 19.9 and 19.8 context switches per PUT to 18.0, 19.0 and 17.9.
+Their 1,956, 1,841 and 1,629 µs became 1,738, 1,868 and 1,585, and storage went from 2,442, 2,266 and 1,996 to 2,188, 2,365 and 1,896. Those times follow the units per PUT, so they show no gain.
 
 ## Built and removed
 
