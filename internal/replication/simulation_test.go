@@ -236,7 +236,13 @@ func (s *simulation) recoverCluster() {
 		}
 	}
 	for _, nodeID := range s.ListNodeIDs() {
-		requireNoError(s.t, s.Host(nodeID).Err())
+		// A store whose groups have left can detect its rollback after they have converged. WaitUntil reopens it.
+		var err error
+		s.WaitUntil("the store is not rolled back", func() bool {
+			err = s.Host(nodeID).Err()
+			return !errors.Is(err, replication.ErrRolledBack)
+		})
+		requireNoError(s.t, err)
 		if s.oldDisks[nodeID] == nil && s.random.IntN(4) > 0 {
 			s.oldDisks[nodeID] = s.CopyDisk(nodeID)
 		}
