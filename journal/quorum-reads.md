@@ -38,9 +38,11 @@ In `TestFailureAndReturnDelayNoRequestForLong`, the longest GET during the loss 
 - **The index's tests covered the new path.** They passed at once, because their cluster version was too old to enable it.
 - **A second attempt in the same site.** With all index and storage processes of a site paused, and its gateways running, a read waited for two local timeouts and then
   for the leader. GET p99 was 406 to 430 ms, against 340 to 381 ms before quorum reads. The attempt after a timeout now goes to another site.
+- **A second replica always helps a silent leader.** An overloaded leader is silent too. In `TestColdStepFromManyGateways`, with 432 gateways, recovery took 1.6 s in three runs
+  without quorum reads, 2.1 to 2.2 s with them, and 4.9 to 5 s when only the reads of silent leaders used them. A limit of 4,000 batches a second that spared those reads gave 2.4 to 5 s.
 
 ## Limits
 
-- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second, reads therefore return to the leaders. The limit was not tuned.
+- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second or 48 gateways, all reads therefore use the leaders, and wait for elections. Neither limit was tuned.
 - When a leader fails, the commit of its last entries is unknown. Reads of those keys, which are the newest and most popular, wait for the election.
 - With a site down, five of six voters must not be ahead of the reader, so only the replicas with the longest logs can serve before the election.

@@ -23,9 +23,11 @@ const (
 	failureRetention = 30 * time.Second
 	// A store counts as a busy leader for leaderRetention after it has committed a mutation of this client.
 	leaderRetention = 2 * time.Second
-	// maxLocalReadRate is the reads per second of all gateways up to which one store in each site serves them.
-	maxLocalReadRate = 10_000
-	readRateWindow   = 500 * time.Millisecond
+	// One store in each site serves the reads of up to maxLocalGatewayCount gateways, which bounds its batches,
+	// and up to maxLocalReadRate reads per second of all of them.
+	maxLocalGatewayCount = 48
+	maxLocalReadRate     = 10_000
+	readRateWindow       = 500 * time.Millisecond
 )
 
 // localStores chooses a replica in the client's site for a linearizable read.
@@ -33,7 +35,7 @@ const (
 // Such a replica answers in one round trip between sites, where a leader in another site needs two, and it
 // needs no leader. Reads prefer it where sites are far apart, and use it everywhere when the leader is silent.
 // Its polls cost no packets if its store runs Raft rounds anyway, so all gateways of a site prefer the
-// same busy leader. Above maxLocalReadRate, reads return to the ranges' leaders, which split and move
+// same busy leader. At high rates, reads return to the ranges' leaders, which split and move
 // their ranges by load. See journal/quorum-reads.md.
 type localStores struct {
 	mutex    sync.Mutex
@@ -57,8 +59,8 @@ func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
 	return s.byNodeID[nodeID]
 }
 
-// addReads counts addedCount reads, and returns the recent reads per second.
-func (s *localStores) addReads(addedCount int) float64 {
+// recordRead counts a read, and returns the recent reads per second.
+func (s *localStores) recordRead() float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if elapsed := time.Since(s.windowStart); elapsed >= readRateWindow {
@@ -66,7 +68,7 @@ func (s *localStores) addReads(addedCount int) float64 {
 		s.readCount = 0
 		s.windowStart = time.Now()
 	}
-	s.readCount += addedCount
+	s.readCount++
 	return float64(max(s.readCount, s.previousReadCount)) / readRateWindow.Seconds()
 }
 
@@ -102,20 +104,15 @@ func (r storeRank) compare(other storeRank) int {
 		cmp.Compare(r.remainingFailureRetention, other.remainingFailureRetention), cmp.Compare(r.nodeID, other.nodeID))
 }
 
-// prefersLocalReplica counts readCount reads, and reports whether they avoid a leader that responds.
-func (c *Client) prefersLocalReplica(readCount int) bool {
-	if !c.hasDistantSites() {
-		return false
-	}
-	return c.localStores.addReads(readCount)*float64(max(1, c.countGateways())) <= maxLocalReadRate
+// admitLocalRead counts a read, and reports whether one store in each site can serve the reads of all gateways.
+// The limit also applies when a leader is silent: an overloaded one would pass its overload on to those stores.
+func (c *Client) admitLocalRead() bool {
+	gatewayCount := max(1, c.countGateways())
+	return gatewayCount <= maxLocalGatewayCount && c.localStores.recordRead()*float64(gatewayCount) <= maxLocalReadRate
 }
 
-// chooseLocalReplica returns the best reachable node of route in this site other than excludedID, or 0.
-func (c *Client) chooseLocalReplica(route *indexpb.Route, excludedID uint32) uint32 {
-	return c.chooseReplica(route, excludedID, true)
-}
-
-// chooseReplica is chooseLocalReplica for this site if isLocal is set, and otherwise for the other sites.
+// chooseReplica returns the best reachable node of route other than excludedID, or 0. It is in this site
+// if isLocal is set, and otherwise in another.
 func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal bool) uint32 {
 	nodes := c.config.Source.Map().Nodes
 	site := nodes[c.config.Transport.NodeID()].GetSite()
@@ -146,7 +143,10 @@ func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal 
 // findLocalReplica returns the replica in this site for the next attempt of op, or 0. After a timeout it
 // returns one in another site, because all stores of this site may have failed together.
 func (c *Client) findLocalReplica(op *operation) uint32 {
-	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !op.isLeaderSilent && !c.prefersLocalReplica(1) {
+	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !c.admitLocalRead() {
+		return 0
+	}
+	if !op.isLeaderSilent && !c.hasDistantSites() {
 		return 0
 	}
 	route := c.routes.find(op.key)

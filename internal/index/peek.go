@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -53,13 +54,26 @@ func takePeeks(operations ...*operation) (peeks []peek) {
 // the leader, which answers a round trip before it confirms a Get.
 func (c *Client) peekBeforeLeaderRead(request peek) {
 	route := c.routes.find(request.read.Key)
-	localID := c.chooseLocalReplica(route, 0)
+	localID := c.chooseRandomLocalReplica(route)
 	leaderID := route.GetLeaderNodeId()
 	first := request
 	if localID != 0 && localID != leaderID {
 		first.onAbsent = func() { c.sendPeeks(leaderID, request) }
 	}
 	c.sendPeeks(cmp.Or(localID, leaderID), first)
+}
+
+// chooseRandomLocalReplica returns a random reachable node of route in this site, or 0.
+func (c *Client) chooseRandomLocalReplica(route *indexpb.Route) uint32 {
+	nodes, replicaIDs := c.config.Source.Map().Nodes, route.GetNodeIds()
+	site, offset := nodes[c.config.Transport.NodeID()].GetSite(), rand.IntN(len(replicaIDs)+1)
+	for i := range replicaIDs {
+		nodeID := replicaIDs[(offset+i)%len(replicaIDs)]
+		if node := nodes[nodeID]; node.GetSite() == site && !node.GetDown() && c.config.Transport.IsReachable(nodeID) {
+			return nodeID
+		}
+	}
+	return 0
 }
 
 func (c *Client) sendPeeks(nodeID uint32, peeks ...peek) {
