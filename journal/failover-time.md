@@ -72,7 +72,49 @@ with up to 1 MiB of entries, and a resumed follower answers hundreds of queued r
 
 ### Reads without a leader
 
-Quorum reads were designed and not built. A replica would ask five confirmed voters for their last positions, and wait until it has applied the
+Quorum reads were at first designed and not built; [quorum-reads.md](quorum-reads.md) has the later design. A replica would ask five confirmed voters for their last positions, and wait until it has applied the
 highest. Under writes that entry is uncommitted, so the read waits for a commit, and without a leader for the election. Avoiding that needs each voter
 to check the read's keys against its unapplied entries. Nine stores would also run read rounds, where three do now and share them with their appends.
 The gain would be one round trip for two thirds of the GETs, and 0.2 s in a failover.
+
+## Timeouts that stalls had raised
+
+On separate machines, a site cut still gave a PUT p99 of 680 to 713 ms. The logs of real processes on one machine showed the leader's silence detected after about 175 ms,
+and an election of 66 ms. The stripe writers were later: they left the site after about 190 to 300 ms in one run, and after about 490 ms in another.
+
+| Cause | Change | Its own gain |
+| --- | --- | --- |
+| The writer checked the site's timeout every 100 ms | A timer at the deadline | 50 ms on average (derived) |
+| That timeout was 100 ms plus twice a peak lag, which hardly decayed for the local site | 50 ms plus 1.25 times a peak that decays for all sites | Not separated |
+| The stripe that was written again waited for its interval, was paced, and carried bulk records | None of these | Not separated |
+| One stall of a leader raised its ping timeout, also for the loss of its site | The base timeout if all stores of the site are silent | A leader after 192 ms in virtual time, where a stall of 400 ms had raised the timeout |
+| A stall counted twice in that timeout | Once | 40 ms at a peak of 60 ms (derived) |
+| Gateways learned of a leader after its first append | Voters name the candidate, which holds requests | Longest PUT in virtual time: 300, 312 and 308 ms before; 274, 284 and 279 after |
+
+`test/cost -gateways-per-site 10 -index-nodes-per-site 3 -nodes-per-site 4 -drives-per-node 1 -size-scale 0.02 -rate 100` on an otherwise idle 32-core machine, with
+commits b88bd0c and 10e3ca3 alternated three times. Entries are the p99 of the worst second, in ms. The host withheld processors in the runs marked *.
+
+| Event | PUT before | After | GET before | After |
+| --- | --- | --- | --- | --- |
+| A site is paused | 614, 582, 582 | 406, 406, 397 | 332, 332, 340 | 307, 283, 307 |
+| It returns | 170, 166, 170 | 170, 170, 170 | 59, 59, 59 | 64, 61, 63 |
+| A leader is paused | 1,425*, 422, 430 | 373, 414, 406 | 1,622*, 340, 332 | 274, 248, 223 |
+
+**The slow return of a site on separate machines was not reproduced.** There it delayed PUTs and no GETs, which points to the writer: it switched as soon as just enough
+nodes were reachable, possibly on another lane. It now opens its connections and waits 2 s. That is an inference, without a measured gain.
+
+A result from a site resets its lag, so a cut in the middle of a stripe is noticed only with the next stripe. A writer that has no next stripe still waits 1.1 s.
+
+## Starved leaders
+
+`test/cost -starve-node -rate 60` pauses the busiest leader for half of the time. PUT p99 of each second, in ms:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Before | 291 to 664 throughout* | 389, then at most 182 | 291 to 365 throughout |
+| **With the hand-off by jitter** | 291 to 389 for 3 s, then at most 158 | 365, then at most 186 | 381, then at most 182 |
+
+A recovery within the first second is probably an election after a long first pause, and not the hand-off. `TestStarvedLeaderHandsOffToAStoreThatIsNotStarved` has only shorter pauses.
+
+The first version averaged the excess of every round trip. Under 1% packet loss it changed the leader three times in 20 s, because a leader's connections carry the most packets.
+A delay now counts only as far as no peer at all was heard meanwhile.

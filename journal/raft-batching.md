@@ -85,6 +85,25 @@ The wrong guess was that half of the envelopes would cost half of the CPU. The a
 before these changes, system calls were 22%, applies 22%, peeks 13%, the scheduler 10% and confirmed reads 6%. The event loop was 6%. Searches in the memtable's
 skiplist, spread over those, were 26%. Peeks, with one or two unbatched calls per GET, are the next candidate.
 
+## The interval between rounds, again
+
+With [quorum reads](quorum-reads.md#result), the same command and three alternating runs. Each row changes constants of commit 38b85da. Runs later in the sequence
+took up to 10% less CPU time with equal counts, so smaller differences show nothing.
+
+| Variant | Index CPU, µs per PUT | Envelopes | Log syncs | Mean commit, ms |
+| --- | --- | --- | --- | --- |
+| A third of the commit latency | 683, 653, 649 | 0.98 | 0.45 | 43.5 |
+| 15 ms | 470, 478, 482 | 0.56 | 0.24 | 47.7 |
+| A sixth of the commit latency | 838, 888, 843 | 2.23 | 1.02 | 40.4 |
+| Gateways wait 1.6 ms, not 0.5, for the rest of a stripe's commits | 621, 615, 590 | 0.98 | 0.45 | 43.9 |
+| The event loop writes envelopes to their sockets itself | 629, 634, 583 | 0.98 | 0.45 | 43.3 |
+| `minLeaderCount = 1`, which changed no count | 621, 618, 643 | 0.98 | 0.45 | 43.2 |
+
+The floor of the mean commit is 33 ms, so all batching and processing together cost 10 ms. **12 ms was chosen.** Against commit b88bd0c, which also lacks quorum reads, the index took
+508 and 485 µs in place of 647 and 628, with 0.66 envelopes and 0.29 syncs in place of 0.96 and 0.46. Commits took 45.8 ms in place of 42.8. A third pair (540 and 696 µs) had a starved host.
+The aim of 400 µs was missed. At 1,800 PUT/s the index takes 9% more CPU time than before, and sends 1.65 envelopes per PUT in place of 0.97, probably because
+stores that lead nothing poll in rounds of their own.
+
 ## Other figures
 
 | Case | Result | Load average |
