@@ -55,11 +55,6 @@ type StripeConfig struct {
 	TargetLatency, ExtensionPerSecond, MaxExtension, MinExtendedLatency time.Duration
 	LateFraction                                                        float64
 	ExtensionFactor                                                     int
-	// Without an extension, the interval is reduced while more than LateFraction take longer than MaxLatency, at
-	// most to MinReducedInterval. That applies to stripes of at least MinReducedBytes, and not while stripes spend
-	// MaxJoinQueueDelay in queues, which more stripes would lengthen (journal/put-tail.md).
-	MaxLatency, MinReducedInterval time.Duration
-	MinReducedBytes                int
 	// From MaxExtendedBytes on, a stripe closes without the extension, which would save few units per record.
 	MaxExtendedBytes int
 	// At ReferenceWidth, a small stripe closes early when it holds half of the uploads.
@@ -146,8 +141,8 @@ func DefaultConfig() Config {
 			BaseLatencyFactor: 3, MaxBaseInterval: 45 * ms, MaxIntervalPerSlot: ms / 2, MaxInterval: 80 * ms,
 			TargetLatency: 200 * ms, LateFraction: 0.01, ExtensionPerSecond: 15 * ms,
 			MaxExtension: 60 * ms, ExtensionFactor: 6, MinExtendedLatency: 10 * ms,
-			MaxLatency: 230 * ms, MinReducedInterval: 45 * ms, MinReducedBytes: 1 << 20, MaxExtendedBytes: 2 << 20,
-			ReferenceWidth: 12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
+			MaxExtendedBytes: 2 << 20,
+			ReferenceWidth:   12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
 			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},

@@ -8,8 +8,7 @@ const baseLatencyDrift = 1024
 // StripeBatcher decides when a stream closes its next stripe. It is not safe for concurrent use.
 //
 // Every stripe costs a request and a sync on each drive, so small stripes are spaced by an interval that
-// grows with congestion, and further while uploads complete well within the latency objective. It shrinks
-// while they miss the objective. A stripe closes earlier once it holds enough of the uploads that are likely to
+// grows with congestion, and further while uploads complete well within the latency objective. A stripe closes earlier once it holds enough of the uploads that are likely to
 // exist, from half on 6+6 to three quarters on 18+18: a lone upload never waits, and clients that each
 // await their response are not kept waiting for each other. Under load, a bulk stripe closes when it is
 // full or one of its uploads has no more to add. Beside a steady flow of small stripes, bulk records
@@ -24,8 +23,8 @@ type StripeBatcher struct {
 	// From closing a stripe to its acknowledgment.
 	baseLatency, averageLatency time.Duration
 
-	extension time.Duration // Of the interval. A negative one lowers MaxInterval.
-	// The uploads that have committed since closeTime, and those of them that were late.
+	extension time.Duration // Of the interval.
+	// The uploads that have committed since closeTime, and those of them that exceeded TargetLatency.
 	commitCount, lateCommitCount int
 }
 
@@ -86,11 +85,8 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 	}
 	baseInterval := min(time.Duration(config.BaseLatencyFactor)*b.baseLatency, config.MaxBaseInterval+time.Duration(b.width)*config.MaxIntervalPerSlot)
 	interval := min(baseInterval+b.QueueDelay(), config.MaxInterval)
-	switch {
-	case b.extension > 0 && queue.ByteCount < config.MaxExtendedBytes:
+	if queue.ByteCount < config.MaxExtendedBytes {
 		interval += b.extension
-	case b.extension < 0 && queue.ByteCount >= config.MinReducedBytes && !b.IsCongested(now):
-		interval = min(interval, config.MaxInterval+b.extension)
 	}
 	return b.closeTime.Add(interval).Sub(now)
 }
@@ -121,7 +117,7 @@ func (b *StripeBatcher) RecordClose(now time.Time, width, payloadBytes int) {
 // RecordCommit reports the time from the append of an upload's only record to the end of its commit.
 func (b *StripeBatcher) RecordCommit(latency time.Duration) {
 	b.commitCount++
-	if latency > b.config.MaxLatency || b.extension > 0 && latency > b.config.TargetLatency {
+	if latency > b.config.TargetLatency {
 		b.lateCommitCount++
 	}
 }
@@ -137,11 +133,7 @@ func (b *StripeBatcher) updateExtension(elapsed time.Duration) {
 	growth := float64(config.ExtensionPerSecond) * min(elapsed, config.TargetLatency).Seconds()
 	extension := b.extension + time.Duration(growth*(1-lateFraction/config.LateFraction))
 	limit := min(config.MaxExtension, time.Duration(config.ExtensionFactor)*(b.baseLatency-config.MinExtendedLatency))
-	minExtension := config.MinReducedInterval - config.MaxInterval
-	if b.extension > 0 {
-		minExtension = 0 // These commits were compared with TargetLatency, which justifies no reduction.
-	}
-	b.extension = max(minExtension, min(extension, max(0, limit)))
+	b.extension = max(0, min(extension, limit))
 	b.commitCount = 0
 	b.lateCommitCount = 0
 }
