@@ -63,6 +63,7 @@ type testCluster struct {
 	fenceMutex        sync.Mutex
 	fenceError        error
 	fencedGenerations map[uint32]uint64
+	fenceTimes        []time.Time
 }
 
 func getSite(nodeID uint32) uint32 { return (nodeID - 1) % cluster.SiteCount }
@@ -196,6 +197,7 @@ func (c *testCluster) fenceGroup(_ context.Context, group *clusterpb.Group) erro
 	defer c.fenceMutex.Unlock()
 	if c.fenceError == nil {
 		c.fencedGenerations[group.Id] = group.Generation
+		c.fenceTimes = append(c.fenceTimes, time.Now())
 	}
 	return c.fenceError
 }

@@ -144,6 +144,28 @@ func TestFailedDriveIsReplacedOnlyAfterAFence(t *testing.T) {
 	})
 }
 
+func TestFencesOfOneRoundAreStaggered(t *testing.T) {
+	configure := func(settings *clusterpb.Settings) { settings.MaxConcurrentMoves = 0 }
+	runCluster(t, testOptions{configure: configure}, func(t *testing.T, c *testCluster) {
+		observer, failedID := c.nodes[12], c.nodes[5].report.Drives[0].Id
+		c.sealInEveryGroup(observer)
+		c.modifyReport(5, func(report *controlclient.Report) { report.Drives[0].Failure = "sync failed" })
+		c.waitUntil("the replacement", func() bool { return schedule.CountSlots(observer.Map())[failedID] == 0 })
+
+		c.fenceMutex.Lock()
+		defer c.fenceMutex.Unlock()
+		if len(c.fenceTimes) < 2 {
+			t.Fatalf("%d groups were fenced, expected at least 2", len(c.fenceTimes))
+		}
+		expected := time.Duration(len(observer.Map().Groups[1].DriveIds)) * fenceIntervalPerSlot
+		for index, fenceTime := range c.fenceTimes[1:] {
+			if actual := fenceTime.Sub(c.fenceTimes[index]); actual == 0 || actual < expected {
+				t.Errorf("fences %d and %d start %v apart, expected a positive interval of at least %v", index, index+1, actual, expected)
+			}
+		}
+	})
+}
+
 func TestDeadNodeLosesVotesAtOnceAndSlotsAfterTheDelay(t *testing.T) {
 	configure := func(settings *clusterpb.Settings) {
 		settings.RebuildDelayMs, settings.VoterReplacementDelayMs = 25_000, 6000
