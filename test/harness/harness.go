@@ -44,6 +44,8 @@ func AddFlags(options *devcluster.Options, nodesPerSite, drivesPerNode int) {
 	flag.IntVar(&options.NodesPerSite, "nodes-per-site", nodesPerSite, "processes per site")
 	flag.IntVar(&options.DrivesPerNode, "drives-per-node", drivesPerNode, "drive directories per process")
 	options.SiteRTT = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
+	options.NodeBandwidth = new(config.Size)
+	flag.TextVar(options.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 }
 
 // RunMain parses the flags, creates the data directory and calls run. It deletes the directory if run

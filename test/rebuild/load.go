@@ -22,6 +22,8 @@ const (
 
 	// getsPerPut is the ratio of the main workload.
 	getsPerPut = 27.0 / 65
+	// saturatingConcurrency is the number of clients that measure the capacity.
+	saturatingConcurrency = 1024
 )
 
 // loadResult describes one window of client load.
@@ -38,6 +40,22 @@ func (s *scenario) runClients(ctx context.Context, name string, step bench.Step,
 		nodes = nodes[:min(len(nodes), s.preloadGatewayCount)]
 	}
 	return s.RunLoad(ctx, harness.Load{Nodes: nodes, Workload: name, SizeScale: s.sizeScale, Step: step, MaxBytes: maxBytes})
+}
+
+// measureCapacity returns the PUT/s that a closed loop of the main workload reaches in one window.
+func (s *scenario) measureCapacity(ctx context.Context) (float64, error) {
+	measured, err := s.runClients(ctx, "main", bench.Step{Concurrency: saturatingConcurrency, Duration: s.window}, 0)
+	if err != nil {
+		return 0, err
+	}
+	harness.LogLatencies("closed loop", measured, 0, s.window)
+	var putCount int64
+	for _, class := range measured.SummarizeStep(measured.NewWindow(0, int(s.window/time.Second))).Classes {
+		if class.Class == result.SmallPut.String() || class.Class == result.LargePut.String() {
+			putCount += class.SuccessCount
+		}
+	}
+	return float64(putCount) / s.window.Seconds(), nil
 }
 
 // runLoad runs the main workload for one window. That reads only its own objects, so as many GETs

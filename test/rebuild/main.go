@@ -16,7 +16,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/harness"
 )
@@ -40,6 +39,7 @@ type options struct {
 	preloadBytes        int64
 	extentBytes         int64
 	putRate             float64
+	loadShare           float64
 	sizeScale           float64
 	window              time.Duration
 	diskSlowdown        int64
@@ -57,12 +57,11 @@ func main() {
 	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "object bytes to store before the faults; 0 stores until every group has data")
 	flag.Int64Var(&o.extentBytes, "extent-bytes", 32<<10, "extent size during the preload; small extents reach every group with few bytes")
 	flag.Float64Var(&o.putRate, "rate", 1000, "PUT/s of the main workload during the faults; 0 is no client load")
+	flag.Float64Var(&o.loadShare, "load-share", 0, "if positive, replace -rate by this share of the PUT/s that a closed loop reaches before the faults")
 	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "duration of each period of client load")
 	flag.Int64Var(&o.diskSlowdown, "disk-slowdown", 0, "after the preload, make every drive this many times slower than a hard disk; 0 is no limit")
 	flag.IntVar(&o.preloadGatewayCount, "preload-gateways", 24, "gateways that receive the preload; fewer write larger stripes")
-	o.NodeBandwidth = new(config.Size)
-	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the choice of drives")
 	harness.RunMain(&o.Options, func(ctx context.Context) error { return run(ctx, o) })
 }

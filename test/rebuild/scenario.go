@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/test/harness"
@@ -39,10 +40,27 @@ type scenario struct {
 	preloadReadCount int
 }
 
-// sample is the number of bytes that had been rebuilt at some time.
+// sample is the number of bytes that repair had read and written at some time.
 type sample struct {
-	time         time.Time
-	writtenBytes float64
+	time                    time.Time
+	readBytes, writtenBytes float64
+}
+
+func newSample(totals map[string]float64) sample {
+	current := sample{time: time.Now(), writtenBytes: totals[writtenBytesMetric]}
+	for _, class := range []drive.Class{drive.ClassRepairCritical, drive.ClassRepairUrgent, drive.ClassRepair} {
+		current.readBytes += totals[fmt.Sprintf(`tristore_drive_bytes_total{class=%q,direction="read"}`, class)]
+	}
+	return current
+}
+
+// logTimeline shows whether the drives are idle or reading while nothing is written.
+func logTimeline(samples []sample, firstTime time.Time) {
+	var entries []string
+	for _, s := range samples {
+		entries = append(entries, fmt.Sprintf("%.1f:%.0f:%.1f", s.time.Sub(firstTime).Seconds(), (s.readBytes-samples[0].readBytes)/1e6, s.writtenBytes/1e6))
+	}
+	log.Printf("second:MB read:MB written: %v", entries)
 }
 
 // logSteadyRate logs the rate between 10% and 90% of the bytes, which excludes the start and the tail.
@@ -64,6 +82,14 @@ func (s *scenario) run(ctx context.Context) error {
 		if err := s.SetDiskSpeed(ctx, s.Describe().Nodes, s.computeDiskSpeed()); err != nil {
 			return err
 		}
+	}
+	if s.loadShare > 0 {
+		capacity, err := s.measureCapacity(ctx)
+		if err != nil {
+			return err
+		}
+		s.putRate = s.loadShare * capacity
+		log.Printf("the capacity is %.0f PUT/s; the load is %.0f", capacity, s.putRate)
 	}
 	defer func() { _ = s.signalStoppedSite(syscall.SIGKILL) }() // A stopped process ignores SIGTERM.
 	var readBackErr error
@@ -140,6 +166,9 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 	written, duration := totals[writtenBytesMetric], endTime.Sub(firstTime)
 	log.Printf("rebuilt %.0f MB in %.1f s (%.1f MB/s); %.2f inter-site bytes per byte; %.0f failed attempts", written/1e6, duration.Seconds(),
 		written/1e6/duration.Seconds(), totals["tristore_repair_inter_site_bytes_total"]/written, totals["tristore_repair_failures_total"])
+	if s.putRate == 0 {
+		logTimeline(s.samples, firstTime)
+	}
 	logSteadyRate(s.samples)
 	if s.diskSlowdown > 0 {
 		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
@@ -172,7 +201,7 @@ func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Ti
 			if err != nil {
 				return firstTime, endTime, err
 			}
-			s.samples = append(s.samples, sample{time.Now(), totals[writtenBytesMetric]})
+			s.samples = append(s.samples, newSample(totals))
 		}
 		if !hasStarted && p.pendingBytes < previous.pendingBytes {
 			if hasStarted = true; s.timing == timingMidRebuild {
