@@ -9,17 +9,33 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivepb"
+	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
 // default timeouts.
 type Client struct {
 	transport *rpc.Transport
+	pacer     *LinkPacer // May be nil.
 }
 
 // NewClient returns a client that calls through transport.
 func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
+
+// WithPacer returns a client that reports the duration of its reads to pacer, and whose WaitForPacer follows it.
+func (c *Client) WithPacer(pacer *LinkPacer) *Client {
+	return &Client{transport: c.transport, pacer: pacer}
+}
+
+// WaitForPacer returns when a transfer of blockCount blocks may start, or ctx has ended. Callers wait
+// before they start a call, so that the delay does not count toward its timeout.
+func (c *Client) WaitForPacer(ctx context.Context, class Class, blockCount uint32) {
+	if c.pacer != nil && c.pacer.IsEnabled() {
+		timing.Sleep(ctx, c.pacer.ReserveTransfer(time.Now(), class, int(blockCount)*BlockSize))
+	}
+}
 
 // IsReachable is a cheap hint that the node answers calls.
 func (c *Client) IsReachable(nodeID uint32) bool { return c.transport.IsReachable(nodeID) }
@@ -68,13 +84,34 @@ func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firs
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
+	if c.pacer != nil {
+		return c.readForPacer(ctx, class, shard, firstBlock, blockCount)
+	}
 	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
 	return checkReadResult(shard, blockCount, payload, err)
+}
+
+// readForPacer is Read through ReadAvailable, whose response has the time at the drive.
+func (c *Client) readForPacer(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
+	blocks, states, err := c.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
+	if err == nil && !states.AllValid() {
+		blocks.Release()
+		return nil, annotateError(shard, states.Err(firstBlock))
+	}
+	return blocks, err
 }
 
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
 // the calling goroutine.
 func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
+	if c.pacer != nil {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			defer cancel()
+			done(c.readForPacer(ctx, class, shard, firstBlock, blockCount))
+		}()
+		return
+	}
 	request := newShardRequest(class, shard, firstBlock, blockCount)
 	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
 		done(checkReadResult(shard, blockCount, payload, err))
@@ -105,6 +142,9 @@ func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstB
 		return nil, nil, 0, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
 	}
 	transferDuration := time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond
+	if err == nil && c.pacer != nil && erasure.SlotSite(shard.Slot) == c.pacer.Site && shard.NodeID != c.transport.NodeID() {
+		c.pacer.recordTransfer(time.Now(), len(payload.Bytes), transferDuration)
+	}
 	return payload.Buffer, response.GetStates(), transferDuration, annotateError(shard, err)
 }
 

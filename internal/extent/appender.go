@@ -31,6 +31,7 @@ type Appender struct {
 func (a *Appender) AppendStripe(ctx context.Context, stripeBlock uint32, units []*buffer.Buffer, targets erasure.SlotSet) (synced erasure.SlotSet, err error) {
 	results := make(chan appendResult, targets.Count())
 	for slot := range targets.All() {
+		a.Drives.WaitForPacer(ctx, a.Class, uint32(len(units[slot].Bytes)/drive.BlockSize))
 		a.sendUnit(slot, stripeBlock, units[slot], results)
 	}
 	for _, unit := range units {

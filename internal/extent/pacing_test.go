@@ -1,14 +1,19 @@
 package extent_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
 )
@@ -32,6 +37,55 @@ func TestLargeUploadDoesNotDelaySmallRecordsOnSharedDrives(t *testing.T) {
 		extenttest.RequireNoError(t, err)
 		f.requireReadable(f.startReader(readerConfig{}), record)
 	})
+}
+
+// repackRecords reads inputs, writes them as one stripe and verifies it, all through drives.
+func (f *fixture) repackRecords(drives *drive.Client, inputs []storedRecord) {
+	ctx, dependencies := f.t.Context(), f.dependencies
+	dependencies.Drives = drives
+	var entries []format.RecordEntry
+	for _, input := range inputs {
+		entries = append(entries, input.RecordEntry)
+	}
+	records, failures := f.startReader(readerConfig{Dependencies: dependencies, Background: true, Class: drive.ClassRepack}).ReadRecords(ctx, entries)
+	extenttest.RequireNoError(f.t, errors.Join(failures...))
+	output, err := packer.New(dependencies, 1).Open(ctx, cluster.AllocationRequest{RepackWidth: 36})
+	extenttest.RequireNoError(f.t, err)
+	defer output.Close(ctx)
+	extenttest.RequireNoError(f.t, output.AppendStripe(ctx, records))
+	extenttest.RequireNoError(f.t, output.Seal(ctx))
+	extenttest.RequireNoError(f.t, output.Verify(ctx, func(format.RecordEntry, []byte) error { return nil }))
+}
+
+func TestRepackingDoesNotDelayReadsOnSharedLink(t *testing.T) {
+	const maxPacedLatency = 50 * time.Millisecond
+	for _, isPaced := range []bool{false, true} {
+		runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+			records := f.writeSealedRecords(slices.Repeat([]int{1_000_000}, 8)...)
+			f.Network.SetBandwidth(50e6, f.Transport.NodeID())
+			shard := drive.LocateShard(f.Source.Map(), records[0].Locator.ExtentId, 0)
+			ctx, cancel := context.WithCancel(t.Context())
+			var maxLatency time.Duration
+			var reads sync.WaitGroup
+			reads.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					startTime := time.Now()
+					blocks, err := f.Client.Read(t.Context(), drive.ClassClient, shard, 0, 12)
+					if err != nil {
+						t.Error(err)
+					}
+					blocks.Release()
+					maxLatency = max(maxLatency, time.Since(startTime))
+				}
+			})
+			f.repackRecords(f.Client.WithPacer(&drive.LinkPacer{IsEnabled: func() bool { return isPaced }}), records)
+			cancel()
+			reads.Wait()
+			if (maxLatency <= maxPacedLatency) != isPaced {
+				t.Errorf("isPaced is %v and the slowest read takes %v, expected at most %v only with pacing", isPaced, maxLatency, maxPacedLatency)
+			}
+		})
+	}
 }
 
 // startSmallUploads starts an upload of 100 bytes every 2 ms for duration. Each takes commitLatency to

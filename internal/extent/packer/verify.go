@@ -33,8 +33,6 @@ func (e *Extent) Verify(ctx context.Context, visit func(format.RecordEntry, []by
 // verifyStripe transfers the data units. The drives of the parity units check their blocks, and send only
 // the XOR of them, which must form a code word with that of the data units.
 func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, visit func(format.RecordEntry, []byte) error) error {
-	ctx, cancel := context.WithTimeout(ctx, driveTimeout)
-	defer cancel()
 	width, dataSlots := e.geometry.Width(), e.geometry.DataSlots()
 	units, folds, failures := make([]*buffer.Buffer, width), make([][]byte, width), make([]error, width)
 	defer func() {
@@ -43,6 +41,11 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 		}
 	}()
 	extent.RunForSlots(e.geometry.Slots(), func(slot int) {
+		if dataSlots.Contains(slot) {
+			e.Drives.WaitForPacer(ctx, drive.ClassRepack, header.BlockCount)
+		}
+		ctx, cancel := context.WithTimeout(ctx, driveTimeout)
+		defer cancel()
 		if dataSlots.Contains(slot) {
 			units[slot], failures[slot] = e.Drives.Read(ctx, drive.ClassRepack, e.shards[slot], header.StripeBlock, header.BlockCount)
 			return

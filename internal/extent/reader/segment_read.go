@@ -98,6 +98,7 @@ func (s *segmentRead) run(ctx context.Context) error {
 	unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, slots)
 	for _, needed := range s.unresolved {
 		if !unavailable.Union(s.rebuilding).Contains(needed.Slot) {
+			r.config.Drives.WaitForPacer(ctx, r.class, needed.Blocks.Count())
 			s.startFetch(needed)
 		} else {
 			slots = slots.Union(s.geometry.LocalSources(needed.Slot))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
@@ -12,46 +13,16 @@ import (
 
 const windowBytes = windowBlocks * drive.BlockSize
 
-func TestReadIntervalFollowsTransferTime(t *testing.T) {
-	const transferTime = 2 * time.Millisecond
-	for name, test := range map[string]struct {
-		transferCount           int
-		arrivalPeriod, duration time.Duration
-		expected                time.Duration
-	}{
-		"no sample":             {expected: maxReadInterval},
-		"separate transfers":    {200, time.Second, transferTime, pacingFactor * transferTime},
-		"overlapping transfers": {200, transferTime, 20 * transferTime, pacingFactor * transferTime},
-		"saturated link":        {200, time.Second, time.Second, maxReadInterval},
-	} {
-		pacer, now := &readPacer{}, time.Unix(1e9, 0)
-		for range test.transferCount {
-			now = now.Add(test.arrivalPeriod)
-			pacer.recordTransfer(now, windowBytes, test.duration)
-		}
-		first := pacer.reserveRead(now, drive.ClassRepair, windowBytes)
-		second := pacer.reserveRead(now, drive.ClassRepair, windowBytes).Round(time.Millisecond)
-		if first != 0 || second != test.expected {
-			t.Errorf("%s: delays are %v and %v, expected 0 and %v", name, first, second, test.expected)
-		}
-		now = now.Add(2 * maxEstimateAge)
-		pacer.reserveRead(now, drive.ClassRepair, windowBytes)
-		if actual := pacer.reserveRead(now, drive.ClassRepair, windowBytes); actual != maxReadInterval {
-			t.Errorf("%s: delay after an idle period is %v, expected %v", name, actual, maxReadInterval)
-		}
-	}
-}
-
 // requireMeasuredLink fails unless recent transfers have taken some node's pacer out of its slow start.
 func (f *fixture) requireMeasuredLink() {
 	for _, service := range f.services {
 		now := time.Now()
-		first := service.pacer.reserveRead(now, drive.ClassRepair, windowBytes)
-		if service.pacer.reserveRead(now, drive.ClassRepair, windowBytes)-first < maxReadInterval {
+		first := service.config.Pacer.ReserveTransfer(now, drive.ClassRepair, windowBytes)
+		if service.config.Pacer.ReserveTransfer(now, drive.ClassRepair, windowBytes)-first < drive.MaxTransferInterval {
 			return
 		}
 	}
-	f.Errorf("every pacer has a read interval of %v after a rebuild on a fast link, expected less", maxReadInterval)
+	f.Errorf("every pacer has a read interval of %v after a rebuild on a fast link, expected less", drive.MaxTransferInterval)
 }
 
 // measureRebuild returns the virtual time from the first write of a rebuild of 6 MB to its end.
@@ -80,21 +51,50 @@ func measureRebuild(t *testing.T, hasClients bool) (duration time.Duration) {
 func TestRepairYieldsLinkOnlyToClients(t *testing.T) {
 	alone, besideClients := measureRebuild(t, false), measureRebuild(t, true)
 	// A node reads at most 4 slots of its site for each of the remaining 5 windows.
-	const maxPacedDuration = 4*5*maxReadInterval + time.Second
+	const maxPacedDuration = 4*5*drive.MaxTransferInterval + time.Second
 	if alone > time.Second || besideClients < 2*alone || besideClients > maxPacedDuration {
 		t.Errorf("the rebuild takes %v alone and %v beside clients, expected at most 1s, and from twice that to %v", alone, besideClients, maxPacedDuration)
+	}
+}
+
+func TestCopyYieldsLinkOnlyToClients(t *testing.T) {
+	for _, hasClients := range []bool{false, true} {
+		runWithCluster(t, 12, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, slices.Repeat([]int{3_000_000}, 8)...)
+			destination := f.addNode(3)
+			f.Network.SetBandwidth(20e6, destination.ID)
+			f.modifyGroup(1, func(group *clusterpb.Group) {
+				group.Generation++
+				group.Move = &clusterpb.SlotMove{Id: group.Generation, Slot: 3, DestinationDriveId: destination.Address().DriveID}
+			})
+			resume := f.pauseAt(PointAfterWrite)
+			if hasClients {
+				blocks, _, err := f.Client.ReadAvailable(f.Context(), drive.ClassClient, drive.Shard{Address: destination.Address(), ExtentID: stored.Id, Slot: 3}, 0, 1)
+				f.requireNoError(err)
+				blocks.Release()
+			}
+			startTime := time.Now()
+			resume()
+			resume = f.pauseAt(PointBeforeRecord)
+			defer resume()
+			// Two windows remain, and each occupies the link for 52 ms.
+			const minPacedDuration = drive.MaxTransferInterval
+			if duration := time.Since(startTime); (duration > minPacedDuration) != hasClients {
+				f.Errorf("hasClients is %v and the copy takes %v, expected more than %v only with clients", hasClients, duration, minPacedDuration)
+			}
+		})
 	}
 }
 
 func TestCriticalRepairGetsLargerShareOfLink(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		f.writeExtent(1, true, 1000)
-		for class, expected := range map[drive.Class]time.Duration{drive.ClassRepair: maxReadInterval, drive.ClassRepairCritical: maxReadInterval / 4} {
-			time.Sleep(maxReadInterval)
-			paced := target{service: f.services[f.Nodes[0].ID], class: class}
+		for class, expected := range map[drive.Class]time.Duration{drive.ClassRepair: drive.MaxTransferInterval, drive.ClassRepairCritical: drive.MaxTransferInterval / 4} {
+			time.Sleep(drive.MaxTransferInterval)
+			paced := f.services[f.Nodes[0].ID].drives
 			startTime := time.Now()
-			paced.waitForPacer(f.Context(), windowBlocks)
-			paced.waitForPacer(f.Context(), windowBlocks)
+			paced.WaitForPacer(f.Context(), class, windowBlocks)
+			paced.WaitForPacer(f.Context(), class, windowBlocks)
 			if actual := time.Since(startTime); actual != expected {
 				f.Errorf("reads of class %v start %v apart, expected %v", class, actual, expected)
 			}

@@ -103,7 +103,7 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 }
 
 func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks []byte) (failed erasure.SlotSet) {
-	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * maxReadInterval
+	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * drive.MaxTransferInterval
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxPacingDelay)
 	defer cancel()
 	clear(blocks)

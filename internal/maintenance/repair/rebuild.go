@@ -82,7 +82,7 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 		if failure == nil {
 			blockCount := uint32(len(blocks) / drive.BlockSize)
 			if shard.NodeID != r.destination.NodeID {
-				r.waitForPacer(ctx, blockCount)
+				r.service.drives.WaitForPacer(ctx, r.class, blockCount)
 			}
 			var read *buffer.Buffer
 			read, states, failure = r.readShard(ctx, shard, firstBlock, blockCount)

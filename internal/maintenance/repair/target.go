@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
-	"github.com/tristore/tristore/internal/timing"
 )
 
 // target is a validated repairpb.Target.
@@ -49,7 +47,7 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	buffers := make([]*buffer.Buffer, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
-		t.waitForPacer(ctx, blockCount)
+		t.service.drives.WaitForPacer(ctx, t.class, blockCount)
 		if ctx.Err() != nil {
 			break
 		}
@@ -69,20 +67,9 @@ func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCoun
 	return blocks
 }
 
-// waitForPacer returns when a read of blockCount blocks may start, or ctx has ended.
-func (t *target) waitForPacer(ctx context.Context, blockCount uint32) {
-	if t.service.config.HasRecentClient() {
-		timing.Sleep(ctx, t.service.pacer.reserveRead(time.Now(), t.class, int(blockCount)*drive.BlockSize))
-	}
-}
-
-// readShard reads blocks with their states, and reports a transfer from another node to the pacer.
+// readShard reads blocks with their states.
 func (t *target) readShard(ctx context.Context, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	blocks, states, transferDuration, err := t.service.drives.ReadTimed(ctx, t.class, shard, firstBlock, blockCount)
-	if err == nil && shard.NodeID != t.service.config.Transport.NodeID() {
-		t.service.pacer.recordTransfer(time.Now(), len(blocks.Bytes), transferDuration)
-	}
-	return blocks, states, err
+	return t.service.drives.ReadAvailable(ctx, t.class, shard, firstBlock, blockCount)
 }
