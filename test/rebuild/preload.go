@@ -25,6 +25,9 @@ func (s *scenario) preload(ctx context.Context) error {
 	tasks.Go(func() error { return s.closeFilledGroups(taskContext, &isFinished) })
 	tasks.Go(func() (err error) {
 		step := bench.Step{Concurrency: 64, Duration: 5 * time.Minute}
+		if s.repackWidth > 0 { // Repacking replaces the layout, so the size of the stripes has no effect.
+			step.Concurrency = saturatingConcurrency / 4
+		}
 		if s.preloadBytes > 0 {
 			defer isFinished.Store(true)
 			_, err = s.runClients(taskContext, preloadWorkload, step, s.preloadBytes)
