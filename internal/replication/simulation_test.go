@@ -47,6 +47,8 @@ type simulation struct {
 	random *rand.Rand
 	// oldDisks are rollback targets, from any earlier moment.
 	oldDisks map[uint32]*vfs.MemFS
+	// replacedNodeIDs are the nodes whose disk was rolled back or wiped.
+	replacedNodeIDs []uint32
 	// mayLoseDisk limits each round to one rollback or wipe, which is what I10 tolerates.
 	mayLoseDisk bool
 	background  sync.WaitGroup
@@ -189,6 +191,7 @@ func (s *simulation) injectFault(ctx context.Context) {
 				disk = vfs.NewCrashableMem()
 			}
 			delete(s.oldDisks, targetID)
+			s.replacedNodeIDs = append(s.replacedNodeIDs, targetID)
 			s.ReplaceDisk(targetID, disk)
 			s.Start(targetID)
 		}
@@ -240,7 +243,7 @@ func (s *simulation) recoverCluster() {
 		var err error
 		s.WaitUntil("the store is not rolled back", func() bool {
 			err = s.Host(nodeID).Err()
-			return !errors.Is(err, replication.ErrRolledBack)
+			return !errors.Is(err, replication.ErrRolledBack) || !slices.Contains(s.replacedNodeIDs, nodeID)
 		})
 		requireNoError(s.t, err)
 		if s.oldDisks[nodeID] == nil && s.random.IntN(4) > 0 {
