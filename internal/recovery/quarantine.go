@@ -3,7 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,7 +37,8 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 }
 
 // areFilesDeleted reports whether a recovery of control has lost the deletion of the extent of row: some drives
-// lack its first block, and none has it. The drives may still be opening, so it waits for an answer.
+// lack its first block, and either none has it or the others cannot decode it. A drive that was offline during
+// the deletion keeps its file. The drives may still be opening, so it waits for an answer.
 func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) bool {
 	clusterMap := c.control.Map()
 	if row.BlockCount == 0 || c.control.Now().UnixMilli() < row.QuarantinedMs+clusterMap.Settings().QuarantinePeriodMs {
@@ -45,18 +46,25 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	geometry := erasure.Geometry(row.Geometry)
 	for {
-		var isAbsent, isPresent atomic.Bool
-		extent.RunForSlots(erasure.Geometry(row.Geometry).Slots().Subtract(row.MissingSlots()), func(slot int) {
+		var mutex sync.Mutex
+		var absent, present erasure.SlotSet
+		extent.RunForSlots(geometry.Slots().Subtract(row.MissingSlots()), func(slot int) {
 			states, err := c.drives.Verify(ctx, drive.ClassRepair, drive.LocateShard(clusterMap, row.Id, slot), 0, 1)
+			mutex.Lock()
+			defer mutex.Unlock()
 			if err == nil && states.AllValid() {
-				isPresent.Store(true)
+				present = present.With(slot)
 			} else if err == nil {
-				isAbsent.Store(true)
+				absent = absent.With(slot)
 			}
 		})
-		if isAbsent.Load() || isPresent.Load() || !timing.Sleep(ctx, pollInterval) {
-			return isAbsent.Load() && !isPresent.Load()
+		if !present.IsEmpty() {
+			return !geometry.IsDecodable(geometry.Slots().Subtract(absent))
+		}
+		if !absent.IsEmpty() || !timing.Sleep(ctx, pollInterval) {
+			return !absent.IsEmpty()
 		}
 	}
 }

@@ -1,0 +1,63 @@
+package correctness
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// The collector skips offline drives, so a deleted extent can keep a shard file until the next sweep.
+func TestRecoveryDoesNotRestoreDeletedExtentWithOneRemainingFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const quarantinePeriod = 30 * time.Second
+		f := newFixture(t, testcluster.Options{Seed: 8, Settings: map[string]string{
+			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": quarantinePeriod.String(),
+		}})
+		f.deleteKeys(f.putObjects(0, "deleted", 1))
+		var quarantined []*clusterpb.Extent
+		f.WaitUntil(func() error {
+			quarantined = f.listExtents(func(row *clusterpb.Extent) bool {
+				return row.State == clusterpb.Extent_QUARANTINED && row.BlockCount > 0 && !cluster.IsRecoveryExtent(row.Id)
+			})
+			if len(quarantined) == 0 {
+				return errors.New("no object extent is quarantined")
+			}
+			return nil
+		})
+		deleted := quarantined[0]
+		time.Sleep(maxLostWrites)
+		f.WipeIndexDisks(f.ListNodes()...)
+		time.Sleep(quarantinePeriod)
+		f.removeShardFiles(deleted.Id, erasure.Geometry(deleted.Geometry).Slots().Without(0))
+
+		f.Start(f.ListNodes()...)
+		_, err := f.recoverMetadata()
+		requireNoError(t, err)
+		if row, err := f.Node(0).Control.GetExtent(t.Context(), deleted.Id); row.GetState() != clusterpb.Extent_QUARANTINED {
+			t.Errorf("the deleted extent is {%v} with error %v, expected that it stays quarantined", row, err)
+		}
+	})
+}
+
+func (f *fixture) removeShardFiles(extentID uint64, slots erasure.SlotSet) {
+	removedCount := 0
+	for _, nodeIndex := range f.ListNodes() {
+		for _, filesystem := range f.Disks(nodeIndex).Drives {
+			for slot := range slots.All() {
+				if filesystem.Remove(drive.ShardFilePath(extentID, slot)) == nil {
+					removedCount++
+				}
+			}
+		}
+	}
+	if removedCount != slots.Count() {
+		f.t.Fatalf("removed %d shard files of extent %#x, expected %d", removedCount, extentID, slots.Count())
+	}
+}
