@@ -67,3 +67,9 @@ The first version kept the limit of four extents at a time, on the guess that mo
 Simulation seed 1143, with 70 ms between sites and hundreds of nearly empty extents, then still had shard files
 two minutes after the last DELETE. The limit now counts size, and admits up to 64 small extents. One run of that seed
 then emptied the drives in 8 s. Throughput on large extents was not measured.
+
+## A paused collector and a second quarantine
+
+The command that deletes a row checked only that the row was quarantined. A collector that paused after its second proof could therefore end a later
+quarantine of the same extent at once; `TestPausedCollectorDoesNotEndALaterQuarantine` reproduced that. The command now carries the quarantine's start.
+It does not carry the revision, because a change of the row during a 20-hour search of the index would then void the search.

@@ -116,8 +116,8 @@ type ExtentTable interface {
 	// ReadDeletionState reads a group and at most MaxDeletionStateExtents of its extents at replicas in
 	// two sites. It fails with ErrDeletionsSuspended while no shard file may be deleted.
 	ReadDeletionState(ctx context.Context, groupID uint32, extentIDs []uint64) (DeletionState, error)
-	// DeleteExtent removes a quarantined row. An absent row is not an error.
-	DeleteExtent(ctx context.Context, extentID uint64) error
+	// DeleteExtent removes row if it is still in the same quarantine. An absent row is not an error.
+	DeleteExtent(ctx context.Context, row *clusterpb.Extent) error
 	// ReportDamage queues repair of those slots. It does not block, and a report may be lost.
 	ReportDamage(extentID uint64, slots erasure.SlotSet)
 	// ReportGarbage adds to Extent.GarbageBytes. It does not block, and a report may be lost.

@@ -303,7 +303,7 @@ func TestReadOfDeletedExtentFails(t *testing.T) {
 		}
 		_, err := reader.Read(t.Context(), record.Locator, 0, 100)
 		extenttest.RequireError(t, err, format.ErrCorrupt)
-		extenttest.RequireNoError(t, f.table.DeleteExtent(t.Context(), row.Id))
+		extenttest.RequireNoError(t, f.table.DeleteExtent(t.Context(), row))
 		_, err = reader.Read(t.Context(), record.Locator, 0, 100)
 		extenttest.RequireError(t, err, extent.ErrExtentDeleted)
 		extenttest.RequireError(t, reader.ScanExtent(t.Context(), row, func(format.RecordEntry) error { return nil }), extent.ErrExtentDeleted)

@@ -41,6 +41,9 @@ const UsageReports = LocalParity
 // QuorumReads adds the reads that any replica of a range serves, and their replication messages.
 const QuorumReads = LocalParity
 
+// ConditionalDeletion adds the start of the quarantine to the command that deletes an extent's row.
+const ConditionalDeletion = LocalParity
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

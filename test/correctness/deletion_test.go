@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 // deletionFixture is a cluster that collects within seconds, with objects in one extent.
@@ -196,7 +197,7 @@ func TestCollectionProceedsWithoutSiteAndQuarantinesItsStrayFiles(t *testing.T) 
 func TestSuspensionStopsDeletionsThatAreAlreadyProved(t *testing.T) {
 	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
 		f.deleteAllObjects()
-		f.waitForRow(func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_QUARANTINED })
+		row := f.waitForRow(func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_QUARANTINED })
 		delay := func() { time.Sleep(10 * time.Second) }
 		f.beforeDelete.Store(&delay)
 		time.Sleep(5 * time.Second)
@@ -204,7 +205,7 @@ func TestSuspensionStopsDeletionsThatAreAlreadyProved(t *testing.T) {
 		f.beforeDelete.Store(nil)
 		time.Sleep(15 * time.Second)
 		client := f.Node(0).Control
-		if client.DeleteExtent(t.Context(), f.extentID) == nil {
+		if client.DeleteExtent(t.Context(), row) == nil {
 			t.Fatal("control deleted the row")
 		}
 		if _, err := client.ReadDeletionState(t.Context(), cluster.ExtentGroupID(f.extentID), nil); !errors.Is(err, cluster.ErrDeletionsSuspended) {
@@ -212,6 +213,31 @@ func TestSuspensionStopsDeletionsThatAreAlreadyProved(t *testing.T) {
 		}
 		requireNoError(t, f.checkFileCount(12))
 		f.setSuspensionReason("")
+		f.WaitUntil(func() error { return f.checkFileCount(0) })
+	})
+}
+
+func TestPausedCollectorDoesNotEndALaterQuarantine(t *testing.T) {
+	runDeletionTest(t, "30s", "720h", func(t *testing.T, f *deletionFixture) {
+		reached, resumed := make(chan struct{}, 1), make(chan struct{})
+		pause := func() {
+			timing.Notify(reached)
+			<-resumed
+		}
+		f.beforeDelete.Store(&pause)
+		f.deleteAllObjects()
+		row := f.waitForRow(func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_QUARANTINED })
+		<-reached
+		time.Sleep(time.Until(time.UnixMilli(row.QuarantinedMs).Add(35 * time.Second)))
+		f.beforeDelete.Store(nil)
+		_, err := cluster.ModifyExtent(t.Context(), f.Node(0).Control, row, func(current *clusterpb.Extent) bool {
+			current.QuarantinedMs = 0 // Control starts a new quarantine.
+			return true
+		})
+		close(resumed)
+		requireNoError(t, err)
+		time.Sleep(20 * time.Second)
+		requireNoError(t, f.checkFileCount(12))
 		f.WaitUntil(func() error { return f.checkFileCount(0) })
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
@@ -66,8 +67,12 @@ func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clus
 }
 
 // DeleteExtent implements cluster.ExtentTable.
-func (c *Client) DeleteExtent(ctx context.Context, extentID uint64) error {
-	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: extentID}})
+func (c *Client) DeleteExtent(ctx context.Context, row *clusterpb.Extent) error {
+	command := &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: row.Id}}
+	if c.Map().Supports(release.ConditionalDeletion) {
+		command.ExpectedQuarantinedMs = row.QuarantinedMs
+	}
+	_, err := c.execute(ctx, command)
 	return err
 }
 

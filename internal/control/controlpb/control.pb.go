@@ -153,9 +153,11 @@ type Command struct {
 	//	*Command_DeleteExtentId
 	//	*Command_Hints
 	//	*Command_Renew
-	Operation     isCommand_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Operation isCommand_Operation `protobuf_oneof:"operation"`
+	// With delete_extent_id, the quarantined_ms that the row must have. Zero before cluster version 4.
+	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -284,6 +286,13 @@ func (x *Command) GetRenew() *Renewal {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetExpectedQuarantinedMs() int64 {
+	if x != nil {
+		return x.ExpectedQuarantinedMs
+	}
+	return 0
 }
 
 type isCommand_Operation interface {
@@ -1537,7 +1546,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\x80\x04\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb8\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1553,7 +1562,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10delete_extent_id\x18\t \x01(\x06H\x00R\x0edeleteExtentId\x12/\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
-	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renewB\v\n" +
+	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x126\n" +
+	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMsB\v\n" +
 	"\toperation\"\xda\x02\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +

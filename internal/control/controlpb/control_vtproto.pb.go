@@ -30,6 +30,7 @@ func (m *Command) CloneVT() *Command {
 	r.FormatVersion = m.FormatVersion
 	r.NowMs = m.NowMs
 	r.ClusterId = m.ClusterId
+	r.ExpectedQuarantinedMs = m.ExpectedQuarantinedMs
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -609,6 +610,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.ExpectedQuarantinedMs != that.ExpectedQuarantinedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1523,6 +1527,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ExpectedQuarantinedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedQuarantinedMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -2949,6 +2958,9 @@ func (m *Command) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.ExpectedQuarantinedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedQuarantinedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3955,6 +3967,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_Renew{Renew: v}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedQuarantinedMs", wireType)
+			}
+			m.ExpectedQuarantinedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedQuarantinedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

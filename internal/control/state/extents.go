@@ -95,13 +95,17 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	return &controlpb.Result{Extents: []*clusterpb.Extent{next}}, m.storeExtent(writer, previous, next)
 }
 
-func (m *Machine) deleteExtent(writer Writer, extentID uint64) (*controlpb.Result, error) {
+func (m *Machine) deleteExtent(writer Writer, extentID uint64, expectedQuarantinedMs int64) (*controlpb.Result, error) {
 	previous, err := ReadExtent(writer, extentID)
 	if previous == nil {
 		return &controlpb.Result{}, err
 	}
 	if previous.State != clusterpb.Extent_QUARANTINED {
 		return reject(controlpb.Result_INVALID, "extent %016x has state %s, expected QUARANTINED", extentID, previous.State), nil
+	}
+	// A collector that was paused after its proof must not end a later quarantine of the same extent.
+	if expectedQuarantinedMs != 0 && previous.QuarantinedMs != expectedQuarantinedMs {
+		return reject(controlpb.Result_REVISION_MISMATCH, "extent %016x has quarantined_ms %d, expected %d", extentID, previous.QuarantinedMs, expectedQuarantinedMs), nil
 	}
 	if m.areDeletionsSuspended() {
 		return m.rejectSuspendedDeletion(extentID), nil

@@ -179,7 +179,7 @@ func (m *Machine) executeOperation(writer Writer, command *controlpb.Command) (r
 	case *controlpb.Command_Update:
 		result, err = m.updateExtent(writer, operation.Update, command.NowMs)
 	case *controlpb.Command_DeleteExtentId:
-		result, err = m.deleteExtent(writer, operation.DeleteExtentId)
+		result, err = m.deleteExtent(writer, operation.DeleteExtentId, command.ExpectedQuarantinedMs)
 	case *controlpb.Command_Hints:
 		result, err = &controlpb.Result{}, m.applyHints(writer, operation.Hints)
 	default:

@@ -225,12 +225,12 @@ func (t *Table) RenewExtents(ctx context.Context, _ uint64, extentIDs []uint64) 
 }
 
 // DeleteExtent implements cluster.ExtentTable, for a row in any state.
-func (t *Table) DeleteExtent(ctx context.Context, extentID uint64) error {
+func (t *Table) DeleteExtent(ctx context.Context, row *clusterpb.Extent) error {
 	if err := t.lock(ctx); err != nil {
 		return err
 	}
 	defer t.mutex.Unlock()
-	delete(t.rows, extentID)
+	delete(t.rows, row.Id)
 	return nil
 }
 

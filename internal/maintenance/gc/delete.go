@@ -78,7 +78,7 @@ func (c *collector) restartQuarantine(ctx context.Context, row *clusterpb.Extent
 // undecodable to the search of the whole index.
 func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) error {
 	if cluster.IsRecoveryExtent(row.Id) { // No index row refers to it, and newer checkpoints have replaced it.
-		return c.deleteExtent(ctx, row.Id)
+		return c.deleteExtent(ctx, row)
 	}
 	measured, err := c.measureLiveBytes(ctx, row, nil)
 	if err == nil {
@@ -101,16 +101,17 @@ func (c *collector) deleteOrRestore(ctx context.Context, row *clusterpb.Extent, 
 		c.metrics.restoredExtents.Inc()
 		return c.RestoreExtent(ctx, row)
 	}
-	return c.deleteExtent(ctx, row.Id)
+	return c.deleteExtent(ctx, row)
 }
 
 // deleteExtent removes the row of a quarantined extent, and then its shard files, so that an extent that
 // can still be restored has all its files. Files that it fails to delete are left to sweepGroup.
-func (c *collector) deleteExtent(ctx context.Context, extentID uint64) error {
+func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Extent) error {
+	extentID := quarantined.Id
 	c.config.Hook.Reach(PointBeforeDelete)
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	if err := c.Table.DeleteExtent(ctx, extentID); err != nil {
+	if err := c.Table.DeleteExtent(ctx, quarantined); err != nil {
 		return err
 	}
 	c.metrics.deletedExtents.Inc()
