@@ -4,7 +4,7 @@
 
 The targets on 204 server cores were 11,000 PUT/s within the objective, 3,000 µs of processor time per PUT at 5,000 PUT/s, 6,000 PUT/s with a site
 down and drives rebuilding, and a p99 below 500 ms in every second of a fault. **Only the last was met, for paused machines and not for a site.**
-[Scaling](../docs/scaling.md) has the method and the figures of commit `d923c8a`.
+`docs/scaling.md` in commit `b2b2f82` has the method and the figures of commit `d923c8a`. [put-tail.md](put-tail.md) has the later runs.
 
 ## Layouts
 
