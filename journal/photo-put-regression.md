@@ -44,4 +44,46 @@ These are from before the sorting, in steps of 1 s, on tmpfs unless stated. The 
 | LIST | 4,578; 6,177; 6,109 | 5,397; 6,355; 7,076 |
 
 The first two rows are regressions. In a profile of small PUTs, the new costs were page faults of a larger heap (6%), the change log, and the replicas' check of each row's encoding.
-Tables in place of protobuf descriptors reduced that check from 2.6 to 1.2%. The cause of the slower lone PUT was not isolated.
+Tables in place of protobuf descriptors reduced that check from 2.6 to 1.2%.
+
+## One PUT at a time
+
+**The cause is `io_submit`, and it is not fixed.** The runs below alternate, and take 1 s each with 160 KB, on 12 cores of a machine with a load average of 47 to 61.
+The filesystem is ext4 without a journal. Flushes come from `/sys/block/vda/stat`, so they include those of other programs.
+
+| Shard write | Device flushes per PUT | PUT/s | Mean stripe latency in the first run, ms |
+| --- | --- | --- | --- |
+| 0.2.0: `pwritev` and `fdatasync` | 8.6; 8.0; 8.6 | 217; 220; 215 | 2.11 |
+| **Now: `io_submit` with `O_DSYNC`** | 13.1; 12.6; 14.2 | 189; 264; 190 | 2.58 |
+| Now, but `pwritev` with `O_DSYNC` | 8.7; 8.2; 9.7 | 212; 287; 220 | 2.21 |
+| Now, but `pwritev` and `fdatasync` | 9.2; 9.1; 9.7 | 247; 250; 234 | 1.96 |
+
+An earlier series gave 259, 275 and 257 PUT/s for the first row, 227, 214 and 231 for the second, and 247, 203 and 236 for the last. Their flushes were 10.7 to 11.2, 14.3 to 18.5, and 9.0 to 12.9.
+
+Every version requests about 21 syncs per PUT. All 36 drives are one device here, and the kernel merges concurrent flushes. It merges fewer after `io_submit`,
+presumably because a workqueue starts those syncs at different times; I did not trace that. Drives that are separate devices have no flushes of one stripe to merge, but I could not measure any.
+
+A blocking write gains 9 to 16% here. It was not adopted, because `io_submit` saves a third of storage CPU in the main job ([wake-ups.md](wake-ups.md)).
+A storage node cannot choose by its own load, because it is idle between two units of the main job too. Blocking writes only in `tristore dev` would improve the benchmark and no real cluster.
+Not built: a flag in the append request, which a gateway with one upload would set.
+
+| Wrong guess | Evidence |
+| --- | --- |
+| Rollback evidence or the change log adds a sync to each commit | Log syncs per PUT rose only from 9.0 to 9.2, and shard writes from 12.0 to 12.3. A log sync took 0.79 ms before and 0.78 ms now. |
+| `O_DSYNC` itself flushes more than `fdatasync` | The last two rows have the same flush counts. |
+| Timer slack or a batching delay | Development nodes of 0.2.0 had the same slack, and blocking writes alone close the gap. |
+
+## PUTs of 4 KiB
+
+On tmpfs with 2,048 connections and the same 12 cores, in runs of 2 s after 1 s of warm-up, a PUT took 261, 284 and 254 µs of CPU in 0.2.0, and takes 309, 316 and 301 µs now.
+One profile of each version, at 276 and 312 µs:
+
+| Share of samples, % | 0.2.0 | Now |
+| --- | --- | --- |
+| Page faults, nearly all for new huge pages | 10.2 | 14.9 |
+| Pebble's flushes and compactions | 5.7 | 8.5 |
+| Collecting the change log, and checkpoints | | 2.3 |
+| Checks of the encoding | | 1.2 |
+| The leader's second marshaling of each mutation | | 0.08 |
+
+The first row overlaps the others. I suspected the second marshaling, which is too small to matter. Nothing was changed.
