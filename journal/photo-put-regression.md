@@ -25,7 +25,19 @@ refused work. It was removed: 2,102 to 18,857 requests were still refused, and P
 
 A refused body is now discarded in reads of 16 KiB in place of 6. That was not measured by itself.
 
-**Not isolated:** the remaining 13%. The candidates are the syncs that gaps in a batch still cause, `io_submit` with `O_DSYNC` against `pwritev` with `fdatasync`, and the change log's syncs.
+**The remaining 13% is not isolated.** Two more series ran on 12 cores, with a load average of 27 to 119 and other programs on the disk.
+
+| Series | Shard write | PUT/s | Failed requests |
+| --- | --- | --- | --- |
+| 1 | 0.2.0 | 5,497; 5,772; 5,791 | 0; 0; 0 |
+| 1 | `io_submit` with `O_DSYNC` | 4,825; 7,388; 2,522 | 2,632; 0; 13,080 |
+| 1 | `pwritev` and `fdatasync` | 5,532; 6,363; 2,171 | 1; 0; 12,579 |
+| 2 | 0.2.0 | 5,044; 5,368; 4,800 | 0; 0; 0 |
+| 2 | `io_submit` with `O_DSYNC` | 4,475; 4,484; 5,092 | 934; 907; 1,954 |
+| 2 | `pwritev` with `O_DSYNC` | 5,658; 5,030; 4,688 | 0; 0; 115 |
+
+Blocking writes had fewer failures in five of six pairs, which points to `io_submit`, but a higher rate in only three. In the first runs the failures were refusals, and a PUT took
+0.49 batches of shard writes in 0.2.0 and 0.46 now, the change log included. Such a batch has about 700 KB. Not tried: blocking writes for large batches only.
 
 ## Other operations
 
@@ -87,3 +99,5 @@ One profile of each version, at 276 and 312 µs:
 | The leader's second marshaling of each mutation | | 0.08 |
 
 The first row overlaps the others. I suspected the second marshaling, which is too small to matter. Nothing was changed.
+
+After 8 s of warm-up, in which the heap can grow, 0.2.0 took 256, 242 and 222 µs, against 328, 223 and 214 now. Those runs vary too much to show how much of the gap is transient.
