@@ -75,7 +75,7 @@ also wakes the stripe in flight, which could otherwise hold back those behind it
 
 A minimum of 16 MB/s and a factor of 2, or 1.2 from a queueing delay of 5 ms. Large objects pay: under the main job
 their median latency rises by tens of milliseconds, and a very large one needs seconds to reach full speed. The
-objective covers only objects up to 1 MiB. `docs/performance.md` has the final figures.
+objective covers only objects up to 1 MiB. `journal/performance-0.2.0.md` has the final figures.
 
 Not built: a controller that learns the link's bandwidth from bulk stripes. Isolated stripes of 1 MiB cause too little
 delay to limit its estimate, so the next video would leave as a burst. Large downloads are not paced.
