@@ -120,6 +120,11 @@ func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster
 		outcome, complete, isPartial := verdictKeep, header.Geometry.Slots(), false
 		for block := start; block < start+header.BlockCount; block++ {
 			evidence := s.assessBlock(block)
+			if outcome != verdictDrop && evidence.decideVerdict(header.Geometry) == verdictDrop {
+				// After the rollback of a whole site, an acknowledged stripe appears unacknowledged.
+				// It must stay if failed or former drives can make it decodable.
+				evidence.unreachable = evidence.unreachable.Union(s.failed).Union(reader.findFormerHolders(block))
+			}
 			outcome, complete = max(outcome, evidence.decideVerdict(header.Geometry)), complete.Intersect(evidence.valid)
 			isPartial = isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.valid.Union(evidence.unreachable).Union(evidence.lost))
 		}

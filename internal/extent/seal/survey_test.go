@@ -1,9 +1,13 @@
 package seal
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 )
 
 // findPreviousSubset returns the subset of all, which has no slot above 63, that precedes subset.
@@ -36,6 +40,41 @@ func TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// A stripe was acknowledged in sites 1 and 2. Site 2 was rolled back, and three slots of site 1 do not respond.
+func TestSealWaitsForFormerAndFailedDrivesAfterSiteRollback(t *testing.T) {
+	const width = 36
+	geometry, err := erasure.TwoSiteGeometry(width, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lost := erasure.SlotSet{}.With(10).With(13).With(19)
+	states := make([]drive.BlockStates, width)
+	for slot := 1; slot < width; slot += erasure.SiteCount {
+		if !lost.Contains(slot) {
+			states[slot] = drive.BlockStates{drive.BlockValid}
+		}
+	}
+	for name, test := range map[string]struct {
+		failed, formerHolders erasure.SlotSet
+		expectedError         error
+	}{
+		"former drives": {formerHolders: lost, expectedError: extent.ErrSealUndecided},
+		"failed drives": {failed: lost, expectedError: extent.ErrSealUndecided},
+		"no holder":     {},
+	} {
+		survey := blockSurvey{states: states, lost: lost, failed: test.failed}
+		seal, _, err := survey.findSeal(1, sealReader{
+			readHeader: func(uint32) (format.UnitHeader, error) {
+				return format.UnitHeader{Geometry: geometry, BlockCount: 1}, nil
+			},
+			findFormerHolders: func(uint32) erasure.SlotSet { return test.formerHolders },
+		})
+		if !errors.Is(err, test.expectedError) {
+			t.Errorf("%s: findSeal returned %d blocks and error %v, expected error %v", name, seal.BlockCount, err, test.expectedError)
 		}
 	}
 }
