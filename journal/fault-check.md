@@ -8,9 +8,11 @@
 | --- | --- | --- |
 | All phases, with 6 storage machines of 3 drives per site | `bcf135e` | 223,224 acknowledged PUTs, 1.24 million operations, 209,196 keys read back; no violation. The upgrade stopped after one node, and the power losses completed it. The model could not enable versioning, so it has no result. The recovery took 12 s and lost 76 PUTs at 100 PUT/s. |
 | The upgrade alone | `df2fdda` and the next two fixes below | It stopped at the first storage machine. |
-| All phases, with 13 machines of one drive per site | `99dc196` | The current results |
+| All phases, with 13 machines of one drive per site | `99dc196` | 237,769 acknowledged PUTs, 1.32 million operations, 31,324 model requests, 221,988 keys read back, 191,725 operations in nine P4 intervals, 4 GB repacked; no violation. The recovery took 21 s and lost 162 PUTs at 100 PUT/s. |
+| 5,040 simulation schedules | `99dc196` | Nine failed, none with a wrong answer or a lost object: six undecided searches of the model, two failed drives that were never removed, and one wrong oracle. [simulation.md](simulation.md#release-030) has the fixes. |
+| All phases, and pauses and partitions under contended keys for quorum reads | `a151c7a` | The current results |
 
-A process on each server appended to a file without syncing. In the last run the file was shorter after 298 of 302 restarts.
+A process on each server appended to a file without syncing. The file was shorter after 298 of 302 restarts at `99dc196`, and after all 223 at `a151c7a`.
 All clients ran on one machine, so the checker compared their timestamps exactly.
 
 | Failure | Cause | Fix |
@@ -21,6 +23,18 @@ All clients ran on one machine, so the checker compared their timestamps exactly
 | Random schedules 1002 and 1006 at `bcf135e`: `ERASURE_OVERDUE` for 3 minutes, with an `erasure_period` of 90 s. Seeds 1001 and 1003 to 1005 passed. | My first guess, a clock jump of 400 days, was wrong. In 1002, an output of 90 MB was two thirds relocated after 140 s: batches in key order go to one range at a time, whose limit was 150 writes per second. | A batch takes eight runs of keys from distant parts of the output. Both seeds pass at `99dc196`, which also has the erasure fixes of [simulation.md](simulation.md#release-030); the changes were not timed separately. |
 | Random schedule 2005 at `99dc196`: 101 stale shard files on one node outlasted the 3 minutes | Inferred: all clocks had jumped 10 minutes ahead, so the files' quarantines began in the future. The sweeper restarted those only at every 15th sweep, after 5 minutes. | The next sweep restarts them. |
 | Random schedule 2005 at `b2b2f82`: 85 recovery extents outlasted the 3 minutes | All were last written within 20 s of the same jump, and their retention waited for seal times in the future. | `628b7c0` resets such times. At `5f6d012` the seed passed, and the files were gone after 59 s. |
+
+### Two failed schedules at `a151c7a`
+
+**Seed 312128 lost acknowledged stripes.** While a node of site 1 was down, writers used sites 2 and 3. Site 3 was restored from copies, data drives included,
+so its slots answered "absent". A node of site 2 then crashed, which left nine units, too few to decode. The sealer waited for its three slots at first. Once they were
+replaced it stopped waiting, and since its proof allows for only one rolled-back drive, it sealed the extent at length 0. It consulted former drives only when no slot had a header.
+
+It now counts former and failed drives as unreachable before it drops any stripe. `TestSealWaitsForFormerAndFailedDrivesAfterSiteRollback` builds that survey and fails without
+the change. The seed did not fail again in five runs without the fix, so it proves nothing about it.
+
+**Seed 313002** crashed all nodes and wiped five index drives 0.4 s later. The recovery restored control after 3 s, and reached its timeout of 3 minutes without a result for the index,
+whose ranges stayed unavailable. One more run of the seed passed. The cause was not found.
 
 ## Release 0.2.0
 

@@ -165,6 +165,7 @@ The last runs of release 0.2.0 were 500 schedules from seed 80000 at `c8f9abe`, 
 | --- | --- | --- | --- |
 | `bcf135e` | 100000 | 4,142 of 5,040, when the run was stopped | 131 |
 | `99dc196` | 200000 | 5,040 | 9 |
+| `a151c7a` | 300000 | 2,162 of 2,192, when the run was stopped | [2](fault-check.md#two-failed-schedules-at-a151c7a) |
 
 In the second run, seed 202099 was still running when its machine was released, and passed on another. Four schedules that passed logged an unrecoverable stripe; [none of those that recurred was acknowledged](sealing.md#the-case-that-remains).
 
