@@ -33,9 +33,9 @@ replaced it stopped waiting, and since its proof allows for only one rolled-back
 It now counts former and failed drives as unreachable before it drops any stripe. `TestSealWaitsForFormerAndFailedDrivesAfterSiteRollback` builds that survey and fails without
 the change. The seed did not fail again in five runs without the fix, so it proves nothing about it.
 
-One case remains. If no reachable slot holds the block, `findSeal` ends the extent although a whole site is unreachable, which is wrong if the stripe's other site was restored.
-Waiting whenever the unreachable slots could decode a stripe would close it. But then no empty extent, and no two-site extent of that site, is sealed during a site's outage,
-which two cases of `TestRecoverySealDecisions` require. That change was not made.
+A second case: if no reachable slot held the block, `findSeal` ended the extent although a whole site is unreachable, which is wrong if the stripe's other site was restored.
+Waiting whenever the unreachable slots could decode a stripe closes it. The price is that no empty extent, and no two-site extent of that site, is sealed during a site's outage,
+which two cases of `TestRecoverySealDecisions` required. They now expect the wait, and their former results once the site's drives are replaced.
 
 **Seed 313002** crashed all nodes and wiped five index drives 0.4 s later. The recovery restored control after 3 s, and reached its timeout of 3 minutes without a result for the index,
 whose ranges stayed unavailable. One more run of the seed passed. The cause was not found.

@@ -56,7 +56,8 @@ func TestRecoverySealDecisions(t *testing.T) {
 		expectedMissingSet erasure.SlotSet
 	}{
 		"no stripe":                             {threeSites, nil, erasure.SlotSet{}, erasure.SlotSet{}, 0, erasure.SlotSet{}},
-		"no stripe, one site down":              {threeSites, nil, all.InSite(1), erasure.SlotSet{}, 0, erasure.SlotSet{}},
+		"no stripe, one site down":              {threeSites, nil, all.InSite(1), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
+		"no stripe, one site replaced":          {threeSites, nil, set(), all.InSite(1), 0, all.InSite(1)},
 		"complete stripes":                      {threeSites, []erasure.SlotSet{all, all}, erasure.SlotSet{}, erasure.SlotSet{}, 2, erasure.SlotSet{}},
 		"decodable tail is kept":                {threeSites, []erasure.SlotSet{all, independent}, set(), set(), 2, all.Subtract(independent)},
 		"tail in dependent slots is dropped":    {threeSites, []erasure.SlotSet{all, erasure.AllSlots(7)}, set(), set(), 1, set()},
@@ -71,7 +72,8 @@ func TestRecoverySealDecisions(t *testing.T) {
 		"lost stripe keeps its successors":      {threeSites, []erasure.SlotSet{all.Without(0), all}, erasure.SlotSet{}, all.Subtract(erasure.AllSlots(6)), 2, all.Subtract(erasure.AllSlots(6)).Union(set(0))},
 		"no stripe, half of the slots replaced": {threeSites, nil, erasure.SlotSet{}, all.InSite(2).Union(set(7, 10)), 0, all.InSite(2).Union(set(7, 10))},
 		"two sites":                             {twoSites, []erasure.SlotSet{twoSites.Slots(), set(1, 5), set(4, 5)}, all.InSite(0), erasure.SlotSet{}, 2, twoSites.Slots().Subtract(set(1, 5))},
-		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), erasure.SlotSet{}, 1, all.InSite(1).Union(set(2, 5))},
+		"two sites, one of them down":           {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, all.InSite(1).With(5), erasure.SlotSet{}, undecided, erasure.SlotSet{}},
+		"two sites, one of them replaced":       {twoSites, []erasure.SlotSet{twoSites.Slots().Without(2)}, set(5), all.InSite(1), 1, all.InSite(1).Union(set(2, 5))},
 		"two sites, header only on dark site":   {twoSites, []erasure.SlotSet{twoSites.Slots()}, all.InSite(1), all.InSite(2), undecided, erasure.SlotSet{}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,6 +97,29 @@ func TestRecoverySealDecisions(t *testing.T) {
 				if test.expectedStripes > 0 {
 					extenttest.RequireEqual(t, "geometry", erasure.Geometry(row.Geometry), test.geometry)
 				}
+			})
+		})
+	}
+}
+
+// Site 2 has been restored from a copy that lacks the last stripe, so only the unreachable site 1 holds it.
+func TestRecoverySealKeepsTwoSiteStripeThatOnlyUnreachableSiteHolds(t *testing.T) {
+	twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+	holders := twoSites.Slots().InSite(1)
+	for name, stripes := range map[string][]erasure.SlotSet{"first stripe": {holders}, "later stripe": {twoSites.Slots(), holders}} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+				extentID, unitBlocks := f.abandonExtent(twoSites, stripes...)
+				f.Network.Isolate(f.listSiteNodes(1)...)
+				sealer := seal.New(f.dependencies)
+				_, err := sealer.Seal(t.Context(), extentID)
+				extenttest.RequireError(t, err, extent.ErrSealUndecided)
+
+				f.Network.Heal()
+				time.Sleep(5 * time.Second)
+				row, err := sealer.Seal(t.Context(), extentID)
+				extenttest.RequireNoError(t, err)
+				extenttest.RequireEqual(t, "block count", row.BlockCount, uint32(len(stripes))*unitBlocks)
 			})
 		})
 	}

@@ -64,18 +64,16 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 // decideVerdict decides the fate of the stripe that contains the block.
 func (e blockEvidence) decideVerdict(geometry erasure.Geometry) verdict {
 	possible := e.valid.Union(e.unreachable).Union(e.lost)
-	mayBecomeDecodable := geometry.IsDecodable(e.valid.Union(e.unreachable))
 	switch {
 	case geometry.IsDecodable(e.valid):
 		return verdictKeep
 	case !geometry.IsDecodable(possible):
 		return verdictDrop
-	case mayBecomeDecodable && !e.valid.IsEmpty():
+	case geometry.IsDecodable(e.valid.Union(e.unreachable)):
+		// This applies even if no reachable slot has the block: the other site of a two-site stripe may have been restored.
 		return verdictWait
 	case !mayHaveBeenAcknowledged(geometry, possible):
 		return verdictDrop
-	case mayBecomeDecodable:
-		return verdictWait
 	default:
 		// The stripe is lost, but later stripes may have been acknowledged and must stay.
 		return verdictKeep
