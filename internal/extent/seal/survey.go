@@ -3,7 +3,6 @@ package seal
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -153,10 +152,7 @@ func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry
 	}
 	// Without a header the seal would end here, so even a failed drive is worth waiting for. So is a former
 	// drive, which copies its blocks to the slot's current drive while the extent is open.
-	first.unreachable = first.unreachable.Union(s.failed)
-	if slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return first.decideVerdict(geometry) == verdictKeep }) {
-		first.unreachable = first.unreachable.Union(reader.findFormerHolders(start))
-	}
+	first.unreachable = first.unreachable.Union(s.failed).Union(reader.findFormerHolders(start))
 	mayBeLost := false
 	for _, geometry := range geometries {
 		switch first.decideVerdict(geometry) {

@@ -78,3 +78,14 @@ func TestSealWaitsForFormerAndFailedDrivesAfterSiteRollback(t *testing.T) {
 		}
 	}
 }
+
+// A stripe was acknowledged in sites 1 and 2. Site 2 was rolled back, and every slot of site 1 was replaced.
+func TestSealWaitsForFormerDrivesThatHoldTheOnlyHeadersAfterSiteRollback(t *testing.T) {
+	const width = 36
+	replaced := erasure.AllSlots(width).InSite(1)
+	survey := blockSurvey{states: make([]drive.BlockStates, width), lost: replaced}
+	seal, _, err := survey.findSeal(1, sealReader{findFormerHolders: func(uint32) erasure.SlotSet { return replaced }})
+	if !errors.Is(err, extent.ErrSealUndecided) {
+		t.Errorf("findSeal returned %d blocks and error %v, expected error %v", seal.BlockCount, err, extent.ErrSealUndecided)
+	}
+}
