@@ -38,7 +38,11 @@ Waiting whenever the unreachable slots could decode a stripe closes it. The pric
 which two cases of `TestRecoverySealDecisions` required. They now expect the wait, and their former results once the site's drives are replaced.
 
 **Seed 313002** crashed all nodes and wiped five index drives 0.4 s later. The recovery restored control after 3 s, and reached its timeout of 3 minutes without a result for the index,
-whose ranges stayed unavailable. One more run of the seed passed. The cause was not found.
+whose ranges stayed unavailable. One more run of the seed passed. By the log, the five wiped nodes were control voters, but only four of them were index voters.
+The five restarted survivors need an attestation, so the recovery rightly left them alone, but then waited without naming the remedy. Its progress line now does. The harness is unchanged.
+
+**Seed 400024** was the one failure among 64 further schedules. After a recovery, seven quarantined extents whose deletion control had lost were marked unrecoverable, and were still there
+2 minutes after every key was deleted. No answer was wrong. The pause after a search of 108 ranges is the likely cause; that was not confirmed.
 
 ## Release 0.2.0
 

@@ -75,7 +75,8 @@ func (c *Client) Recover(ctx context.Context) (report Report, err error) {
 	if err := c.recordRecoveredSpans(ctx); err != nil {
 		return report, err
 	}
-	err = c.runStep(func() string { return "waiting until every range has a quorum and a placement group accepts writes" }, func() error { return c.waitUntilServing(ctx) })
+	const step = "waiting until every range has a quorum and a placement group accepts writes; if a range has only five voters, see 'tristore admin attest --help'"
+	err = c.runStep(func() string { return step }, func() error { return c.waitUntilServing(ctx) })
 	if err != nil {
 		return report, err
 	}
