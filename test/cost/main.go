@@ -49,8 +49,6 @@ func main() {
 	flag.BoolVar(&o.pausesSite, "pause-site", false, "like -pause-node, for all index and storage processes of that leader's site")
 	flag.BoolVar(&o.starvesNode, "starve-node", false, "like -pause-node, in pauses of 50 to 250 ms throughout -window")
 	flag.BoolVar(&o.isVersioned, "versioning", false, "enable versioning on the bucket")
-	o.NodeBandwidth = new(config.Size)
-	flag.TextVar(o.NodeBandwidth, "node-bandwidth", config.Size(0), "bytes per second that each process sends to the others, such as 100MB; 0 is unlimited")
 	harness.RunMain(&o.Options, func(ctx context.Context) error {
 		if err := o.assignRoles(); err != nil {
 			return err
