@@ -49,14 +49,6 @@ type AllocationRequest struct {
 	Kind ExtentKind
 }
 
-// Seal is the final shape of an extent.
-type Seal struct {
-	ExtentID     uint64
-	Geometry     uint32
-	BlockCount   uint32
-	MissingSlots erasure.SlotSet
-}
-
 // ExtentFilter selects extent rows.
 type ExtentFilter int
 
@@ -65,7 +57,7 @@ const (
 	AllExtents ExtentFilter = iota
 	// AbandonedExtents are open, and their writer is dead or their group generation is old.
 	AbandonedExtents
-	// DegradedExtents are sealed and have missing slots.
+	// DegradedExtents satisfy IsSealedData and have missing slots.
 	DegradedExtents
 	// CollectableExtents have an epoch at or below the collectable epoch, and are sealed and either
 	// never measured or assessed, last measured before the audit period, at the compaction threshold or in need of
@@ -95,8 +87,7 @@ type ExtentQuery struct {
 type ExtentTable interface {
 	// AllocateExtents returns between one and request.Count new open extents.
 	AllocateExtents(ctx context.Context, request AllocationRequest) ([]*clusterpb.Extent, error)
-	// SealExtent records seal unless the extent is already sealed, and returns the resulting row.
-	// Slots replaced since the allocation stay missing.
+	// SealExtent records seal as Seal.ApplyTo defines, and returns the resulting row.
 	SealExtent(ctx context.Context, seal Seal) (*clusterpb.Extent, error)
 	// RenewExtents gives the current epoch to those of extentIDs that are sealed and were allocated to
 	// writerID, and returns their rows.
@@ -111,7 +102,8 @@ type ExtentTable interface {
 	// and no degraded extent. It makes no call, and is false if that is unknown.
 	IsRepairIdle() bool
 	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and
-	// returns the new row. The epoch, geometry and block count cannot change.
+	// returns the new row. The epoch, geometry and block count cannot change. With a provisional seal,
+	// only the missing slots and CopiedMoveId can.
 	UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error)
 	// ReadDeletionState reads a group and at most MaxDeletionStateExtents of its extents at replicas in
 	// two sites. It fails with ErrDeletionsSuspended while no shard file may be deleted.

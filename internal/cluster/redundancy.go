@@ -50,20 +50,24 @@ func (m *Map) FindUnavailableSites() [SiteCount]bool {
 	return unavailable
 }
 
-// IsSealedData reports whether the extents of class are sealed and not empty.
-func IsSealedData(class *clusterpb.ExtentClass) bool {
-	return class.State == clusterpb.Extent_SEALED && class.BlockCount > 0
+// extentOrClass is an Extent or an ExtentClass.
+type extentOrClass[Count uint32 | uint64] interface {
+	GetState() clusterpb.Extent_State
+	GetHasProvisionalSeal() bool
+	GetBlockCount() Count
+	GetUnrecoverable() bool
+}
+
+// IsSealedData reports whether repair maintains an extent, or the extents of a class: they have a final or a
+// provisional seal, and are neither empty nor quarantined.
+func IsSealedData[Count uint32 | uint64, Extents extentOrClass[Count]](extents Extents) bool {
+	return (extents.GetState() == clusterpb.Extent_SEALED || extents.GetHasProvisionalSeal()) && extents.GetBlockCount() > 0
 }
 
 // IsCopiedByMoves reports whether a move copies an extent, or the extents of a class. Undelete and the older recovery
 // points need the quarantined ones, but one that cannot be decoded must not block a drain.
-func IsCopiedByMoves[Count uint32 | uint64](extents interface {
-	GetState() clusterpb.Extent_State
-	GetBlockCount() Count
-	GetUnrecoverable() bool
-}) bool {
-	state := extents.GetState()
-	return extents.GetBlockCount() > 0 && (state == clusterpb.Extent_SEALED || state == clusterpb.Extent_QUARANTINED && !extents.GetUnrecoverable())
+func IsCopiedByMoves[Count uint32 | uint64](extents extentOrClass[Count]) bool {
+	return IsSealedData(extents) || extents.GetState() == clusterpb.Extent_QUARANTINED && extents.GetBlockCount() > 0 && !extents.GetUnrecoverable()
 }
 
 // ComputeClassMargin returns how many more shards the extents of class can lose when only the

@@ -44,6 +44,9 @@ const QuorumReads = LocalParity
 // ConditionalDeletion adds the start of the quarantine to the command that deletes an extent's row.
 const ConditionalDeletion = LocalParity
 
+// ProvisionalSeals adds the provisional seals of open extents, and the updates of their rows.
+const ProvisionalSeals = LocalParity
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

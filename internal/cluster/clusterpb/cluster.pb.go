@@ -2537,7 +2537,7 @@ type Extent struct {
 	GroupGeneration  uint64                 `protobuf:"varint,5,opt,name=group_generation,json=groupGeneration,proto3" json:"group_generation,omitempty"` // At allocation.
 	WriterId         uint64                 `protobuf:"fixed64,6,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	Geometry         uint32                 `protobuf:"varint,7,opt,name=geometry,proto3" json:"geometry,omitempty"`                                        // A packed erasure.Geometry, set by the seal; zero if block_count is zero.
-	BlockCount       uint32                 `protobuf:"varint,8,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`                  // Length of each shard file, set once by the seal.
+	BlockCount       uint32                 `protobuf:"varint,8,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`                  // Length of each shard file. It is final once the extent is sealed.
 	MissingSlotsLow  uint64                 `protobuf:"varint,9,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"` // An erasure.SlotSet: the slots that may lack blocks and need repair.
 	MissingSlotsHigh []uint64               `protobuf:"fixed64,19,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
 	RecordBytes      uint64                 `protobuf:"varint,10,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // Object bytes in the extent, measured by the collector.
@@ -2553,8 +2553,15 @@ type Extent struct {
 	// The extent holds no object that was deleted before this time: that of its allocation, or the start of
 	// the last measurement that found no garbage. Zero if it was allocated before cluster version 4.
 	ErasedBeforeMs int64 `protobuf:"varint,50,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The extent is open and fenced, and its seal waits for absent drives. Meanwhile geometry, block_count, the missing
+	// slots and copied_move_id describe the stripes that are known so far, for repair and moves. It needs release.ProvisionalSeals.
+	HasProvisionalSeal bool `protobuf:"varint,21,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
+	// An erasure.SlotSet, only with a provisional seal: the slots that were replaced, moved or reported as damaged since
+	// the allocation. Repair does not clear them, because it writes no block beyond block_count.
+	UntrustedSlotsLow  uint64   `protobuf:"varint,22,opt,name=untrusted_slots_low,json=untrustedSlotsLow,proto3" json:"untrusted_slots_low,omitempty"`
+	UntrustedSlotsHigh []uint64 `protobuf:"fixed64,23,rep,packed,name=untrusted_slots_high,json=untrustedSlotsHigh,proto3" json:"untrusted_slots_high,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -2734,6 +2741,27 @@ func (x *Extent) GetErasedBeforeMs() int64 {
 	return 0
 }
 
+func (x *Extent) GetHasProvisionalSeal() bool {
+	if x != nil {
+		return x.HasProvisionalSeal
+	}
+	return false
+}
+
+func (x *Extent) GetUntrustedSlotsLow() uint64 {
+	if x != nil {
+		return x.UntrustedSlotsLow
+	}
+	return 0
+}
+
+func (x *Extent) GetUntrustedSlotsHigh() []uint64 {
+	if x != nil {
+		return x.UntrustedSlotsHigh
+	}
+	return nil
+}
+
 // GroupSummary aggregates the extent rows of one placement group.
 type GroupSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2814,21 +2842,22 @@ func (x *GroupSummary) GetScrubbedBlocks() uint64 {
 
 // ExtentClass holds the totals of the extents that agree in the fields up to repack_reason.
 type ExtentClass struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	State            Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
-	Geometry         uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
-	MissingSlotsLow  uint64                 `protobuf:"varint,3,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"`
-	MissingSlotsHigh []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
-	CopiedMoveId     uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
-	Unrecoverable    bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
-	IsRecovery       bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
-	RepackReason     RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
-	ExtentCount      uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
-	BlockCount       uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	RecordBytes      uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
-	GarbageBytes     uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	State              Extent_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tristore.cluster.Extent_State" json:"state,omitempty"`
+	Geometry           uint32                 `protobuf:"varint,2,opt,name=geometry,proto3" json:"geometry,omitempty"`
+	MissingSlotsLow    uint64                 `protobuf:"varint,3,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"`
+	MissingSlotsHigh   []uint64               `protobuf:"fixed64,10,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
+	CopiedMoveId       uint64                 `protobuf:"varint,4,opt,name=copied_move_id,json=copiedMoveId,proto3" json:"copied_move_id,omitempty"`
+	Unrecoverable      bool                   `protobuf:"varint,5,opt,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	IsRecovery         bool                   `protobuf:"varint,20,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"` // See cluster.IsRecoveryExtent.
+	HasProvisionalSeal bool                   `protobuf:"varint,12,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
+	RepackReason       RepackReason           `protobuf:"varint,11,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
+	ExtentCount        uint64                 `protobuf:"varint,6,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	BlockCount         uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	RecordBytes        uint64                 `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	GarbageBytes       uint64                 `protobuf:"varint,9,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExtentClass) Reset() {
@@ -2906,6 +2935,13 @@ func (x *ExtentClass) GetUnrecoverable() bool {
 func (x *ExtentClass) GetIsRecovery() bool {
 	if x != nil {
 		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *ExtentClass) GetHasProvisionalSeal() bool {
+	if x != nil {
+		return x.HasProvisionalSeal
 	}
 	return false
 }
@@ -3410,7 +3446,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xc2\x06\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\xd6\a\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3436,7 +3472,10 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0ecopied_move_id\x18\x11 \x01(\x04R\fcopiedMoveId\x12(\n" +
 	"\x10has_wrong_parity\x18\x12 \x01(\bR\x0ehasWrongParity\x12C\n" +
 	"\rrepack_reason\x18\x14 \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12(\n" +
-	"\x10erased_before_ms\x182 \x01(\x03R\x0eerasedBeforeMs\".\n" +
+	"\x10erased_before_ms\x182 \x01(\x03R\x0eerasedBeforeMs\x120\n" +
+	"\x14has_provisional_seal\x18\x15 \x01(\bR\x12hasProvisionalSeal\x12.\n" +
+	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
+	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -3447,7 +3486,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
 	"\x0frepaired_blocks\x18\x03 \x01(\x04R\x0erepairedBlocks\x12#\n" +
 	"\rcopied_blocks\x18\x04 \x01(\x04R\fcopiedBlocks\x12'\n" +
-	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xf7\x03\n" +
+	"\x0fscrubbed_blocks\x18\x05 \x01(\x04R\x0escrubbedBlocks\"\xa9\x04\n" +
 	"\vExtentClass\x124\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1e.tristore.cluster.Extent.StateR\x05state\x12\x1a\n" +
 	"\bgeometry\x18\x02 \x01(\rR\bgeometry\x12*\n" +
@@ -3457,7 +3496,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0ecopied_move_id\x18\x04 \x01(\x04R\fcopiedMoveId\x12$\n" +
 	"\runrecoverable\x18\x05 \x01(\bR\runrecoverable\x12\x1f\n" +
 	"\vis_recovery\x18\x14 \x01(\bR\n" +
-	"isRecovery\x12C\n" +
+	"isRecovery\x120\n" +
+	"\x14has_provisional_seal\x18\f \x01(\bR\x12hasProvisionalSeal\x12C\n" +
 	"\rrepack_reason\x18\v \x01(\x0e2\x1e.tristore.cluster.RepackReasonR\frepackReason\x12!\n" +
 	"\fextent_count\x18\x06 \x01(\x04R\vextentCount\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +

@@ -675,10 +675,17 @@ func (m *Extent) CloneVT() *Extent {
 	r.HasWrongParity = m.HasWrongParity
 	r.RepackReason = m.RepackReason
 	r.ErasedBeforeMs = m.ErasedBeforeMs
+	r.HasProvisionalSeal = m.HasProvisionalSeal
+	r.UntrustedSlotsLow = m.UntrustedSlotsLow
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MissingSlotsHigh = tmpContainer
+	}
+	if rhs := m.UntrustedSlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UntrustedSlotsHigh = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -729,6 +736,7 @@ func (m *ExtentClass) CloneVT() *ExtentClass {
 	r.CopiedMoveId = m.CopiedMoveId
 	r.Unrecoverable = m.Unrecoverable
 	r.IsRecovery = m.IsRecovery
+	r.HasProvisionalSeal = m.HasProvisionalSeal
 	r.RepackReason = m.RepackReason
 	r.ExtentCount = m.ExtentCount
 	r.BlockCount = m.BlockCount
@@ -1940,6 +1948,21 @@ func (this *Extent) EqualVT(that *Extent) bool {
 	if this.RepackReason != that.RepackReason {
 		return false
 	}
+	if this.HasProvisionalSeal != that.HasProvisionalSeal {
+		return false
+	}
+	if this.UntrustedSlotsLow != that.UntrustedSlotsLow {
+		return false
+	}
+	if len(this.UntrustedSlotsHigh) != len(that.UntrustedSlotsHigh) {
+		return false
+	}
+	for i, vx := range this.UntrustedSlotsHigh {
+		vy := that.UntrustedSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.ErasedBeforeMs != that.ErasedBeforeMs {
 		return false
 	}
@@ -2041,6 +2064,9 @@ func (this *ExtentClass) EqualVT(that *ExtentClass) bool {
 		}
 	}
 	if this.RepackReason != that.RepackReason {
+		return false
+	}
+	if this.HasProvisionalSeal != that.HasProvisionalSeal {
 		return false
 	}
 	if this.IsRecovery != that.IsRecovery {
@@ -4092,6 +4118,36 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.UntrustedSlotsHigh) > 0 {
+		for iNdEx := len(m.UntrustedSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UntrustedSlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UntrustedSlotsHigh)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.UntrustedSlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntrustedSlotsLow))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.HasProvisionalSeal {
+		i--
+		if m.HasProvisionalSeal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.RepackReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
 		i--
@@ -4327,6 +4383,16 @@ func (m *ExtentClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasProvisionalSeal {
+		i--
+		if m.HasProvisionalSeal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.RepackReason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepackReason))
@@ -5426,6 +5492,15 @@ func (m *Extent) SizeVT() (n int) {
 	if m.RepackReason != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
 	}
+	if m.HasProvisionalSeal {
+		n += 3
+	}
+	if m.UntrustedSlotsLow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntrustedSlotsLow))
+	}
+	if len(m.UntrustedSlotsHigh) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UntrustedSlotsHigh)*8)) + len(m.UntrustedSlotsHigh)*8
+	}
 	if m.ErasedBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
 	}
@@ -5499,6 +5574,9 @@ func (m *ExtentClass) SizeVT() (n int) {
 	}
 	if m.RepackReason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepackReason))
+	}
+	if m.HasProvisionalSeal {
+		n += 2
 	}
 	if m.IsRecovery {
 		n += 3
@@ -11175,6 +11253,97 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasProvisionalSeal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasProvisionalSeal = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedSlotsLow", wireType)
+			}
+			m.UntrustedSlotsLow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntrustedSlotsLow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UntrustedSlotsHigh = append(m.UntrustedSlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UntrustedSlotsHigh) == 0 {
+					m.UntrustedSlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UntrustedSlotsHigh = append(m.UntrustedSlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedSlotsHigh", wireType)
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
@@ -11649,6 +11818,26 @@ func (m *ExtentClass) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasProvisionalSeal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasProvisionalSeal = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)

@@ -22,6 +22,23 @@ func (x *Extent) SetMissingSlots(slots erasure.SlotSet) {
 	x.MissingSlotsLow, x.MissingSlotsHigh = slots.Encode()
 }
 
+// UntrustedSlots returns the slots of an open extent whose current drives may lack a block that the slot has synced.
+// The absence of a block from them proves nothing to a seal, and their former drives must keep their files.
+func (x *Extent) UntrustedSlots() erasure.SlotSet {
+	if x.GetState() == Extent_OPEN && !x.GetHasProvisionalSeal() {
+		return x.MissingSlots()
+	}
+	return erasure.DecodeSlotSet(x.GetUntrustedSlotsLow(), x.GetUntrustedSlotsHigh())
+}
+
+// InvalidateSlots records that slots were replaced or damaged.
+func (x *Extent) InvalidateSlots(slots erasure.SlotSet) {
+	x.SetMissingSlots(x.MissingSlots().Union(slots))
+	if x.HasProvisionalSeal {
+		x.UntrustedSlotsLow, x.UntrustedSlotsHigh = x.UntrustedSlots().Union(slots).Encode()
+	}
+}
+
 // MissingSlots returns the slots that may lack blocks.
 func (x *ExtentClass) MissingSlots() erasure.SlotSet {
 	return erasure.DecodeSlotSet(x.GetMissingSlotsLow(), x.GetMissingSlotsHigh())

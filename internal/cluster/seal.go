@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+)
+
+// Seal is the shape of an extent to which no stripe can be added.
+type Seal struct {
+	ExtentID     uint64
+	Geometry     uint32
+	BlockCount   uint32
+	MissingSlots erasure.SlotSet
+	// IsProvisional leaves the extent open, because absent drives may hold further stripes. Repair and moves
+	// maintain the first BlockCount blocks meanwhile. Nothing is trimmed or collected.
+	IsProvisional bool
+}
+
+// ApplyTo records the seal in row at the cluster time nowMs, and reports whether row has changed. The first final
+// seal stands, and a provisional one replaces only a shorter one. Untrusted slots become missing again, and the
+// copy of a move is void, because repair has written only the blocks of an earlier provisional seal.
+func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
+	if row.State != clusterpb.Extent_OPEN || s.IsProvisional && row.HasProvisionalSeal && s.BlockCount <= row.BlockCount {
+		return false
+	}
+	untrusted := row.UntrustedSlots()
+	row.SetMissingSlots(row.MissingSlots().Union(s.MissingSlots).Union(untrusted))
+	row.CopiedMoveId = 0
+	row.BlockCount = s.BlockCount
+	row.Geometry = 0
+	if s.BlockCount > 0 {
+		row.Geometry = s.Geometry
+	}
+	row.HasProvisionalSeal = s.IsProvisional
+	if !s.IsProvisional {
+		row.State = clusterpb.Extent_SEALED
+		row.SealedMs = nowMs
+		untrusted = erasure.SlotSet{}
+	}
+	row.UntrustedSlotsLow, row.UntrustedSlotsHigh = untrusted.Encode()
+	return true
+}
