@@ -67,25 +67,8 @@ func (o *options) assignRoles() error {
 		return err
 	}
 	o.ProcessorCounts = map[string]int{}
-	for index := range file.Nodes {
-		member := &file.Nodes[index]
-		switch indexInSite := index / placement.SiteCount; {
-		case indexInSite < o.gatewaysPerSite:
-			member.Roles = []config.Role{config.RoleGateway}
-		case indexInSite < o.gatewaysPerSite+o.indexNodesPerSite:
-			member.Roles = []config.Role{config.RoleIndex, config.RoleControl}
-		default:
-			member.Roles = []config.Role{config.RoleStorage}
-		}
-		if !member.HasRole(config.RoleGateway) {
-			member.S3Address = ""
-		}
-		if !member.HasRole(config.RoleIndex) {
-			member.IndexDirectory = ""
-		}
-		if !member.HasRole(config.RoleStorage) {
-			member.Drives = nil
-		}
+	harness.SeparateRoles(file, o.gatewaysPerSite, o.indexNodesPerSite)
+	for _, member := range file.Nodes {
 		o.ProcessorCounts[member.Name] = processorCounts[member.Roles[0]]
 	}
 	return harness.WriteConfig(o.DataDirectory, file)
