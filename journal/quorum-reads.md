@@ -40,6 +40,9 @@ In `TestFailureAndReturnDelayNoRequestForLong`, the longest GET during the loss 
   for the leader. GET p99 was 406 to 430 ms, against 340 to 381 ms before quorum reads. The attempt after a timeout now goes to another site.
 - **A second replica always helps a silent leader.** An overloaded leader is silent too. In `TestColdStepFromManyGateways`, with 432 gateways, recovery took 1.6 s in three runs
   without quorum reads, 2.1 to 2.2 s with them, and 4.9 to 5 s when only the reads of silent leaders used them. A limit of 4,000 batches a second that spared those reads gave 2.4 to 5 s.
+- **"Not ahead" suffices, as in a vote.** After a restore without a witness, an intact replica can have the higher position, although the restored voters have committed later writes.
+  It answered 119 to 194 of 400 reads with an overwritten value, until an election contradicted one side. Responses now carry the history digest, and only prefixes count.
+  A leader that was paused through such a restore had the same defect, so a heartbeat's response carries the digest at its commit index.
 
 ## Limits
 

@@ -118,7 +118,11 @@ func (r *replica) checkSnapshotOffer(nodeID uint32, offer *pb.SnapshotOffer) boo
 
 // checkFollowerCommit reports whether the leader's log reaches the commit index of a response in its
 // term. Otherwise it tells the follower, which may have truncated all the entries that it could compare.
+// If the follower has committed other entries, its response confirms no read, but still causes the append that contradicts it.
 func (r *replica) checkFollowerCommit(response *pb.Message) bool {
+	if r.log.hasOtherHistory(response.Commit, response.Nonce) {
+		response.Context = nil
+	}
 	if response.Commit <= r.log.lastIndex() {
 		return true
 	}

@@ -3,6 +3,7 @@ package replication_test
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,6 +163,54 @@ func TestOperatorReleasesContradictedMajority(t *testing.T) {
 		}
 		c.requireValue("key", "restored")
 		c.requireConvergence(rootGroupID)
+	})
+}
+
+// Site 1 has the higher term, so no restored voter is ahead of it, although they have committed a later write.
+func TestIntactReplicasServeNoStaleReadAfterUnwitnessedRestore(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.restoreWithoutWitness(func() {
+			for _, nodeID := range []uint32{2, 5, 8, 2} {
+				c.moveLeader(rootGroupID, nodeID)
+			}
+			c.put("other", "intact")
+			time.Sleep(time.Second)
+		})
+		c.put("other", "restored")
+		c.Network.Heal()
+		var reads sync.WaitGroup
+		for index := range 400 {
+			reads.Go(func() {
+				value, err := readAnyReplica(c.Host(listSiteNodes(1)[index%3]), "other", 2*time.Second)
+				if err == nil && value != "restored" {
+					t.Errorf("read returned %q, expected the later write or an error", value)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		reads.Wait()
+	})
+}
+
+// A leader that was paused during an unwitnessed restore still has the higher term, so the restored voters answer its heartbeats.
+func TestFollowersWithAnotherHistoryConfirmNoRead(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, subjectNodeID)
+		peers := newScriptedPeers(c)
+		status := c.getStatus(subjectNodeID, rootGroupID)
+		finished := make(chan error, 1)
+		c.Host(subjectNodeID).ReadIndexAsync(rootGroupID, func(err error) { finished <- err })
+		heartbeat := peers.await(func(message *pb.Message) bool { return len(message.Context) > 0 })
+		const otherDigest = 7
+		response := &pb.Message{
+			RaftType: int32(raftpb.MsgHeartbeatResp), Term: status.Term, Context: heartbeat.Context, Commit: status.AppliedIndex, Nonce: otherDigest,
+		}
+		peers.send(response, 1, 2, 3, 4)
+		requireEqual(t, "finished reads", len(finished), 0)
+
+		response.Nonce = 0 // As from a release without digests.
+		peers.send(response, 1, 2, 3, 4)
+		requireNoError(t, <-finished)
 	})
 }
 

@@ -122,6 +122,11 @@ func (l *raftLog) getHistoryDigest(index uint64) uint64 {
 	return l.getRecord(index).historyDigest
 }
 
+// hasOtherHistory reports whether index is in the log and has another history digest. A historyDigest of 0 is unknown.
+func (l *raftLog) hasOtherHistory(index, historyDigest uint64) bool {
+	return historyDigest != 0 && l.findTerm(index) != 0 && l.getHistoryDigest(index) != historyDigest
+}
+
 // encodePosition returns the position of index with its history digest.
 func (l *raftLog) encodePosition(index uint64) *pb.LogPosition {
 	return &pb.LogPosition{Index: index, Term: l.findTerm(index), HistoryDigest: l.getHistoryDigest(index)}

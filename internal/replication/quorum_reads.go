@@ -21,8 +21,9 @@ const (
 //
 //  1. After a read has arrived, the replica polls the voters for the last positions of their logs.
 //     Only confirmed voters respond, because the others may have lost entries.
-//  2. It waits until a quorum of them are not ahead of its own log. That is the condition of a vote,
-//     so its log then holds every entry that was committed before the poll.
+//  2. It waits until the logs of a quorum are prefixes of its own, which then holds every entry that was
+//     committed before the poll. It compares history digests, because positions do not order the logs
+//     after a restore without a witness.
 //  3. If an unapplied entry is a host command, it waits for that entry and repeats step 2 under the new
 //     descriptor. The quorum of an old configuration proves nothing about the entries after the change.
 //  4. If no unapplied command affects the read, the applied rows are its result. Otherwise the read waits
@@ -41,9 +42,17 @@ type positionPoll struct {
 	id        uint64
 	startTick uint64
 	startTime time.Time
-	// positions holds the responses by replica ID.
-	positions map[uint64]logPosition
-	reads     []request
+	// logEnds holds the responses by replica ID.
+	logEnds map[uint64]logEnd
+	reads   []request
+}
+
+// logEnd identifies the whole log of a voter.
+type logEnd struct {
+	logPosition
+	historyDigest uint64
+	// isPrefix keeps the result of a comparison with the local log, which may be truncated afterwards.
+	isPrefix bool
 }
 
 // blockedRead waits for the entry at position.
@@ -85,7 +94,7 @@ func (r *replica) startPositionPoll(reads []request) {
 	h.lastRequestID++
 	h.metrics.readRounds.Inc()
 	poll := &positionPoll{id: h.lastRequestID, startTick: h.tickCount, startTime: time.Now(), reads: reads}
-	poll.positions = map[uint64]logPosition{r.id: r.log.lastPosition()}
+	poll.logEnds = map[uint64]logEnd{r.id: {isPrefix: true}}
 	r.positionPolls = append(r.positionPolls, poll)
 	r.quorumReadCount += len(reads)
 	r.readingEndTick = h.tickCount + readingFollowerTicks
@@ -107,8 +116,7 @@ func (r *replica) handlePositionRequest(request *pb.Message) {
 	if !r.election.IsConfirmed() {
 		return
 	}
-	last := r.log.lastPosition()
-	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, Index: last.index, LogTerm: last.term}
+	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(r.log.lastIndex())}
 	if r.leader != nil {
 		response.Term = r.hardState.term
 		response.Commit = r.hardState.commit
@@ -126,7 +134,7 @@ func (r *replica) handlePositionRequest(request *pb.Message) {
 func (r *replica) handlePositionResponse(response *pb.Message) {
 	for _, poll := range r.positionPolls {
 		if poll.id == response.Nonce {
-			poll.positions[response.FromReplicaId] = logPosition{response.Index, response.LogTerm}
+			poll.logEnds[response.FromReplicaId] = logEnd{logPosition: decodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
 			r.markDirty()
 		}
 	}
@@ -155,11 +163,12 @@ func (r *replica) completeQuorumReads() {
 }
 
 func (r *replica) hasCurrentLog(poll *positionPoll) bool {
-	last := r.log.lastPosition()
-	return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
-		position, hasResponded := poll.positions[member.ReplicaId]
-		return hasResponded && !position.isAheadOf(last)
-	})
+	for replicaID, end := range poll.logEnds {
+		if !end.isPrefix && r.log.contains(end.logPosition) && !r.log.hasOtherHistory(end.index, end.historyDigest) {
+			poll.logEnds[replicaID] = logEnd{isPrefix: true}
+		}
+	}
+	return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool { return poll.logEnds[member.ReplicaId].isPrefix })
 }
 
 // canScanUnappliedEntries reports whether those entries are few, in memory, and free of host commands.

@@ -145,8 +145,11 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 		encoded.Context = nil
 	case raftpb.MsgHeartbeat:
 		r.describeAcknowledgedEntry(encoded, encoded.Commit)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgAppResp:
 		encoded.Commit = r.hardState.commit
+	case raftpb.MsgHeartbeatResp:
+		encoded.Commit = r.hardState.commit
+		encoded.Nonce = r.log.getHistoryDigest(encoded.Commit)
 	}
 	if isDeferred {
 		r.sendDeferred(message.GetTo(), encoded)

@@ -28,6 +28,7 @@ const (
 	// an entry that the recipient has acknowledged; a response carries the sender's commit index.
 	// A vote request carries the nonce of the candidate's run, and the response repeats it.
 	// An append or a heartbeat has in nonce the proposal ID of the entry at index, if it is known.
+	// The response to a heartbeat has in nonce the history digest at commit, or 0.
 	MessageKind_KIND_RAFT MessageKind = 0
 	// Asks the leader, if the recipient is the leader, for a heartbeat. A follower that suspects
 	// the leader adds its last position in index and log_term.
@@ -71,7 +72,7 @@ const (
 	MessageKind_KIND_SUCCESSOR_RESPONSE MessageKind = 20
 	// From a replica with a quorum read: the ID of its poll in nonce. Only a confirmed replica responds.
 	MessageKind_KIND_POSITION_REQUEST MessageKind = 21
-	// nonce, and the sender's last position in index and log_term. A leader adds term and commit.
+	// nonce, and the sender's last position in history. A leader adds term and commit.
 	MessageKind_KIND_POSITION_RESPONSE MessageKind = 22
 )
 
