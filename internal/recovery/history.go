@@ -30,8 +30,9 @@ const (
 	maxConcurrentExtents = 16
 	scratchMemTableBytes = 32 << 20
 	// orderLength is the size of the generation, the log index and the ordinal that end a scratch key.
-	orderLength = 20
-	timeLength  = 8
+	orderLength   = 20
+	ordinalLength = 4
+	timeLength    = 8
 )
 
 // history holds the changes that follow a set of bases, sorted by row and position.

@@ -123,3 +123,44 @@ func TestGroupLocalRowsFollowSplits(t *testing.T) {
 		return err
 	})
 }
+
+// findLastDeletions returns the value that the last deletion of each key removed, according to messages.
+func findLastDeletions(t *testing.T, messages [][]byte) map[string]string {
+	deletedValues := map[string]string{}
+	useEmptyHistory(t, func(h *history, base *recoverypb.Base) (err error) {
+		for _, message := range messages {
+			err = cmp.Or(err, h.addChangeSet(message))
+		}
+		h.visitDeletion = func(key, value []byte, _ int64) error {
+			deletedValues[string(key)] = string(value)
+			return nil
+		}
+		return cmp.Or(err, h.scanLatest(t.Context(), base, nil, backup.IndexSchema.ListRowSpans(nil)[0], func(_, _ []byte) {}))
+	})
+	return deletedValues
+}
+
+// A new leader can repeat a deletion and the write that followed it. That write was not deleted.
+func TestOverlappingBatchesReportOnlyDeletedValues(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var changes []replication.Change
+		rows, expected := map[string]string{}, map[string]string{}
+		for index := range 20 {
+			key := fmt.Sprint("o", random.IntN(3))
+			change := replication.Change{Kind: replication.ChangeDelete, Key: []byte(key)}
+			if random.IntN(3) > 0 {
+				change.Kind = replication.ChangeSet
+				change.Value = fmt.Append(nil, index)
+			} else if rows[key] != "" {
+				expected[key] = rows[key]
+			}
+			rows[key] = string(change.Value)
+			changes = append(changes, change)
+		}
+		actual := findLastDeletions(t, slices.Concat(encodeChangeSets(random, changes), encodeChangeSets(random, changes), encodeChangeSets(random, changes)))
+		if !maps.Equal(actual, expected) {
+			t.Errorf("seed %d: the last deletions removed %q, expected %q", seed, actual, expected)
+		}
+	}
+}

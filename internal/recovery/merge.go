@@ -130,7 +130,26 @@ func (m *rowMerger) reportDeletion() error {
 	if m.visitDeletion == nil {
 		return nil
 	}
+	if isRepeated, err := m.isDeletionRepeated(); isRepeated || err != nil {
+		return err
+	}
 	return m.visitDeletion(m.row.key, m.row.value, int64(binary.BigEndian.Uint64(m.changes.Value())))
+}
+
+// isDeletionRepeated reports whether the batch of the deletion at the iterator goes on to write the current row.
+// Such a batch overlaps the base or another replica's batch, and its deletion removed an earlier value.
+func (m *rowMerger) isDeletionRepeated() (isRepeated bool, err error) {
+	later, err := m.changes.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return false, err
+	}
+	key := m.changes.Key()
+	batchPrefix := key[:len(key)-ordinalLength]
+	write := backup.AppendChange(nil, replication.Change{Kind: replication.ChangeSet, Key: m.row.key, Value: m.row.value})
+	for isValid := later.SeekGE(key); isValid && !isRepeated && bytes.HasPrefix(later.Key(), batchPrefix); isValid = later.Next() {
+		isRepeated = bytes.Equal(later.Value()[timeLength:], write)
+	}
+	return isRepeated, later.Close()
 }
 
 // scanLatest visits, in key order, the rows of span that exist at the end of the history. They belong to the
