@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	protocolVersion     = 1
+	protocolVersion = 1
+	// An apply worker blocks while it reads from the drive, so even one processor has a use for two.
+	minApplyWorkerCount = 2
 	maxApplyWorkerCount = 4
 )
 
@@ -93,7 +95,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.metrics = newMetrics(&h.config)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	for range min(runtime.GOMAXPROCS(0), maxApplyWorkerCount) {
+	for range min(max(runtime.GOMAXPROCS(0), minApplyWorkerCount), maxApplyWorkerCount) {
 		queue := newWorkQueue[*applyTask]()
 		h.applyQueues = append(h.applyQueues, queue)
 		h.goroutines.Go(func() { h.runApplyWorker(queue) })
