@@ -56,8 +56,15 @@ func measureUsage(ctx context.Context, c *harness.Cluster, unit string, action f
 	countPerUnit := func(name string) float64 { return (lastMetrics[name] - firstMetrics[name]) / unitCount }
 	log.Printf("replication: %.2f envelopes and %.2f log syncs per %s",
 		countPerUnit(`tristore_replication_sent_envelopes_total{store="index"}`), countPerUnit(`tristore_replication_log_sync_seconds_count{store="index"}`), unit)
-	log.Printf("index: %.2f commands per %s, and commits of %.1f ms on average", countPerUnit(commandCountMetric), unit,
-		1000*countPerUnit(`tristore_upload_stage_seconds_sum{stage="commit"}`)/max(countPerUnit(`tristore_upload_stage_seconds_count{stage="commit"}`), 1/unitCount))
+	computeMeanMilliseconds := func(stage string) float64 {
+		labels := fmt.Sprintf("{stage=%q}", stage)
+		return 1000 * countPerUnit("tristore_upload_stage_seconds_sum"+labels) / max(countPerUnit("tristore_upload_stage_seconds_count"+labels), 1/unitCount)
+	}
+	log.Printf("index: %.2f commands per %s", countPerUnit(commandCountMetric), unit)
+	log.Printf("mean stages of an upload: batch %.1f ms, send %.1f, sync %.1f, commit %.1f",
+		computeMeanMilliseconds("batch"), computeMeanMilliseconds("send"), computeMeanMilliseconds("sync"), computeMeanMilliseconds("commit"))
+	log.Printf("gateways: %.3f stripes and %.2f shard reads per %s",
+		countPerUnit(`tristore_extent_stripe_records_count{class="client"}`), countPerUnit(`tristore_extent_shard_reads_total{class="client"}`), unit)
 	log.Printf("total: %.0f µs of CPU and %.2f shard syncs per %s",
 		totalMicroseconds, countPerUnit(syncCountMetric), unit)
 	return nil
