@@ -55,7 +55,7 @@ func main() {
 	flag.IntVar(&o.repackWidth, "repack-width", 0, "repack the preload into groups of 63, 96 or 144 slots before the faults; 0 does not repack")
 	flag.IntVar(&o.failedDriveCount, "failed-drives", 150, "drives to delete")
 	flag.Int64Var(&o.preloadBytes, "preload-bytes", 0, "object bytes to store before the faults; 0 stores until every group has data")
-	flag.Int64Var(&o.extentBytes, "extent-bytes", 32<<10, "extent size during the preload; small extents reach every group with few bytes")
+	flag.Int64Var(&o.extentBytes, "extent-bytes", smallExtentBytes, "extent size during the preload; small extents reach every group with few bytes")
 	flag.Float64Var(&o.putRate, "rate", 1000, "PUT/s of the main workload during the faults; 0 is no client load")
 	flag.Float64Var(&o.loadShare, "load-share", 0, "if positive, replace -rate by this share of the PUT/s that a closed loop reaches before the faults")
 	flag.Float64Var(&o.sizeScale, "size-scale", 0.1, "factor applied to the sizes of the photo mix")

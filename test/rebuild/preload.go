@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -16,84 +17,141 @@ import (
 	"github.com/tristore/tristore/test/harness"
 )
 
+const (
+	// smallExtentBytes reaches every group with few bytes.
+	smallExtentBytes = 32 << 10
+	roundBytes       = 32 << 20
+	maxRoundCount    = 32
+)
+
 // preload writes -preload-bytes, or until every group has a sealed extent, and then restores the default
 // settings.
 func (s *scenario) preload(ctx context.Context) error {
-	const roundBytes = 32 << 20
-	var isFinished atomic.Bool
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.closeFilledGroups(taskContext, &isFinished) })
-	tasks.Go(func() (err error) {
-		step := bench.Step{Concurrency: 64, Duration: 5 * time.Minute}
-		if s.repackWidth > 0 { // Repacking replaces the layout, so the size of the stripes has no effect.
-			step.Concurrency = saturatingConcurrency / 4
-		}
-		if s.preloadBytes > 0 {
-			defer isFinished.Store(true)
-			_, err = s.runClients(taskContext, preloadWorkload, step, s.preloadBytes)
-			return err
-		}
-		for totalBytes := 0; err == nil && !isFinished.Load(); totalBytes += roundBytes {
-			if totalBytes > maxFillBytes {
-				return fmt.Errorf("%d bytes did not reach every group; lower -extent-bytes", totalBytes)
-			}
-			_, err = s.runClients(taskContext, preloadWorkload, step, roundBytes)
-		}
-		return err
-	})
-	if err := tasks.Wait(); err != nil {
-		return err
+	var err error
+	switch {
+	case s.preloadBytes == 0 && s.repackWidth > 0:
+		err = s.fillWideGroups(ctx)
+	case s.preloadBytes == 0:
+		err = s.fillIngestGroups(ctx)
+	case s.repackWidth > 0:
+		err = s.writeAndRepack(ctx, s.preloadBytes)
+	default:
+		err = s.writeObjects(ctx, s.preloadBytes)
 	}
-	if s.repackWidth > 0 {
-		if err := s.repackPreload(ctx); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	sizes, err := s.ListWrittenSizes()
 	if err != nil {
 		return err
 	}
 	s.preloadKeys = harness.ListSmallKeys(sizes)
+	if s.preloadBytes == 0 && s.repackWidth > 0 { // Repacking has emptied the ingest groups.
+		if err := errors.Join(s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": strconv.Itoa(smallExtentBytes)}), s.fillIngestGroups(ctx)); err != nil {
+			return err
+		}
+	}
 	p, err := s.measureProgress(ctx, nil)
 	if err != nil {
 		return err
 	}
 	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.Control.Map().Drives), len(p.hasData), len(s.Control.Map().Groups), p.extentCount, p.storedBytes/1e6)
-	return s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": "1GiB", "extent_max_age": "10m", "epoch_interval": "30s", "collection_interval": "1m", "repack_age": "6h"})
+	return s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": "1GiB", "extent_max_age": "10m", "epoch_interval": "30s", "collection_interval": "1m"})
 }
 
-func (s *scenario) repackPreload(ctx context.Context) error {
-	time.Sleep(settleTime) // The last extents are sealed.
-	return errors.Join(s.ChangeSettings(ctx, map[string]string{"repack_age": "1s"}), s.WaitUntilNoExtent(ctx, harness.MayAwaitRepacking))
+func (s *scenario) fillIngestGroups(ctx context.Context) error {
+	return s.fillGroups(ctx, isIngestGroup, func(int) error { return s.writeObjects(ctx, roundBytes) })
 }
 
-// closeFilledGroups directs new extents to the empty groups, because writers otherwise keep a group for
-// several extents. It reopens all groups when none is empty or isFinished is set, and sets isFinished.
-func (s *scenario) closeFilledGroups(ctx context.Context, isFinished *atomic.Bool) error {
-	defer isFinished.Store(true)
-	for shouldReopen := false; !shouldReopen; time.Sleep(progressInterval / 2) {
+func (s *scenario) fillWideGroups(ctx context.Context) error {
+	return s.fillGroups(ctx, cluster.IsWideGroup, func(emptyCount int) error {
+		return s.writeAndRepack(ctx, int64(emptyCount)*s.extentBytes*3/2+roundBytes)
+	})
+}
+
+func isIngestGroup(group *clusterpb.Group) bool { return !cluster.IsWideGroup(group) }
+
+// fillGroups calls writeRound until none of the selected groups is empty.
+func (s *scenario) fillGroups(ctx context.Context, isSelected func(*clusterpb.Group) bool, writeRound func(emptyCount int) error) error {
+	for range maxRoundCount {
 		p, err := s.measureProgress(ctx, nil)
 		if err != nil {
 			return err
 		}
-		if err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-			shouldReopen = isFinished.Load() || len(p.hasData) == m.CountIngestGroups() && len(m.Groups) > 0
-			update := &clusterpb.MapUpdate{}
-			for groupID := range p.hasData {
-				group := m.Groups[groupID].CloneVT()
-				if shouldReopen && group.State == clusterpb.Group_CLOSED {
-					group.State = clusterpb.Group_ACTIVE
-				} else if !shouldReopen && group.State == clusterpb.Group_ACTIVE {
-					group.State = clusterpb.Group_CLOSED
-				} else {
-					continue
-				}
-				update.Groups = append(update.Groups, group)
-			}
-			return update, nil
-		}); err != nil {
+		emptyCount := p.countEmptyGroups(s.Control.Map(), isSelected)
+		if emptyCount == 0 {
+			return nil
+		}
+		log.Printf("%d groups are empty", emptyCount)
+		if err := writeRound(emptyCount); err != nil {
 			return err
 		}
 	}
-	return nil
+	return fmt.Errorf("%d rounds of writes did not reach every group; lower -extent-bytes", maxRoundCount)
+}
+
+func (s *scenario) writeObjects(ctx context.Context, byteCount int64) error {
+	step := bench.Step{Concurrency: 64, Duration: 5 * time.Minute}
+	if s.repackWidth > 0 { // Repacking replaces the layout, so the size of the stripes has no effect.
+		step.Concurrency = saturatingConcurrency / 4
+	}
+	return s.directToEmptyGroups(ctx, isIngestGroup, func() error {
+		_, err := s.runClients(ctx, preloadWorkload, step, byteCount)
+		return err
+	})
+}
+
+func (s *scenario) writeAndRepack(ctx context.Context, byteCount int64) error {
+	return s.directToEmptyGroups(ctx, cluster.IsWideGroup, func() error {
+		if err := s.writeObjects(ctx, byteCount); err != nil {
+			return err
+		}
+		time.Sleep(settleTime)           // The last extents are sealed.
+		defer time.Sleep(settleTime / 2) // The last merges end.
+		return errors.Join(s.ChangeSettings(ctx, map[string]string{"repack_age": "1s"}), s.WaitUntilNoExtent(ctx, harness.MayAwaitRepacking),
+			s.ChangeSettings(ctx, map[string]string{"repack_age": "6h"}))
+	})
+}
+
+// directToEmptyGroups closes each selected group that has data while write runs, because writers otherwise keep a
+// group for several extents. It reopens them when none is empty, or write has returned.
+func (s *scenario) directToEmptyGroups(ctx context.Context, isSelected func(*clusterpb.Group) bool, write func() error) error {
+	var isFinished atomic.Bool
+	var closer errgroup.Group
+	closer.Go(func() error {
+		for shouldReopen := false; !shouldReopen; time.Sleep(progressInterval) {
+			p, err := s.measureProgress(ctx, nil)
+			if err != nil {
+				return err
+			}
+			shouldReopen = isFinished.Load() || p.countEmptyGroups(s.Control.Map(), isSelected) == 0
+			oldState, newState := clusterpb.Group_ACTIVE, clusterpb.Group_CLOSED
+			if shouldReopen {
+				oldState, newState = newState, oldState
+			}
+			if err := s.setGroupStates(ctx, newState, func(group *clusterpb.Group) bool {
+				return isSelected(group) && group.State == oldState && (shouldReopen || p.hasData[group.Id])
+			}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	err := write()
+	isFinished.Store(true)
+	return errors.Join(err, closer.Wait())
+}
+
+func (s *scenario) setGroupStates(ctx context.Context, state clusterpb.Group_State, isSelected func(*clusterpb.Group) bool) error {
+	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		update := &clusterpb.MapUpdate{}
+		for _, group := range m.Groups {
+			if isSelected(group) {
+				group = group.CloneVT()
+				group.State = state
+				update.Groups = append(update.Groups, group)
+			}
+		}
+		return update, nil
+	})
 }

@@ -11,7 +11,7 @@ import (
 
 // progress describes the extents, given the drives that the scenario has made unavailable.
 type progress struct {
-	hasData                  map[uint32]bool // By group ID.
+	hasData                  map[uint32]bool // By group ID; only sealed extents of objects count.
 	extentCount, storedBytes uint64
 	deletedSlotCount         int
 	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt
@@ -36,15 +36,15 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 	for _, summary := range status.Groups {
 		deleted := cluster.SelectSlots(clusterMap.Groups[summary.GroupId], func(driveID uint64) bool { return isDeleted[driveID] })
 		p.deletedSlotCount += deleted.Count()
-		if cluster.CountSlotBlocks(summary) > 0 {
-			p.hasData[summary.GroupId] = true
-		}
 		for _, class := range summary.Classes {
 			if class.State == clusterpb.Extent_OPEN && !deleted.Union(class.MissingSlots()).IsEmpty() {
 				p.fencedExtentCount += class.ExtentCount
 			}
 			if !cluster.IsSealedData(class) {
 				continue
+			}
+			if !class.IsRecovery {
+				p.hasData[summary.GroupId] = true
 			}
 			geometry := erasure.Geometry(class.Geometry)
 			live := geometry.Slots().OutsideSite(stoppedSite)
@@ -60,4 +60,13 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 		}
 	}
 	return p, nil
+}
+
+func (p progress) countEmptyGroups(clusterMap *cluster.Map, isSelected func(*clusterpb.Group) bool) (emptyCount int) {
+	for _, group := range clusterMap.Groups {
+		if isSelected(group) && !p.hasData[group.Id] {
+			emptyCount++
+		}
+	}
+	return emptyCount
 }

@@ -24,7 +24,6 @@ const (
 	preloadWorkload  = "put"
 	stoppedSite      = 2
 	progressInterval = 500 * time.Millisecond
-	maxFillBytes     = 1 << 30
 	repairTimeout    = 5 * time.Minute
 	// settleTime lets control notice the faults, so that both measured periods see the same outage.
 	settleTime = 8 * time.Second
