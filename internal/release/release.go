@@ -47,6 +47,9 @@ const ConditionalDeletion = LocalParity
 // ProvisionalSeals adds the provisional seals of open extents, and the updates of their rows.
 const ProvisionalSeals = LocalParity
 
+// SecondaryShards adds the rebuilding of several shards of an extent from the same source reads.
+const SecondaryShards = LocalParity
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 

@@ -151,7 +151,7 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 		return
 	}
 	delete(d.failures, extentID)
-	d.service.metrics.shards.WithLabelValues(finished.class.String()).Inc()
+	d.service.metrics.shards.WithLabelValues(finished.class.String()).Add(float64(1 + finished.secondarySlots.Count()))
 	if next := planTask(d.service.config.Source.Map(), d.rows[extentID], 0); next != nil {
 		index, _ := slices.BinarySearchFunc(d.queue, next, compareTasks)
 		d.queue = slices.Insert(d.queue, index, next)

@@ -22,8 +22,9 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}
-	if request.BlockCount > windowBlocks {
-		return nil, rpc.Payload{}, fmt.Errorf("partial sum of %d blocks, expected at most %d", request.BlockCount, windowBlocks)
+	slots := slices.AppendSeq([]int{t.slot}, request.SecondarySlots().All())
+	if request.BlockCount > windowBlocks || len(slots) > 1+maxSecondarySlots {
+		return nil, rpc.Payload{}, fmt.Errorf("%d partial sums of %d blocks, expected at most %d of %d", len(slots), request.BlockCount, 1+maxSecondarySlots, windowBlocks)
 	}
 	if err := s.partialSumLimit.acquire(ctx, t.Priority); err != nil {
 		return nil, rpc.Payload{}, err
@@ -42,9 +43,19 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 		response.SetFailedSlots(failed)
 		return response, rpc.Payload{}, nil
 	}
-	sum := buffer.Get(int(request.BlockCount) * drive.BlockSize)
-	err = t.geometry.ComputePartialSum(sum.Bytes, t.slot, shards, request.SourceSlots(), subset)
-	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sum, Bytes: sum.Bytes}, err
+	sumBytes := int(request.BlockCount) * drive.BlockSize
+	sums := buffer.Get(len(slots) * sumBytes)
+	for index := 0; index < len(slots) && err == nil; index++ {
+		err = t.geometry.ComputePartialSum(sums.Bytes[index*sumBytes:][:sumBytes], slots[index], shards, request.SourceSlots(), subset)
+	}
+	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sums, Bytes: sums.Bytes}, err
+}
+
+func countSites(slots erasure.SlotSet) (siteCount int) {
+	for site := range erasure.SiteCount {
+		siteCount += min(slots.InSite(site).Count(), 1)
+	}
+	return siteCount
 }
 
 // selectSources returns k independent candidates, from the site of slot and as few other sites as possible,
@@ -66,7 +77,7 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 			break
 		}
 	}
-	transferCount := min(candidates.InSite(first).Count(), 1) + min(candidates.InSite(second).Count(), 1)
+	transferCount := countSites(candidates.OutsideSite(local))
 	if geometry.CanDecodeLocally(slot, candidates) && geometry.LocalSources(slot).Count() <= transferCount {
 		return geometry.LocalSources(slot)
 	}
@@ -92,21 +103,25 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 		if r.sources.IsEmpty() || !r.sources.Subtract(candidates).IsEmpty() {
 			r.sources = selectSources(r.geometry, r.slot, candidates)
 		}
-		failed := r.addPartialSums(ctx, firstBlock, blocks)
+		r.selectSecondaries(firstBlock)
+		windows, failed := r.addPartialSums(ctx, firstBlock, len(blocks))
 		if failed.IsEmpty() {
-			drive.WriteTrailers(blocks, r.ExtentId, r.slot, firstBlock)
-			return make(drive.BlockStates, len(blocks)/drive.BlockSize), nil
+			copy(blocks, windows.Bytes)
+			r.appendToSecondaries(ctx, windows.Bytes[len(blocks):], len(blocks))
+			windows.Release()
+			return r.decoded.addTrailers(firstBlock, blocks), nil
 		}
+		windows.Release()
 		r.failedSources = r.failedSources.Union(failed)
 	}
 	return nil, ctx.Err()
 }
 
-func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks []byte) (failed erasure.SlotSet) {
+// addPartialSums returns windowBytes of the primary shard and then of each secondary one, unless sources have failed.
+func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowBytes int) (windows rpc.Payload, failed erasure.SlotSet) {
 	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * drive.MaxTransferInterval
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxPacingDelay)
 	defer cancel()
-	clear(blocks)
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for site := range erasure.SiteCount {
@@ -118,7 +133,8 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 		slots := slices.Collect(subset.All())
 		combinerSlot := slots[r.ExtentId%uint64(len(slots))]
 		requests.Go(func() {
-			request := &repairpb.PartialSumRequest{Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(len(blocks) / drive.BlockSize)}
+			request := &repairpb.PartialSumRequest{Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(windowBytes / drive.BlockSize)}
+			request.SetSecondarySlots(r.listSecondarySlots())
 			request.SetSourceSlots(r.sources)
 			request.SetSubsetSlots(subset)
 			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, r.NodeIds[combinerSlot], rpc.LaneRepair, request, rpc.Payload{})
@@ -129,15 +145,17 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, blocks 
 			switch failedSources := response.FailedSlots().Intersect(subset); {
 			case !failedSources.IsEmpty():
 				failed = failed.Union(failedSources)
-			case err != nil || len(sum.Bytes) != len(blocks):
+			case err != nil || len(sum.Bytes) != (1+len(r.secondaries))*windowBytes:
 				failed = failed.With(combinerSlot)
 				// If another site is unreachable, trying its other nodes would cost one connection timeout each.
 				r.suspectedSources = r.suspectedSources.Union(r.online.InSite(site).OutsideSite(erasure.SlotSite(r.slot)))
+			case windows.Buffer == nil:
+				windows = rpc.Payload{Buffer: sum.Buffer.Retain(), Bytes: sum.Bytes}
 			default:
-				subtle.XORBytes(blocks, blocks, sum.Bytes)
+				subtle.XORBytes(windows.Bytes, windows.Bytes, sum.Bytes)
 			}
 		})
 	}
 	requests.Wait()
-	return failed
+	return windows, failed
 }

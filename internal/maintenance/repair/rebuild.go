@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -32,6 +33,7 @@ type rebuild struct {
 
 	existing, copied, decoded                unitReader
 	sources, failedSources, suspectedSources erasure.SlotSet
+	secondaries                              []*secondaryShard
 
 	// pending holds verified units that start at pendingBlock and are not written yet.
 	pending      *buffer.Buffer
@@ -46,16 +48,15 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	admission, cancel := context.WithTimeout(ctx, timeSlice)
 	defer cancel()
 	if s.rebuildLimit.acquire(admission, t.Priority) != nil {
-		return &repairpb.RebuildResponse{NextBlock: request.FirstBlock}, ctx.Err()
+		response := &repairpb.RebuildResponse{NextBlock: request.FirstBlock}
+		response.SetSecondarySlots(request.SecondarySlots())
+		return response, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
 	r := &rebuild{target: t, blockCount: request.BlockCount, missing: request.MissingSlots(), destination: drive.Shard{
 		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
 	}}
-	if err := s.drives.FenceGroup(ctx, r.destination.Address, cluster.ExtentGroupID(t.ExtentId), request.GroupGeneration); err != nil {
-		return nil, err
-	}
-	existingBlockCount, err := s.drives.Sync(ctx, r.destination)
+	existingBlockCount, err := s.prepareDestination(ctx, r.destination, request.GroupGeneration)
 	if err != nil {
 		return nil, err
 	}
@@ -65,14 +66,29 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	}
 	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
 	defer r.releaseBuffers()
+	r.startSecondaries(ctx, request.SecondarySlots(), request.GroupGeneration, request.FirstBlock)
 	if err := r.rebuildUnits(ctx, request.FirstBlock); err != nil {
 		return nil, fmt.Errorf("rebuild %v: %w", r.destination, err)
 	}
+	r.response.SetSecondarySlots(r.finishSecondaries(ctx, r.response.NextBlock))
 	if r.response.NextBlock < r.blockCount {
 		return &r.response, nil
 	}
-	// r.blockCount rests on the control leader alone, so existing blocks beyond it are left to the scrubber.
-	return &r.response, s.drives.Trim(ctx, r.destination, max(r.blockCount, existingBlockCount))
+	return &r.response, s.closeDestination(ctx, r.destination)
+}
+
+// closeDestination releases the file's preallocated space, and no block. The extent's length rests on the control leader
+// alone, and a provisional one can grow, so blocks beyond it are left to the scrubber.
+func (s *Service) closeDestination(ctx context.Context, shard drive.Shard) error {
+	return s.drives.Trim(ctx, shard, math.MaxUint32)
+}
+
+// prepareDestination fences the drive of shard and syncs its file, whose length it returns.
+func (s *Service) prepareDestination(ctx context.Context, shard drive.Shard, generation uint64) (blockCount uint32, err error) {
+	if err := s.drives.FenceGroup(ctx, shard.Address, cluster.ExtentGroupID(shard.ExtentID), generation); err != nil {
+		return 0, err
+	}
+	return s.drives.Sync(ctx, shard)
 }
 
 func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
@@ -175,11 +191,16 @@ func (r *rebuild) writePending(ctx context.Context) error {
 	}
 	r.pending = nil
 	defer pending.Release()
+	return r.writeUnits(ctx, r.destination, r.pendingBlock, rpc.Payload{Buffer: pending, Bytes: pending.Bytes})
+}
+
+func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock uint32, units rpc.Payload) error {
 	r.service.config.Hook.Reach(PointBeforeWrite)
-	if err := r.service.drives.WriteRepair(ctx, r.class, r.destination, r.pendingBlock, rpc.Payload{Buffer: pending, Bytes: pending.Bytes}); err != nil {
+	if err := r.service.drives.WriteRepair(ctx, r.class, shard, firstBlock, units); err != nil {
 		return err
 	}
-	r.service.metrics.writtenBytes.Add(float64(len(pending.Bytes)))
+	r.service.metrics.writtenBytes.Add(float64(len(units.Bytes)))
+	r.countInterSiteBytes(erasure.SlotSetOf(shard.Slot), len(units.Bytes))
 	r.service.config.Hook.Reach(PointAfterWrite)
 	return nil
 }
@@ -189,6 +210,9 @@ func (r *rebuild) releaseBuffers() {
 	r.copied.discard()
 	r.decoded.discard()
 	r.pending.Release()
+	for _, secondary := range r.secondaries {
+		secondary.decoded.discard()
+	}
 }
 
 func (r *rebuild) findReachableSlots() (reachable erasure.SlotSet) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,15 +60,9 @@ func TestWholeTriplesAreRebuilt(t *testing.T) {
 func TestEndOfTimeSliceCostsNoFurtherRead(t *testing.T) {
 	runWithCluster(t, 12, 1, func(f *fixture) {
 		stored := f.writeExtent(1, true, slices.Repeat([]int{290_000}, 100)...)
-		var readCount atomic.Int64
+		readCount := countShardReads(f.Nodes[1:])
 		for _, node := range f.Nodes[1:] {
 			node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice}) // Each slice reads one window.
-			node.Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
-				if operation == drivefs.OperationRead && strings.HasPrefix(name, "shards/") {
-					readCount.Add(1)
-				}
-				return nil
-			})
 		}
 		f.replaceSlots(1, 0)
 		f.requireRestored(stored, erasure.SlotSet{})

@@ -3,7 +3,8 @@
 //
 // A group's maintainer orders its extents by margin and asks the node of each destination drive to
 // rebuild one shard file. That node obtains one partial sum from its own site and one from
-// another, in place of those sites' shards. All progress is in shard files and extent rows.
+// another, in place of those sites' shards. The same source reads yield the extent's other missing
+// shards in that node's site. All progress is in shard files and extent rows.
 //
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.

@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -22,17 +23,18 @@ const (
 	copyPriority = erasure.MaxWidth + 1
 )
 
-// task is the next step for one extent. An extent has one task at a time: each finished shard raises
-// its margin, which may put other extents first, and is one more local source for the next shard.
+// task is the next step for one extent. An extent has one task at a time: each finished one raises
+// its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
-	row         *clusterpb.Extent
-	group       *clusterpb.Group
-	online      erasure.SlotSet
-	slot        int
-	destination drive.Address
-	isCopy      bool // The destination is that of the group's move.
-	priority    int32
-	class       drive.Class
+	row            *clusterpb.Extent
+	group          *clusterpb.Group
+	online         erasure.SlotSet
+	slot           int
+	secondarySlots erasure.SlotSet // Other missing slots in the site of slot, which can share its source reads.
+	destination    drive.Address
+	isCopy         bool // The destination is that of the group's move.
+	priority       int32
+	class          drive.Class
 }
 
 // planTask returns nil if nothing can be done for row. After failures, failureCount selects another
@@ -44,7 +46,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	}
 	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
 	var slots []int
-	if row.State == clusterpb.Extent_SEALED { // A quarantined extent is copied, but not rebuilt.
+	if cluster.IsSealedData(row) { // A quarantined extent is copied, but not rebuilt.
 		slots = slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
 	}
 	stepCount := len(slots)
@@ -63,6 +65,9 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	t.slot = slots[(uint64(failureCount%stepCount)+row.Id)%uint64(len(slots))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
 	t.priority, t.class = computeUrgency(row, t.online)
+	if clusterMap.Supports(release.SecondaryShards) {
+		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
+	}
 	return t
 }
 
@@ -80,7 +85,7 @@ func computeUrgency(row *clusterpb.Extent, online erasure.SlotSet) (int32, drive
 }
 
 // buildRequest takes the sources and the urgency from the current map, and not from the time of planning.
-func (t *task) buildRequest(clusterMap *cluster.Map, firstBlock uint32) *repairpb.RebuildRequest {
+func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildResponse) *repairpb.RebuildRequest {
 	online, priority, class := clusterMap.FindOnlineSlots(t.group), t.priority, t.class
 	if !t.isCopy {
 		priority, class = computeUrgency(t.row, online)
@@ -95,9 +100,10 @@ func (t *task) buildRequest(clusterMap *cluster.Map, firstBlock uint32) *repairp
 	}
 	request := &repairpb.RebuildRequest{
 		Target: target, DestinationDriveId: t.destination.DriveID, GroupGeneration: t.group.Generation,
-		FirstBlock: firstBlock, BlockCount: t.row.BlockCount,
+		FirstBlock: progress.NextBlock, BlockCount: t.row.BlockCount,
 	}
 	request.SetMissingSlots(t.row.MissingSlots())
+	request.SetSecondarySlots(progress.SecondarySlots())
 	return request
 }
 
@@ -107,13 +113,15 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 	if !erasure.Geometry(t.row.Geometry).Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
 		return total, nil
 	}
+	total.SetSecondarySlots(t.secondarySlots)
 	for total.NextBlock < t.row.BlockCount {
-		response, err := rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map(), total.NextBlock))
+		response, err := rebuildMethod.Call(ctx, s.config.Transport, t.destination.NodeID, rpc.LaneRepair, t.buildRequest(s.config.Source.Map(), total))
 		if err != nil {
 			return nil, err
 		}
 		total.NextBlock, total.HasLostStripe = response.NextBlock, total.HasLostStripe || response.HasLostStripe
 		total.UndecodableBlockCount += response.UndecodableBlockCount
+		total.SetSecondarySlots(total.SecondarySlots().Intersect(response.SecondarySlots()))
 	}
 	return total, nil
 }
@@ -126,13 +134,14 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	if err != nil {
 		return t.row, err
 	}
+	t.secondarySlots = response.SecondarySlots()
 	s.config.Hook.Reach(PointBeforeRecord)
 	modify := func(row *clusterpb.Extent) bool { return t.recordCompletion(s.config.Source.Map(), row) }
 	var incompleteErr error
 	if response.UndecodableBlockCount > 0 {
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
 		modify = func(row *clusterpb.Extent) bool {
-			isNew := !row.Unrecoverable && response.HasLostStripe
+			isNew := !row.Unrecoverable && response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN
 			row.Unrecoverable, row.MeasuredMs = true, 0 // The collector moves the other records out.
 			return isNew
 		}
@@ -147,18 +156,22 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	return row, incompleteErr
 }
 
-// recordCompletion modifies row unless the group has changed. clusterMap is at least as new as row, and
+// recordCompletion modifies row unless the group or the length has changed. clusterMap is at least as new as row, and
 // a later slot change gives the row a new revision, which rejects the update.
 func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
 	group := clusterMap.Groups[t.group.Id]
 	switch {
-	case group.Generation != t.group.Generation:
+	case group.Generation != t.group.Generation || row.BlockCount != t.row.BlockCount:
 		return false
 	case t.isCopy && group.Move.EqualVT(t.group.Move):
 		row.CopiedMoveId = group.Move.Id
 		return true
 	case !t.isCopy && group.DriveIds[t.slot] == t.destination.DriveID:
-		row.SetMissingSlots(row.MissingSlots().Without(t.slot))
+		for slot := range t.secondarySlots.With(t.slot).All() {
+			if group.DriveIds[slot] == t.group.DriveIds[slot] {
+				row.SetMissingSlots(row.MissingSlots().Without(slot))
+			}
+		}
 		row.Unrecoverable = row.Unrecoverable && !row.MissingSlots().IsEmpty()
 		return true
 	default:

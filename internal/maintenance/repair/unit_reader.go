@@ -46,6 +46,12 @@ func (r *unitReader) readUnit(ctx context.Context, position, readAheadEnd uint32
 	return unit, header.VerifyUnit(r.slot, unit)
 }
 
+// addTrailers completes decoded blocks, and returns their states.
+func (r *unitReader) addTrailers(firstBlock uint32, blocks []byte) drive.BlockStates {
+	drive.WriteTrailers(blocks, r.extentID, r.slot, firstBlock)
+	return make(drive.BlockStates, len(blocks)/drive.BlockSize)
+}
+
 // hasUnit reports whether the whole unit at position is buffered.
 func (r *unitReader) hasUnit(position uint32) bool {
 	if position < r.firstBlock || position >= r.getBufferEnd() {

@@ -125,6 +125,9 @@ type RebuildRequest struct {
 	MissingSlotsLow    uint64                 `protobuf:"varint,5,opt,name=missing_slots_low,json=missingSlotsLow,proto3" json:"missing_slots_low,omitempty"`
 	MissingSlotsHigh   []uint64               `protobuf:"fixed64,7,rep,packed,name=missing_slots_high,json=missingSlotsHigh,proto3" json:"missing_slots_high,omitempty"`
 	FirstBlock         uint32                 `protobuf:"varint,6,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"` // Zero, or next_block of the previous response.
+	// Further missing slots to compute from the same source reads, onto their drives in target.
+	SecondarySlotsLow  uint64   `protobuf:"varint,8,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
+	SecondarySlotsHigh []uint64 `protobuf:"fixed64,9,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -208,6 +211,20 @@ func (x *RebuildRequest) GetFirstBlock() uint32 {
 	return 0
 }
 
+func (x *RebuildRequest) GetSecondarySlotsLow() uint64 {
+	if x != nil {
+		return x.SecondarySlotsLow
+	}
+	return 0
+}
+
+func (x *RebuildRequest) GetSecondarySlotsHigh() []uint64 {
+	if x != nil {
+		return x.SecondarySlotsHigh
+	}
+	return nil
+}
+
 type RebuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks from first_block to next_block are verified and synced, apart from the undecodable ones.
@@ -216,8 +233,11 @@ type RebuildResponse struct {
 	// Blocks that the answering drives cannot decode.
 	UndecodableBlockCount uint32 `protobuf:"varint,1,opt,name=undecodable_block_count,json=undecodableBlockCount,proto3" json:"undecodable_block_count,omitempty"`
 	HasLostStripe         bool   `protobuf:"varint,2,opt,name=has_lost_stripe,json=hasLostStripe,proto3" json:"has_lost_stripe,omitempty"` // Some of them cannot be decoded even if all drives answer.
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The request's secondary slots in which all blocks from first_block to next_block are verified and synced.
+	SecondarySlotsLow  uint64   `protobuf:"varint,4,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
+	SecondarySlotsHigh []uint64 `protobuf:"fixed64,5,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RebuildResponse) Reset() {
@@ -271,6 +291,20 @@ func (x *RebuildResponse) GetHasLostStripe() bool {
 	return false
 }
 
+func (x *RebuildResponse) GetSecondarySlotsLow() uint64 {
+	if x != nil {
+		return x.SecondarySlotsLow
+	}
+	return 0
+}
+
+func (x *RebuildResponse) GetSecondarySlotsHigh() []uint64 {
+	if x != nil {
+		return x.SecondarySlotsHigh
+	}
+	return nil
+}
+
 // PartialSumRequest asks a node for the contribution of slots in its own site.
 type PartialSumRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -281,8 +315,11 @@ type PartialSumRequest struct {
 	SourceSlotsHigh []uint64               `protobuf:"fixed64,6,rep,packed,name=source_slots_high,json=sourceSlotsHigh,proto3" json:"source_slots_high,omitempty"`
 	SubsetSlotsLow  uint64                 `protobuf:"varint,5,opt,name=subset_slots_low,json=subsetSlotsLow,proto3" json:"subset_slots_low,omitempty"`
 	SubsetSlotsHigh []uint64               `protobuf:"fixed64,7,rep,packed,name=subset_slots_high,json=subsetSlotsHigh,proto3" json:"subset_slots_high,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sums for these slots follow that for the target's slot, in ascending order.
+	SecondarySlotsLow  uint64   `protobuf:"varint,8,opt,name=secondary_slots_low,json=secondarySlotsLow,proto3" json:"secondary_slots_low,omitempty"`
+	SecondarySlotsHigh []uint64 `protobuf:"fixed64,9,rep,packed,name=secondary_slots_high,json=secondarySlotsHigh,proto3" json:"secondary_slots_high,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PartialSumRequest) Reset() {
@@ -364,6 +401,20 @@ func (x *PartialSumRequest) GetSubsetSlotsHigh() []uint64 {
 	return nil
 }
 
+func (x *PartialSumRequest) GetSecondarySlotsLow() uint64 {
+	if x != nil {
+		return x.SecondarySlotsLow
+	}
+	return 0
+}
+
+func (x *PartialSumRequest) GetSecondarySlotsHigh() []uint64 {
+	if x != nil {
+		return x.SecondarySlotsHigh
+	}
+	return nil
+}
+
 // PartialSumResponse accompanies the sum, which is absent if a slot failed.
 type PartialSumResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -429,7 +480,7 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\tdrive_ids\x18\x04 \x03(\x06R\bdriveIds\x12\x19\n" +
 	"\bnode_ids\x18\x05 \x03(\rR\anodeIds\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\rR\x05class\x12\x1a\n" +
-	"\bpriority\x18\a \x01(\x11R\bpriority\"\xba\x02\n" +
+	"\bpriority\x18\a \x01(\x11R\bpriority\"\x9c\x03\n" +
 	"\x0eRebuildRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x120\n" +
 	"\x14destination_drive_id\x18\x02 \x01(\x06R\x12destinationDriveId\x12)\n" +
@@ -439,12 +490,16 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x11missing_slots_low\x18\x05 \x01(\x04R\x0fmissingSlotsLow\x12,\n" +
 	"\x12missing_slots_high\x18\a \x03(\x06R\x10missingSlotsHigh\x12\x1f\n" +
 	"\vfirst_block\x18\x06 \x01(\rR\n" +
-	"firstBlock\"\x90\x01\n" +
+	"firstBlock\x12.\n" +
+	"\x13secondary_slots_low\x18\b \x01(\x04R\x11secondarySlotsLow\x120\n" +
+	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"\xf2\x01\n" +
 	"\x0fRebuildResponse\x12\x1d\n" +
 	"\n" +
 	"next_block\x18\x03 \x01(\rR\tnextBlock\x126\n" +
 	"\x17undecodable_block_count\x18\x01 \x01(\rR\x15undecodableBlockCount\x12&\n" +
-	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\"\xb2\x02\n" +
+	"\x0fhas_lost_stripe\x18\x02 \x01(\bR\rhasLostStripe\x12.\n" +
+	"\x13secondary_slots_low\x18\x04 \x01(\x04R\x11secondarySlotsLow\x120\n" +
+	"\x14secondary_slots_high\x18\x05 \x03(\x06R\x12secondarySlotsHigh\"\x94\x03\n" +
 	"\x11PartialSumRequest\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.tristore.repair.TargetR\x06target\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\rR\n" +
@@ -454,7 +509,9 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x10source_slots_low\x18\x04 \x01(\x04R\x0esourceSlotsLow\x12*\n" +
 	"\x11source_slots_high\x18\x06 \x03(\x06R\x0fsourceSlotsHigh\x12(\n" +
 	"\x10subset_slots_low\x18\x05 \x01(\x04R\x0esubsetSlotsLow\x12*\n" +
-	"\x11subset_slots_high\x18\a \x03(\x06R\x0fsubsetSlotsHigh\"j\n" +
+	"\x11subset_slots_high\x18\a \x03(\x06R\x0fsubsetSlotsHigh\x12.\n" +
+	"\x13secondary_slots_low\x18\b \x01(\x04R\x11secondarySlotsLow\x120\n" +
+	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"j\n" +
 	"\x12PartialSumResponse\x12(\n" +
 	"\x10failed_slots_low\x18\x01 \x01(\x04R\x0efailedSlotsLow\x12*\n" +
 	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHighBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"

@@ -62,10 +62,16 @@ func (m *RebuildRequest) CloneVT() *RebuildRequest {
 	r.BlockCount = m.BlockCount
 	r.MissingSlotsLow = m.MissingSlotsLow
 	r.FirstBlock = m.FirstBlock
+	r.SecondarySlotsLow = m.SecondarySlotsLow
 	if rhs := m.MissingSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MissingSlotsHigh = tmpContainer
+	}
+	if rhs := m.SecondarySlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SecondarySlotsHigh = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -86,6 +92,12 @@ func (m *RebuildResponse) CloneVT() *RebuildResponse {
 	r.NextBlock = m.NextBlock
 	r.UndecodableBlockCount = m.UndecodableBlockCount
 	r.HasLostStripe = m.HasLostStripe
+	r.SecondarySlotsLow = m.SecondarySlotsLow
+	if rhs := m.SecondarySlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SecondarySlotsHigh = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -107,6 +119,7 @@ func (m *PartialSumRequest) CloneVT() *PartialSumRequest {
 	r.BlockCount = m.BlockCount
 	r.SourceSlotsLow = m.SourceSlotsLow
 	r.SubsetSlotsLow = m.SubsetSlotsLow
+	r.SecondarySlotsLow = m.SecondarySlotsLow
 	if rhs := m.SourceSlotsHigh; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -116,6 +129,11 @@ func (m *PartialSumRequest) CloneVT() *PartialSumRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SubsetSlotsHigh = tmpContainer
+	}
+	if rhs := m.SecondarySlotsHigh; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SecondarySlotsHigh = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -232,6 +250,18 @@ func (this *RebuildRequest) EqualVT(that *RebuildRequest) bool {
 			return false
 		}
 	}
+	if this.SecondarySlotsLow != that.SecondarySlotsLow {
+		return false
+	}
+	if len(this.SecondarySlotsHigh) != len(that.SecondarySlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SecondarySlotsHigh {
+		vy := that.SecondarySlotsHigh[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -256,6 +286,18 @@ func (this *RebuildResponse) EqualVT(that *RebuildResponse) bool {
 	}
 	if this.NextBlock != that.NextBlock {
 		return false
+	}
+	if this.SecondarySlotsLow != that.SecondarySlotsLow {
+		return false
+	}
+	if len(this.SecondarySlotsHigh) != len(that.SecondarySlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SecondarySlotsHigh {
+		vy := that.SecondarySlotsHigh[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -302,6 +344,18 @@ func (this *PartialSumRequest) EqualVT(that *PartialSumRequest) bool {
 	}
 	for i, vx := range this.SubsetSlotsHigh {
 		vy := that.SubsetSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.SecondarySlotsLow != that.SecondarySlotsLow {
+		return false
+	}
+	if len(this.SecondarySlotsHigh) != len(that.SecondarySlotsHigh) {
+		return false
+	}
+	for i, vx := range this.SecondarySlotsHigh {
+		vy := that.SecondarySlotsHigh[i]
 		if vx != vy {
 			return false
 		}
@@ -462,6 +516,20 @@ func (m *RebuildRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondarySlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondarySlotsHigh)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.SecondarySlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondarySlotsLow))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.MissingSlotsHigh) > 0 {
 		for iNdEx := len(m.MissingSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -540,6 +608,20 @@ func (m *RebuildResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondarySlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondarySlotsHigh)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.SecondarySlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondarySlotsLow))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.NextBlock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBlock))
 		i--
@@ -592,6 +674,20 @@ func (m *PartialSumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		for iNdEx := len(m.SecondarySlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondarySlotsHigh[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondarySlotsHigh)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.SecondarySlotsLow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondarySlotsLow))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.SubsetSlotsHigh) > 0 {
 		for iNdEx := len(m.SubsetSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
@@ -754,6 +850,12 @@ func (m *RebuildRequest) SizeVT() (n int) {
 	if len(m.MissingSlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MissingSlotsHigh)*8)) + len(m.MissingSlotsHigh)*8
 	}
+	if m.SecondarySlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondarySlotsLow))
+	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -772,6 +874,12 @@ func (m *RebuildResponse) SizeVT() (n int) {
 	}
 	if m.NextBlock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBlock))
+	}
+	if m.SecondarySlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondarySlotsLow))
+	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -804,6 +912,12 @@ func (m *PartialSumRequest) SizeVT() (n int) {
 	}
 	if len(m.SubsetSlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SubsetSlotsHigh)*8)) + len(m.SubsetSlotsHigh)*8
+	}
+	if m.SecondarySlotsLow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SecondarySlotsLow))
+	}
+	if len(m.SecondarySlotsHigh) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SecondarySlotsHigh)*8)) + len(m.SecondarySlotsHigh)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1295,6 +1409,77 @@ func (m *RebuildRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissingSlotsHigh", wireType)
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsLow", wireType)
+			}
+			m.SecondarySlotsLow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondarySlotsLow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SecondarySlotsHigh) == 0 {
+					m.SecondarySlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1403,6 +1588,77 @@ func (m *RebuildResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsLow", wireType)
+			}
+			m.SecondarySlotsLow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondarySlotsLow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SecondarySlotsHigh) == 0 {
+					m.SecondarySlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1670,6 +1926,77 @@ func (m *PartialSumRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SubsetSlotsHigh", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsLow", wireType)
+			}
+			m.SecondarySlotsLow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondarySlotsLow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SecondarySlotsHigh) == 0 {
+					m.SecondarySlotsHigh = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SecondarySlotsHigh = append(m.SecondarySlotsHigh, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondarySlotsHigh", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -41,3 +41,33 @@ func (x *PartialSumResponse) FailedSlots() erasure.SlotSet {
 func (x *PartialSumResponse) SetFailedSlots(slots erasure.SlotSet) {
 	x.FailedSlotsLow, x.FailedSlotsHigh = slots.Encode()
 }
+
+// SecondarySlots returns the slots to compute from the same source reads.
+func (x *RebuildRequest) SecondarySlots() erasure.SlotSet {
+	return erasure.DecodeSlotSet(x.GetSecondarySlotsLow(), x.GetSecondarySlotsHigh())
+}
+
+// SetSecondarySlots replaces SecondarySlots.
+func (x *RebuildRequest) SetSecondarySlots(slots erasure.SlotSet) {
+	x.SecondarySlotsLow, x.SecondarySlotsHigh = slots.Encode()
+}
+
+// SecondarySlots returns the secondary slots that have reached NextBlock.
+func (x *RebuildResponse) SecondarySlots() erasure.SlotSet {
+	return erasure.DecodeSlotSet(x.GetSecondarySlotsLow(), x.GetSecondarySlotsHigh())
+}
+
+// SetSecondarySlots replaces SecondarySlots.
+func (x *RebuildResponse) SetSecondarySlots(slots erasure.SlotSet) {
+	x.SecondarySlotsLow, x.SecondarySlotsHigh = slots.Encode()
+}
+
+// SecondarySlots returns the further slots for which a sum is requested.
+func (x *PartialSumRequest) SecondarySlots() erasure.SlotSet {
+	return erasure.DecodeSlotSet(x.GetSecondarySlotsLow(), x.GetSecondarySlotsHigh())
+}
+
+// SetSecondarySlots replaces SecondarySlots.
+func (x *PartialSumRequest) SetSecondarySlots(slots erasure.SlotSet) {
+	x.SecondarySlotsLow, x.SecondarySlotsHigh = slots.Encode()
+}

@@ -1,0 +1,118 @@
+package repair
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/drive/drivetest"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// countShardReads counts the later reads of shard files on nodes.
+func countShardReads(nodes []*drivetest.Node) *atomic.Int64 {
+	readCount := new(atomic.Int64)
+	for _, node := range nodes {
+		node.Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+			if operation == drivefs.OperationRead && strings.HasPrefix(name, "shards/") {
+				readCount.Add(1)
+			}
+			return nil
+		})
+	}
+	return readCount
+}
+
+func TestShardsOfOneSiteShareSourceReads(t *testing.T) {
+	for version, passCount := range map[release.Version]int64{release.Baseline: 2, release.SecondaryShards: 1} {
+		runWithCluster(t, 12, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
+			header := f.Source.Map().Header.CloneVT()
+			header.ClusterVersion = uint32(version)
+			f.Source.Update(&clusterpb.MapUpdate{Header: header})
+			f.replaceSlots(1, 0, 9)
+			readCount := countShardReads(f.Nodes)
+			f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+			const sourceCount, windowCount = 6, 3
+			if expected := passCount * sourceCount * windowCount; readCount.Load() != expected {
+				f.Errorf("cluster version %d: %d source reads, expected %d", version, readCount.Load(), expected)
+			}
+			f.requireRestored(stored, erasure.SlotSet{})
+			if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != written {
+				f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, 2*len(stored.shards[0]))
+			}
+		})
+	}
+}
+
+func TestMoreMissingShardsThanOneRebuildTakes(t *testing.T) {
+	runWithCluster(t, 96, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 500_000, 4000)
+		f.replaceSlots(1, slices.Collect(erasure.AllSlots(96).InSite(1).Lowest(maxSecondarySlots+3).All())...)
+		f.cutOffSite(2)
+		f.requireRestored(stored, erasure.SlotSet{})
+	})
+}
+
+func TestFaultOfSecondaryDestinationIsNotRecordedAsCompletion(t *testing.T) {
+	faults := map[string]func(f *fixture, stored *storedExtent, slot int){
+		"replaced": func(f *fixture, _ *storedExtent, slot int) { f.replaceSlots(1, slot) },
+		"full": func(f *fixture, stored *storedExtent, slot int) {
+			destination := f.FindNode(stored.Id, slot).Throttled
+			destination.SetFull(true)
+			time.AfterFunc(time.Minute, func() { destination.SetFull(false) })
+		},
+		"unreachable": func(f *fixture, stored *storedExtent, slot int) {
+			f.Network.Isolate(f.FindNode(stored.Id, slot).ID)
+			time.AfterFunc(time.Minute, f.Network.Heal)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			for _, slot := range []int{3, 9} { // One of the two is the secondary slot.
+				runWithCluster(t, 12, 1, func(f *fixture) {
+					stored := f.writeExtent(1, true, slices.Repeat([]int{1_200_000}, 12)...)
+					for _, node := range f.Nodes {
+						node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice})
+					}
+					f.replaceSlots(1, 3, 9)
+					resume := f.pauseAt(PointAfterWrite)
+					injectFault(f, stored, slot)
+					resume()
+					f.requireRestored(stored, erasure.SlotSet{})
+				})
+			}
+		})
+	}
+}
+
+func TestWrongSourceIsNotPropagatedToSecondaryShard(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
+		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2) // Every choice of six sources in two sites includes slot 3.
+		f.replaceSlots(1, 0, 9)
+		f.requireRestored(stored, erasure.SlotSet{})
+	})
+}
+
+func TestExistingFileIsNotRewrittenAsSecondaryShard(t *testing.T) {
+	for _, slots := range [][2]int{{3, 9}, {9, 3}} {
+		runWithCluster(t, 12, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
+			f.corruptBlock(stored, slots[0], stored.stripes[1].StripeBlock+1)
+			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slots[0]))
+			f.replaceSlots(1, slots[1])
+			f.requireRestored(stored, erasure.SlotSet{})
+			expected := len(stored.shards[0]) + int(stored.stripes[1].UnitBlockCount)*drive.BlockSize
+			if written, interSite := f.sumBytes(); written != expected || interSite != expected {
+				f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, expected)
+			}
+		})
+	}
+}
