@@ -8,10 +8,12 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // routeCache holds the newest known route for each start key. Ranges never merge and a split keeps
-// the parent's start key, so a start key names one range for ever, and no entry is ever removed.
+// the parent's start key, so a start key names one range until a metadata recovery. That can lose splits
+// and restarts the terms, so a route of a later incarnation replaces all those that start in its span.
 type routeCache struct {
 	mutex  sync.RWMutex
 	routes []*indexpb.Route // Immutable, and sorted by start key.
@@ -58,14 +60,36 @@ func (c *routeCache) update(routes []*indexpb.Route) {
 	defer c.mutex.Unlock()
 	c.updateCount.Add(1)
 	for _, route := range routes {
-		switch i := c.search(route.StartKey); {
-		case len(route.NodeIds) == 0:
-		case i >= 0 && bytes.Equal(c.routes[i].StartKey, route.StartKey):
-			c.routes[i] = mergeRoutes(c.routes[i], route)
-		default:
-			c.routes = slices.Insert(c.routes, i+1, route)
+		if len(route.NodeIds) > 0 {
+			c.addRouteLocked(route)
 		}
 	}
+}
+
+func (c *routeCache) addRouteLocked(route *indexpb.Route) {
+	i := c.search(route.StartKey)
+	switch {
+	case i >= 0 && isSuperseded(route, c.routes[i]):
+		return
+	case i < 0 || !bytes.Equal(c.routes[i].StartKey, route.StartKey):
+		i++
+		c.routes = slices.Insert(c.routes, i, route)
+	case isSuperseded(c.routes[i], route):
+		c.routes[i] = route
+	default:
+		c.routes[i] = mergeRoutes(c.routes[i], route)
+	}
+	end := i + 1
+	for end < len(c.routes) && isSuperseded(c.routes[end], route) {
+		end++
+	}
+	c.routes = slices.Delete(c.routes, i+1, end)
+}
+
+// isSuperseded reports whether route starts in the span of successor, and precedes the recovery that created it.
+func isSuperseded(route, successor *indexpb.Route) bool {
+	isOlder := replication.GetIncarnation(route.Generation) < replication.GetIncarnation(successor.Generation)
+	return isOlder && getRouteSpan(successor).Contains(route.StartKey)
 }
 
 // mergeRoutes returns the newer descriptor with the newer leader of two routes of one range.

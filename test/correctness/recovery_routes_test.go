@@ -1,0 +1,37 @@
+package correctness
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// The gateway keeps running, and has cached the routes of ranges whose split the recovery loses.
+func TestRunningGatewayReachesKeysOfLostSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, DrivesPerNode: 1})
+		voters := f.ListNodes()[:placement.VoterCount]
+		gateway := f.NewS3Client(placement.VoterCount)
+		keys := []string{"b", "c", "d", "e"}
+		time.Sleep(maxLostWrites)
+		f.waitForLogWrite()
+		f.splitAt(keys...)
+		for _, key := range keys {
+			requireNoError(t, gateway.Put(key, 1, 1000).Err)
+		}
+		f.WipeIndexDisks(voters...)
+		f.Start(voters...)
+		report, err := f.recoverMetadata()
+		requireNoError(t, err)
+		if report.Index.GroupCount != 1 {
+			t.Fatalf("the recovery restored %d ranges, expected 1", report.Index.GroupCount)
+		}
+		for _, key := range keys {
+			requireNoError(t, gateway.Put(key, 2, 1000).Err)
+			requireNoError(t, gateway.Get(key).Err)
+		}
+	})
+}
