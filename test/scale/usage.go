@@ -23,13 +23,13 @@ func (s *scenario) measureUsage(ctx context.Context, period string, nodes []devc
 		return err
 	}
 	bytesTime := time.Now()
-	firstSeconds, err := sampleAll(nodes, readProcessorSeconds)
+	firstSeconds, err := sampleAll(nodes, harness.ReadProcessorSeconds)
 	if err != nil {
 		return err
 	}
 	startTime, firstVersion := time.Now(), s.Control.Map().Version
 	actionErr := action()
-	lastSeconds, err := sampleAll(nodes, readProcessorSeconds)
+	lastSeconds, err := sampleAll(nodes, harness.ReadProcessorSeconds)
 	if err != nil {
 		return err
 	}
@@ -107,15 +107,6 @@ func readReceivedBytes(ctx context.Context, member devcluster.NodeDescription) (
 		}
 	}
 	return total, err
-}
-
-func readProcessorSeconds(member devcluster.NodeDescription) (float64, error) {
-	process, err := procfs.NewProc(member.PID)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
-	return stat.CPUTime(), err
 }
 
 func readAnonymousMegabytes(member devcluster.NodeDescription) (float64, error) {
