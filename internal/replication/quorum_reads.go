@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxScannedLogBytes bounds the unapplied entries that the event loop scans for one read.
+	// maxScannedLogBytes bounds the unapplied entries that the event loop scans for one poll.
 	maxScannedLogBytes = 1 << 20
 	// quorumReadTimeoutTicks end a quorum read. No message is repeated, because the client asks another replica.
 	quorumReadTimeoutTicks = 10
@@ -62,21 +62,29 @@ type blockedRead struct {
 	position  logPosition
 }
 
+// ReadSet describes the rows that a read depends on. Its methods run on the event loop.
+type ReadSet interface {
+	// IsAffectedBy reports whether command can change one of the rows.
+	IsAffectedBy(command []byte) bool
+	// Union returns a set that also has the rows of others, which are of the same group.
+	Union(others []ReadSet) ReadSet
+}
+
 // ReadAnyReplicaAsync is ReadIndexAsync for a replica that need not lead. After done(nil), ReadLocal is
-// linearizable only for rows that no command changes unless isAffectedBy is true for it. isAffectedBy
-// runs on the event loop. A replica that cannot serve the read within a second fails with *NotLeaderError.
-func (h *Host) ReadAnyReplicaAsync(groupID uint64, isAffectedBy func(command []byte) bool, done func(err error)) {
-	h.submit(request{groupID: groupID, isAffectedBy: isAffectedBy, onRead: done})
+// linearizable only for the rows of readSet. A replica that cannot serve the read within a second fails
+// with *NotLeaderError.
+func (h *Host) ReadAnyReplicaAsync(groupID uint64, readSet ReadSet, done func(err error)) {
+	h.submit(request{groupID: groupID, readSet: readSet, onRead: done})
 }
 
 // startQuorumReads takes the queued requests that need no leader.
 func (r *replica) startQuorumReads() {
 	var reads []request
 	r.queuedRequests = slices.DeleteFunc(r.queuedRequests, func(queued request) bool {
-		if queued.isAffectedBy != nil {
+		if queued.readSet != nil {
 			reads = append(reads, queued)
 		}
-		return queued.isAffectedBy != nil
+		return queued.readSet != nil
 	})
 	switch {
 	case len(reads) == 0:
@@ -153,9 +161,7 @@ func (r *replica) completeQuorumReads() {
 			return false
 		}
 		r.host.recordRoundLatency(time.Since(poll.startTime))
-		for _, read := range poll.reads {
-			r.blockedReads = append(r.blockedReads, blockedRead{read, poll.startTick, r.findLastAffectingEntry(read.isAffectedBy)})
-		}
+		r.blockReads(poll)
 		return true
 	})
 	// An entry is also obsolete once an earlier index is applied in a later term.
@@ -184,19 +190,49 @@ func (r *replica) canScanUnappliedEntries() bool {
 	return true
 }
 
-// findLastAffectingEntry returns the applied position if no later entry has a command that matches.
-func (r *replica) findLastAffectingEntry(isAffectedBy func(command []byte) bool) logPosition {
-	for index := r.log.lastIndex(); index > r.applied.index; index-- {
+// blockReads makes each read of poll wait for the last unapplied entry that affects it. Only the few
+// commands that affect any of the reads are compared with each one.
+func (r *replica) blockReads(poll *positionPoll) {
+	readSets := make([]ReadSet, len(poll.reads))
+	for i, read := range poll.reads {
+		readSets[i] = read.readSet
+	}
+	commands := r.listAffectingCommands(readSets[0].Union(readSets[1:]))
+	for _, read := range poll.reads {
+		position := r.applied
+		for _, command := range slices.Backward(commands) {
+			if command.isMalformed || read.readSet.IsAffectedBy(command.data) {
+				position = command.position
+				break
+			}
+		}
+		r.blockedReads = append(r.blockedReads, blockedRead{read, poll.startTick, position})
+	}
+}
+
+type unappliedCommand struct {
+	position    logPosition
+	data        []byte
+	isMalformed bool
+}
+
+// listAffectingCommands returns the unapplied commands that affect readSet or are malformed, in log order.
+func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
+	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
 		entry := r.log.getRecord(index).entry
 		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
-			command, remainder, err := cutField(body)
-			if err != nil || isAffectedBy(command) {
-				return getPosition(entry)
+			data, remainder, err := cutField(body)
+			if err != nil {
+				commands = append(commands, unappliedCommand{position: getPosition(entry), isMalformed: true})
+				break
+			}
+			if readSet.IsAffectedBy(data) {
+				commands = append(commands, unappliedCommand{position: getPosition(entry), data: data})
 			}
 			body = remainder
 		}
 	}
-	return r.applied
+	return commands
 }
 
 func (r *replica) finishBlockedReads(err error, matches func(blockedRead) bool) {

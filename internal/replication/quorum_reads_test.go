@@ -2,12 +2,34 @@ package replication_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/replication"
 )
+
+// keySet is a replication.ReadSet that counts the commands that it is compared with.
+type keySet struct {
+	keys            []string
+	comparisonCount *atomic.Int64
+}
+
+func (s keySet) IsAffectedBy(command []byte) bool {
+	s.comparisonCount.Add(1)
+	return slices.ContainsFunc(s.keys, func(key string) bool { return strings.HasPrefix(string(command), key) })
+}
+
+func (s keySet) Union(others []replication.ReadSet) replication.ReadSet {
+	for _, other := range others {
+		s.keys = slices.Concat(s.keys, other.(keySet).keys)
+	}
+	return s
+}
 
 // readAnyReplica reads key from the replica on host, whether or not it leads.
 func readAnyReplica(host *replication.Host, key string, timeout time.Duration) (string, error) {
@@ -15,9 +37,8 @@ func readAnyReplica(host *replication.Host, key string, timeout time.Duration) (
 	if !found {
 		return "", errWrongOwner
 	}
-	isAffectedBy := func(command []byte) bool { return strings.HasPrefix(string(command), key) }
 	finished := make(chan error, 1)
-	host.ReadAnyReplicaAsync(status.Descriptor.GroupId, isAffectedBy, func(err error) { finished <- err })
+	host.ReadAnyReplicaAsync(status.Descriptor.GroupId, keySet{[]string{key}, new(atomic.Int64)}, func(err error) { finished <- err })
 	select {
 	case err := <-finished:
 		if err != nil {
@@ -68,6 +89,40 @@ func TestOnlyReadsOfUnappliedKeysWaitForALeader(t *testing.T) {
 		c.Network.Isolate(listSiteNodes(0)...)
 		c.requireQuorumRead(2, "old", "a", oneRoundTrip)
 		c.requireQuorumRead(2, "new", "b", time.Second)
+	})
+}
+
+// The commands reach node 2, and the leader is cut off before it commits them.
+func TestReadsOfOnePollShareOneScanOfTheLog(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const commandCount, readCount = 50, 100
+		c.moveLeader(rootGroupID, 1)
+		c.put("old", "a")
+		time.Sleep(time.Second)
+		c.requireQuorumRead(2, "old", "a", oneRoundTrip)
+		c.Network.Partition([]uint32{1}, []uint32{3, 4, 5, 6, 7, 8, 9})
+		for i := range commandCount {
+			go func() { _, _ = proposeCommand(t.Context(), c.Host(1), rootGroupID, fmt.Sprintf("new%02d=b", i)) }()
+		}
+		time.Sleep(oneRoundTrip)
+
+		var comparisonCount atomic.Int64
+		finishedKeys := make(chan string, readCount+1)
+		startRead := func(key string) {
+			c.Host(2).ReadAnyReplicaAsync(rootGroupID, keySet{[]string{key}, &comparisonCount}, func(error) { finishedKeys <- key })
+		}
+		startRead("old")
+		synctest.Wait() // That poll is in flight, so the following reads share the next one.
+		startRead("new07")
+		for range readCount - 1 {
+			startRead("old")
+		}
+		for range readCount {
+			requireEqual(t, "key of a read that needs no leader", <-finishedKeys, "old")
+		}
+		requireEqual(t, "key of the last read", <-finishedKeys, "new07")
+		// Each poll compares every command once, and the second compares one of them with each read.
+		requireEqual(t, "comparisonCount", comparisonCount.Load(), 2*commandCount+readCount)
 	})
 }
 

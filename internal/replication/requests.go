@@ -18,8 +18,8 @@ type request struct {
 	groupID     uint64
 	command     []byte
 	hostCommand *pb.HostCommand
-	// isAffectedBy is set for a read that needs no leader.
-	isAffectedBy func(command []byte) bool
+	// readSet is set for a read that needs no leader.
+	readSet ReadSet
 	// Exactly one callback is set.
 	onResult func(result any, err error)
 	onRead   func(err error)

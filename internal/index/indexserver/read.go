@@ -82,7 +82,7 @@ func (s *Server) confirmShare(request *indexpb.ReadBatch, share *rangeShare, don
 	for _, i := range share.indexes {
 		readSet.Add(request.Reads[i])
 	}
-	s.host.ReadAnyReplicaAsync(share.descriptor.GroupId, readSet.IsAffectedBy, done)
+	s.host.ReadAnyReplicaAsync(share.descriptor.GroupId, readSet, done)
 }
 
 func (s *Server) readShare(request *indexpb.ReadBatch, share *rangeShare, response *indexpb.Response, remainingBytes *int) error {

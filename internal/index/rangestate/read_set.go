@@ -8,6 +8,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // The numbers of two fields of indexpb.Mutation.
@@ -30,6 +31,17 @@ func (s *ReadSet) Add(read *indexpb.Read) {
 	} else {
 		s.spans = append(s.spans, indexkey.Span{Start: read.Key, End: indexkey.PrefixEnd(read.Prefix)})
 	}
+}
+
+// Union implements replication.ReadSet.
+func (s *ReadSet) Union(others []replication.ReadSet) replication.ReadSet {
+	union := &ReadSet{slices.Clone(s.sortedKeys), slices.Clone(s.spans)}
+	for _, other := range others {
+		union.sortedKeys = append(union.sortedKeys, other.(*ReadSet).sortedKeys...)
+		union.spans = append(union.spans, other.(*ReadSet).spans...)
+	}
+	slices.SortFunc(union.sortedKeys, bytes.Compare)
+	return union
 }
 
 // IsAffectedBy reports whether the encoded command can change a result. A mutation with an identity

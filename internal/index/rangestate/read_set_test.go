@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 func TestReadSetIsAffectedByItsKeysAndByMutationsOfTheRange(t *testing.T) {
@@ -25,6 +26,23 @@ func TestReadSetIsAffectedByItsKeysAndByMutationsOfTheRange(t *testing.T) {
 			if !set.IsAffectedBy(command[:len(command)-1]) {
 				t.Errorf("IsAffectedBy(truncated %v of %q) = false, expected true", kind, name)
 			}
+		}
+	}
+}
+
+func TestUnionIsAffectedByTheKeysOfAllSetsAndChangesNone(t *testing.T) {
+	var first, second, third ReadSet
+	first.Add(&indexpb.Read{Kind: indexpb.Read_GET, Key: indexkey.Encode(1, "z")})
+	second.Add(&indexpb.Read{Kind: indexpb.Read_GET, Key: indexkey.Encode(1, "a")})
+	third.Add(&indexpb.Read{Kind: indexpb.Read_LIST_OBJECTS, Prefix: indexkey.Encode(1, "m/"), Key: indexkey.Encode(1, "m/")})
+	union := first.Union([]replication.ReadSet{&second, &third})
+	for name, expected := range map[string]bool{"a": true, "b": false, "m/1": true, "z": true} {
+		command := EncodeCommand(1, 1, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Key: indexkey.Encode(1, name), Sequence: 1})
+		if actual := union.IsAffectedBy(command); actual != expected {
+			t.Errorf("union.IsAffectedBy(PUT of %q) = %v, expected %v", name, actual, expected)
+		}
+		if actual := first.IsAffectedBy(command); actual != (name == "z") {
+			t.Errorf("first.IsAffectedBy(PUT of %q) = %v, expected %v", name, actual, !actual)
 		}
 	}
 }
