@@ -64,7 +64,7 @@ func measureUsage(ctx context.Context, c *harness.Cluster, unit string, action f
 	log.Printf("mean stages of an upload: batch %.1f ms, send %.1f, sync %.1f, commit %.1f",
 		computeMeanMilliseconds("batch"), computeMeanMilliseconds("send"), computeMeanMilliseconds("sync"), computeMeanMilliseconds("commit"))
 	log.Printf("gateways: %.3f stripes and %.2f shard reads per %s",
-		countPerUnit(`tristore_extent_stripe_records_count{class="client"}`), countPerUnit(`tristore_extent_shard_reads_total{class="client"}`), unit)
+		countPerUnit(`tristore_extent_stripe_records_count{class="client",origin="client"}`), countPerUnit(`tristore_extent_shard_reads_total{class="client",origin="client"}`), unit)
 	log.Printf("total: %.0f µs of CPU and %.2f shard syncs per %s",
 		totalMicroseconds, countPerUnit(syncCountMetric), unit)
 	return nil
