@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/release"
@@ -23,26 +24,21 @@ const (
 	failureRetention = 30 * time.Second
 	// A store counts as a busy leader for leaderRetention after it has committed a mutation of this client.
 	leaderRetention = 2 * time.Second
-	// One store in each site serves the reads of up to maxLocalGatewayCount gateways, which bounds its batches,
-	// and up to maxLocalReadRate reads per second of all of them.
-	maxLocalGatewayCount = 48
-	maxLocalReadRate     = 10_000
-	readRateWindow       = 500 * time.Millisecond
+	// A store serves up to maxLocalReadRate reads per second of all gateways in its site.
+	maxLocalReadRate = 3000
+	readRateWindow   = 500 * time.Millisecond
 )
 
 // localStores chooses a replica in the client's site for a linearizable read.
 //
 // Such a replica answers in one round trip between sites, where a leader in another site needs two, and it
 // needs no leader. Reads prefer it where sites are far apart, and use it everywhere when the leader is silent.
-// Its polls cost no packets if its store runs Raft rounds anyway, so all gateways of a site prefer the
-// same busy leader. At high rates, reads return to the ranges' leaders, which split and move
-// their ranges by load. See journal/quorum-reads.md.
+// Its polls cost no packets if its store runs Raft rounds anyway, so gateways prefer a busy leader. All
+// gateways of a site choose the same one for a range. The reads that would overload it return to the
+// ranges' leaders, which split and move their ranges by load. See journal/quorum-reads.md.
 type localStores struct {
 	mutex    sync.Mutex
 	byNodeID map[uint32]*storeHistory
-	// readCount reads have begun since windowStart, and previousReadCount in the window before.
-	windowStart                  time.Time
-	readCount, previousReadCount int
 }
 
 type storeHistory struct {
@@ -50,6 +46,9 @@ type storeHistory struct {
 	failureTime time.Time
 	// servedSendTime is the latest send time of a batch that the store has served in full.
 	servedSendTime time.Time
+	// The store was chosen for readCount reads since windowStart, and for previousReadCount in the window before.
+	windowStart                  time.Time
+	readCount, previousReadCount int
 }
 
 func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
@@ -59,17 +58,18 @@ func (s *localStores) findHistoryLocked(nodeID uint32) *storeHistory {
 	return s.byNodeID[nodeID]
 }
 
-// recordRead counts a read, and returns the recent reads per second.
-func (s *localStores) recordRead() float64 {
+// recordRead counts a read for nodeID, and returns that store's recent reads per second.
+func (s *localStores) recordRead(nodeID uint32) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if elapsed := time.Since(s.windowStart); elapsed >= readRateWindow {
-		s.previousReadCount = s.readCount / int(elapsed/readRateWindow)
-		s.readCount = 0
-		s.windowStart = time.Now()
+	history := s.findHistoryLocked(nodeID)
+	if elapsed := time.Since(history.windowStart); elapsed >= readRateWindow {
+		history.previousReadCount = history.readCount / int(elapsed/readRateWindow)
+		history.readCount = 0
+		history.windowStart = time.Now()
 	}
-	s.readCount++
-	return float64(max(s.readCount, s.previousReadCount)) / readRateWindow.Seconds()
+	history.readCount++
+	return float64(max(history.readCount, history.previousReadCount)) / readRateWindow.Seconds()
 }
 
 func (s *localStores) recordCommit(nodeID uint32) {
@@ -96,30 +96,43 @@ func (s *localStores) recordBatch(nodeID uint32, sendTime time.Time, isServed bo
 type storeRank struct {
 	remainingFailureRetention time.Duration
 	idlePenalty               int
-	nodeID                    uint32
+	offsetFromLeader          int
 }
 
 func (r storeRank) compare(other storeRank) int {
 	return cmp.Or(cmp.Compare(r.idlePenalty, other.idlePenalty),
-		cmp.Compare(r.remainingFailureRetention, other.remainingFailureRetention), cmp.Compare(r.nodeID, other.nodeID))
+		cmp.Compare(r.remainingFailureRetention, other.remainingFailureRetention), cmp.Compare(r.offsetFromLeader, other.offsetFromLeader))
 }
 
-// admitLocalRead counts a read, and reports whether one store in each site can serve the reads of all gateways.
-// The limit also applies when a leader is silent: an overloaded one would pass its overload on to those stores.
-func (c *Client) admitLocalRead() bool {
-	gatewayCount := max(1, c.countGateways())
-	return gatewayCount <= maxLocalGatewayCount && c.localStores.recordRead()*float64(gatewayCount) <= maxLocalReadRate
+// admitLocalRead counts a read, and reports whether nodeID can serve as many for every gateway of this site.
+// The limit also applies when a leader is silent: an overloaded one would pass its overload on to that store.
+func (c *Client) admitLocalRead(nodeID uint32) bool {
+	return c.localStores.recordRead(nodeID)*float64(max(1, c.loadGatewayCount().inOwnSite)) <= maxLocalReadRate
+}
+
+// findIndexInSite returns the number of the route's nodes in the site of nodeID that have a lower ID.
+func findIndexInSite(route *indexpb.Route, nodes map[uint32]*clusterpb.Node, nodeID uint32) (index int) {
+	site := nodes[nodeID].GetSite()
+	for _, otherID := range route.NodeIds {
+		if otherID < nodeID && nodes[otherID].GetSite() == site {
+			index++
+		}
+	}
+	return index
 }
 
 // chooseReplica returns the best reachable node of route other than excludedID, or 0. It is in this site
-// if isLocal is set, and otherwise in another.
+// if isLocal is set, and otherwise in another. Among equals it has the same index in its site as the
+// leader, so that reads are spread over the stores as evenly as leaderships are.
 func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal bool) uint32 {
 	nodes := c.config.Source.Map().Nodes
 	site := nodes[c.config.Transport.NodeID()].GetSite()
+	leaderIndex := findIndexInSite(route, nodes, route.LeaderNodeId)
 	now := time.Now()
 	c.localStores.mutex.Lock()
 	defer c.localStores.mutex.Unlock()
 	var best storeRank
+	var bestID uint32
 	for _, nodeID := range route.GetNodeIds() {
 		if nodeID == excludedID || (nodes[nodeID].GetSite() == site) != isLocal {
 			continue
@@ -129,35 +142,41 @@ func (c *Client) chooseReplica(route *indexpb.Route, excludedID uint32, isLocal 
 			history.failureTime = now // It will have a backlog when it returns.
 		}
 		failureAge := now.Sub(history.failureTime)
-		rank := storeRank{remainingFailureRetention: max(0, failureRetention-failureAge), nodeID: nodeID}
+		rank := storeRank{remainingFailureRetention: max(0, failureRetention-failureAge)}
+		rank.offsetFromLeader = (findIndexInSite(route, nodes, nodeID) - leaderIndex + len(route.NodeIds)) % len(route.NodeIds)
 		if now.Sub(history.commitTime) > leaderRetention {
 			rank.idlePenalty = 1
 		}
-		if failureAge >= failureExclusion && (best.nodeID == 0 || rank.compare(best) < 0) {
+		if failureAge >= failureExclusion && (bestID == 0 || rank.compare(best) < 0) {
 			best = rank
+			bestID = nodeID
 		}
 	}
-	return best.nodeID
+	return bestID
 }
 
 // findLocalReplica returns the replica in this site for the next attempt of op, or 0. After a timeout it
 // returns one in another site, because all stores of this site may have failed together.
 func (c *Client) findLocalReplica(op *operation) uint32 {
-	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts || !c.admitLocalRead() {
+	if !op.read.GetKind().AllowsFollower() || op.localAttemptCount >= maxLocalAttempts {
 		return 0
 	}
 	if !op.isLeaderSilent && !c.hasDistantSites() {
 		return 0
 	}
 	route := c.routes.find(op.key)
-	switch {
-	case route == nil || !getRouteSpan(route).Contains(op.key) || !c.config.Source.Map().Supports(release.QuorumReads):
+	if route == nil || !getRouteSpan(route).Contains(op.key) || !c.config.Source.Map().Supports(release.QuorumReads) {
 		return 0
-	case op.isLeaderSilent:
-		return c.chooseReplica(route, route.LeaderNodeId, !op.hasLocalTimeout)
-	default:
-		return c.chooseReplica(route, 0, !op.hasLocalTimeout)
 	}
+	var excludedID uint32
+	if op.isLeaderSilent {
+		excludedID = route.LeaderNodeId
+	}
+	nodeID := c.chooseReplica(route, excludedID, !op.hasLocalTimeout)
+	if nodeID == 0 || !c.admitLocalRead(nodeID) {
+		return 0
+	}
+	return nodeID
 }
 
 // sendToLocalReplica returns false if the next attempt of op is for the leader.

@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +104,40 @@ func TestRangeStatusIncludesTheReadsOfFollowers(t *testing.T) {
 		}
 		if status := f.listRanges()[0]; status.ReadsPerSecond < readsPerSecond-1 || status.ReadsPerSecond > readsPerSecond+1 || len(status.HotPrefixes) != 1 {
 			t.Errorf("status is %v, expected %d reads per second of one prefix", status, readsPerSecond)
+		}
+	})
+}
+
+// The leaders 2, 5 and 8 are the first, second and third store of their site.
+func TestReadsUseTheStoreWithTheLeadersIndexInItsSite(t *testing.T) {
+	for leaderID, expectedID := range map[uint32]uint32{2: 1, 5: 4, 8: 7} {
+		t.Run(fmt.Sprint(leaderID), func(t *testing.T) {
+			runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+				f.assignLeaders(func(int) uint32 { return leaderID })
+				f.put("key", 2)
+				otherIDs := slices.DeleteFunc([]uint32{1, 4, 7}, func(nodeID uint32) bool { return nodeID == expectedID })
+				f.expectVersion("key", 2) // Opens the connection.
+				f.Network.Partition([]uint32{indextest.FirstClientID}, otherIDs)
+				f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 2) })
+			})
+		})
+	}
+}
+
+// With 100 gateways in each site, one of them may send a store 15 reads in half a second.
+func TestManyGatewaysReadLocallyUpToTheirShareOfAStore(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		for i := uint32(1); i < 300; i++ {
+			f.Source.AddGateway(indextest.FirstClientID + i)
+		}
+		time.Sleep(2 * time.Second)
+		for range 15 {
+			f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 1) })
+		}
+		startTime := time.Now()
+		f.expectVersion("key", 1)
+		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
+			t.Errorf("read above the limit took %v, expected the two round trips of the remote leader", elapsed)
 		}
 	})
 }
