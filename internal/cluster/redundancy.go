@@ -121,6 +121,16 @@ func DescribeStoredSlots(group *clusterpb.Group, class *clusterpb.ExtentClass) (
 	return geometry, geometry.Slots().Subtract(class.MissingSlots())
 }
 
+// FindPossibleHolders returns the slots whose current drives may hold shards of class. A provisional seal
+// lists the slots for which it waits as missing, although they may hold the only shards.
+func FindPossibleHolders(group *clusterpb.Group, class *clusterpb.ExtentClass) erasure.SlotSet {
+	geometry, stored := DescribeStoredSlots(group, class)
+	if class.HasProvisionalSeal {
+		return geometry.Slots()
+	}
+	return stored
+}
+
 // NeedsReencoding reports whether only a rewrite of its records gives a sealed extent's objects the
 // full margin: it was written without a site, or with wrong parity.
 func NeedsReencoding(row *clusterpb.Extent) bool {

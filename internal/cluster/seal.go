@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -24,7 +26,7 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 		return false
 	}
 	untrusted := row.UntrustedSlots()
-	row.SetMissingSlots(row.MissingSlots().Union(s.MissingSlots).Union(untrusted))
+	row.SetMissingSlots(s.MissingSlots.Union(untrusted))
 	row.CopiedMoveId = 0
 	row.BlockCount = s.BlockCount
 	row.Geometry = 0
@@ -39,4 +41,9 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	}
 	row.UntrustedSlotsLow, row.UntrustedSlotsHigh = untrusted.Encode()
 	return true
+}
+
+// HasProvisionalSeals reports whether the seal of an extent of a group waits for drives. summary may be nil.
+func HasProvisionalSeals(summary *clusterpb.GroupSummary) bool {
+	return slices.ContainsFunc(summary.GetClasses(), (*clusterpb.ExtentClass).GetHasProvisionalSeal)
 }

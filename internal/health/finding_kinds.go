@@ -79,6 +79,8 @@ var (
 		"If this persists: add a drive to that site, end its maintenance, or restore the drives that unreadable data needs.")
 	repairPending = defineKind("REPAIR_PENDING", warning, "placement groups have missing shards",
 		"None while 'tristore admin progress' shows a rate.")
+	sealWaiting = defineKind("SEAL_WAITING", warning, "extents are not sealed, and drains do not end, because replaced drives of down nodes may hold their last stripes",
+		"Start the nodes. If they will not return, run 'tristore admin remove' on them. Reads, writes and repair continue meanwhile.")
 	clockWrong       = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s", "Synchronize their clocks.")
 	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",
 		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")

@@ -63,6 +63,7 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		addSiteFindings(&findings, status, nodes)
 		s.addSharedDeviceFindings(&findings)
 		s.addGroupFindings(&findings)
+		s.addSealFindings(&findings)
 		s.addClockFindings(&findings)
 		s.addErasureFindings(&findings)
 		s.addRecoveryFindings(&findings)
@@ -190,5 +191,23 @@ func (s *Snapshot) addGroupFindings(findings *findingList) {
 		findings.addIf(hasUnrecoverable, dataUnrecoverable, "group %d", groupID)
 		findings.addIf(cluster.SelectSlots(group, s.IsDriveUsable).Count() < len(group.DriveIds), slotsUnassigned, "group %d", groupID)
 		findings.addIf(!missing.Intersect(repairable).IsEmpty(), repairPending, "group %d", groupID)
+	}
+}
+
+// addSealFindings names the down nodes for whose former drives a seal may wait, although their slots have been
+// rebuilt elsewhere. The remedy of SITE_DARK also ends the waits for the nodes of its site.
+func (s *Snapshot) addSealFindings(findings *findingList) {
+	unavailableSites := s.findKnownUnavailableSites()
+	var names []string
+	for _, group := range s.Groups {
+		for _, former := range group.FormerDrives {
+			node := s.Nodes[s.Drives[former.DriveId].GetNodeId()]
+			if s.IsDriveUsable(former.DriveId) && node.GetDown() && !unavailableSites[node.Site] && cluster.HasProvisionalSeals(s.summaries[group.Id]) {
+				names = append(names, node.Name)
+			}
+		}
+	}
+	for _, name := range sortUnique(names) {
+		findings.add(sealWaiting, "%s", name)
 	}
 }

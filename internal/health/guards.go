@@ -147,15 +147,17 @@ func (s *Snapshot) mayDriveReturn(driveID uint64) bool {
 
 // findPossibleSlots returns the slots in which a drive that satisfies isSelected may hold shards of class.
 func findPossibleSlots(group *clusterpb.Group, class *clusterpb.ExtentClass, isSelected func(driveID uint64) bool) erasure.SlotSet {
-	geometry, stored := cluster.DescribeStoredSlots(group, class)
+	geometry, _ := cluster.DescribeStoredSlots(group, class)
 	missing := geometry.Slots().Intersect(class.MissingSlots())
-	return stored.Intersect(cluster.SelectSlots(group, isSelected)).Union(missing.Intersect(selectFormerSlots(group, isSelected)))
+	current := cluster.FindPossibleHolders(group, class).Intersect(cluster.SelectSlots(group, isSelected))
+	return current.Union(missing.Intersect(selectFormerSlots(group, isSelected)))
 }
 
 // isBeyondRecovery reports whether the sealed extents of class stay unreadable even if every drive
 // that was not removed returns. No guard protects them.
 func (s *Snapshot) isBeyondRecovery(group *clusterpb.Group, class *clusterpb.ExtentClass) bool {
-	return cluster.IsSealedData(class) && erasure.Geometry(class.Geometry).Margin(findPossibleSlots(group, class, s.mayDriveReturn)) < 0
+	return cluster.IsSealedData(class) && !class.HasProvisionalSeal &&
+		erasure.Geometry(class.Geometry).Margin(findPossibleSlots(group, class, s.mayDriveReturn)) < 0
 }
 
 // CheckRemove requires that the targets hold nothing.
@@ -174,7 +176,7 @@ func (s *Snapshot) ListRemainingAssignments(targets Targets) []string {
 	for _, group := range s.Groups {
 		for _, former := range group.FormerDrives {
 			if targets.containsDrive(s.Map, former.DriveId) && s.mayDriveReturn(former.DriveId) {
-				assignments = append(assignments, FormatDrive(s.Map, s.Drives[former.DriveId])+" is the former drive of slots that are not rebuilt yet")
+				assignments = append(assignments, FormatDrive(s.Map, s.Drives[former.DriveId])+" is the former drive of slots that are not rebuilt yet, or whose extents await a seal")
 			}
 		}
 	}

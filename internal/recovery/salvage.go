@@ -41,7 +41,7 @@ type UnindexedObject struct {
 
 // ListUnindexed returns the unreferenced records of the extents that were written around or after point, by
 // bucket and key. Besides the uploads that a recovery has lost, they include those that failed, were overwritten or
-// were deleted. It also returns the number of extents that it could not scan.
+// were deleted. It also returns the number of extents that it could not scan completely.
 func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []*UnindexedObject, skippedExtentCount int, err error) {
 	rows, err := c.listRecentExtents(ctx, point.Add(-salvageMargin))
 	if err != nil {
@@ -67,7 +67,7 @@ func (c *Client) ListUnindexed(ctx context.Context, point time.Time) (objects []
 }
 
 // listRecentExtents returns the object extents from before the recovery that were sealed after startTime, or are
-// still open after sealTimeout.
+// open. It waits for at most sealTimeout until each has a final or a provisional seal.
 func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (rows []*clusterpb.Extent, err error) {
 	clusterMap := c.control.Map()
 	var extentIDs []uint64
@@ -81,7 +81,7 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 	deadline := time.Now().Add(sealTimeout)
 	for err == nil {
 		rows, err = c.control.GetExtents(ctx, extentIDs)
-		hasOpenExtent := slices.ContainsFunc(rows, func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_OPEN })
+		hasOpenExtent := slices.ContainsFunc(rows, func(row *clusterpb.Extent) bool { return row.State == clusterpb.Extent_OPEN && !row.HasProvisionalSeal })
 		if !hasOpenExtent || time.Now().After(deadline) {
 			break
 		}
@@ -90,17 +90,18 @@ func (c *Client) listRecentExtents(ctx context.Context, startTime time.Time) (ro
 	return rows, err
 }
 
+// selectUnindexed returns the unreferenced records of row. If a stripe cannot be decoded, it returns those before it, and an error.
 func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reader, row *clusterpb.Extent) (unindexed []format.RecordEntry, err error) {
+	if row.HasProvisionalSeal { // ScanExtent refuses an open extent, whose scan would be no proof for the collector.
+		row = &clusterpb.Extent{Id: row.Id, State: clusterpb.Extent_SEALED, Geometry: row.Geometry, BlockCount: row.BlockCount}
+	}
 	var entries []format.RecordEntry
 	var keys []index.Key
-	err = extentReader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
+	scanErr := extentReader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
 		entries = append(entries, entry)
 		keys = append(keys, index.Key{BucketID: entry.BucketID, Name: entry.Key})
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
 	references, err := c.index.GetReferences(ctx, keys, row.Id)
 	for position, current := range references {
 		if !slices.ContainsFunc(current.Locators, entries[position].Locator.EqualVT) {
@@ -110,7 +111,7 @@ func (c *Client) selectUnindexed(ctx context.Context, extentReader *reader.Reade
 	if err != nil {
 		return nil, err
 	}
-	return c.removeRepackedCopies(ctx, unindexed), nil
+	return c.removeRepackedCopies(ctx, unindexed), scanErr
 }
 
 // removeRepackedCopies omits the entries whose bytes the key's current object has in another extent: the emptied

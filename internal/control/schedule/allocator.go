@@ -124,10 +124,11 @@ func NewAllocator(o *Observation, random *rand.Rand) *Allocator {
 	return allocator
 }
 
+// countOpenExtents counts the extents that have no seal, not even a provisional one.
 func countOpenExtents(summary *clusterpb.GroupSummary) int {
 	count := 0
 	for _, class := range summary.GetClasses() {
-		if class.State == clusterpb.Extent_OPEN {
+		if class.State == clusterpb.Extent_OPEN && !class.HasProvisionalSeal {
 			count += int(class.ExtentCount)
 		}
 	}

@@ -60,6 +60,9 @@ func PlanSlotChanges(o *Observation, isSelected func(*clusterpb.Group) bool, ran
 			}
 		}
 		if next.Move != nil && o.isMoveComplete(group) {
+			if cluster.HasProvisionalSeals(o.Summaries[group.Id]) { // The move has copied no block after such a seal.
+				next.FormerDrives = append(next.FormerDrives, &clusterpb.FormerDrive{Slot: next.Move.Slot, DriveId: group.DriveIds[next.Move.Slot]})
+			}
 			next.DriveIds[next.Move.Slot], next.Move = next.Move.DestinationDriveId, nil
 		}
 		if !next.EqualVT(group) {
@@ -79,11 +82,12 @@ func (o *Observation) findRebuildingSlots(group *clusterpb.Group) (slots erasure
 	return slots.Intersect(group.RebuildingSlots())
 }
 
-// findNeededFormerDrives returns those of the group's former drives that may hold a shard that an extent lacks.
+// findNeededFormerDrives returns those of the group's former drives that may hold a shard that an extent lacks,
+// or a stripe after a provisional seal.
 func (o *Observation) findNeededFormerDrives(group *clusterpb.Group) []*clusterpb.FormerDrive {
 	return slices.DeleteFunc(slices.Clone(group.FormerDrives), func(former *clusterpb.FormerDrive) bool {
 		isLacking := slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return class.State != clusterpb.Extent_QUARANTINED && class.MissingSlots().Contains(int(former.Slot))
+			return class.HasProvisionalSeal || class.State != clusterpb.Extent_QUARANTINED && class.MissingSlots().Contains(int(former.Slot))
 		})
 		return !isLacking || o.Map.Drives[former.DriveId].State == clusterpb.Drive_REMOVED || group.DriveIds[former.Slot] == former.DriveId
 	})
@@ -127,14 +131,15 @@ func (o *Observation) isSlotIrreplaceable(group *clusterpb.Group, slot int, onli
 	}
 	return existing.Contains(slot) && slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		return stored.Contains(slot) && geometry.Margin(stored.Intersect(available)) < 0 && geometry.Margin(stored.Intersect(existing)) >= 0
+		possible := cluster.FindPossibleHolders(group, class)
+		return possible.Contains(slot) && geometry.Margin(stored.Intersect(available)) < 0 && geometry.Margin(possible.Intersect(existing)) >= 0
 	})
 }
 
 // isMoveComplete reports whether the destination is online and has every extent of the group.
 func (o *Observation) isMoveComplete(group *clusterpb.Group) bool {
-	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) &&
+	return o.Map.IsDriveOnline(group.Move.DestinationDriveId) && countOpenExtents(o.Summaries[group.Id]) == 0 &&
 		!slices.ContainsFunc(o.Summaries[group.Id].GetClasses(), func(class *clusterpb.ExtentClass) bool {
-			return class.State == clusterpb.Extent_OPEN || cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id
+			return cluster.IsCopiedByMoves(class) && class.CopiedMoveId != group.Move.Id
 		})
 }

@@ -57,19 +57,17 @@ func (m *Machine) sealExtent(writer Writer, seal *clusterpb.Extent, nowMs int64)
 	if previous == nil {
 		return rejectAbsentExtent(seal.Id), err
 	}
-	if previous.State != clusterpb.Extent_OPEN {
+	next := previous.CloneVT()
+	shape := cluster.Seal{Geometry: seal.Geometry, BlockCount: seal.BlockCount, MissingSlots: seal.MissingSlots(), IsProvisional: seal.HasProvisionalSeal}
+	if !shape.ApplyTo(next, nowMs) {
 		return &controlpb.Result{Extents: []*clusterpb.Extent{previous}}, nil
 	}
-	next := previous.CloneVT()
-	next.State, next.SealedMs = clusterpb.Extent_SEALED, nowMs
-	next.SetMissingSlots(next.MissingSlots().Union(seal.MissingSlots()))
 	if seal.BlockCount > 0 {
 		geometry := erasure.Geometry(seal.Geometry)
 		width := len(m.workingMap.Groups[cluster.ExtentGroupID(seal.Id)].DriveIds)
 		if geometry.Validate() != nil || geometry.Width() != width {
 			return reject(controlpb.Result_INVALID, "extent %016x: geometry %#x is not valid for width %d", seal.Id, seal.Geometry, width), nil
 		}
-		next.Geometry, next.BlockCount = seal.Geometry, seal.BlockCount
 	}
 	return &controlpb.Result{Extents: []*clusterpb.Extent{next}}, m.storeExtent(writer, previous, next)
 }
@@ -81,6 +79,7 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 		return rejectAbsentExtent(next.Id), err
 	case previous.Revision != next.Revision:
 		return reject(controlpb.Result_REVISION_MISMATCH, "extent %016x has revision %d, expected %d", next.Id, previous.Revision, next.Revision), nil
+	case previous.HasProvisionalSeal && isRepairResult(previous, next):
 	case previous.State == clusterpb.Extent_OPEN || next.State < clusterpb.Extent_SEALED || next.State > clusterpb.Extent_QUARANTINED:
 		return reject(controlpb.Result_INVALID, "extent %016x cannot be updated from state %s to %s", next.Id, previous.State, next.State), nil
 	case next.State > previous.State && m.areDeletionsSuspended():
@@ -93,6 +92,14 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	}
 	m.recordProgress(previous, next)
 	return &controlpb.Result{Extents: []*clusterpb.Extent{next}}, m.storeExtent(writer, previous, next)
+}
+
+// isRepairResult reports whether next differs from previous at most by rebuilt slots and by the copy of a move.
+func isRepairResult(previous, next *clusterpb.Extent) bool {
+	repaired := previous.CloneVT()
+	repaired.SetMissingSlots(previous.MissingSlots().Intersect(next.MissingSlots()))
+	repaired.CopiedMoveId = next.CopiedMoveId
+	return repaired.EqualVT(next)
 }
 
 func (m *Machine) deleteExtent(writer Writer, extentID uint64, expectedQuarantinedMs int64) (*controlpb.Result, error) {
@@ -136,7 +143,7 @@ func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
 		}
 	}
 	for _, damage := range hints.Damage {
-		if err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) { row.SetMissingSlots(row.MissingSlots().Union(damage.Slots())) }); err != nil {
+		if err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) { row.InvalidateSlots(damage.Slots()) }); err != nil {
 			return err
 		}
 	}
@@ -158,7 +165,7 @@ func (m *Machine) markReplacedSlots(writer Writer, previousGroup, nextGroup *clu
 	}
 	return scanGroup(writer, nextGroup.Id, 0, func(previous *clusterpb.Extent) error {
 		next := previous.CloneVT()
-		next.SetMissingSlots(next.MissingSlots().Union(replaced))
+		next.InvalidateSlots(replaced)
 		if move != nil && previous.CopiedMoveId == move.Id {
 			next.SetMissingSlots(next.MissingSlots().Subtract(moved))
 		}
@@ -187,7 +194,7 @@ func scanGroup(reader Reader, groupID uint32, afterID uint64, visit func(*cluste
 // maskMissingSlots clears the missing bits of the slots in which a sealed extent has no blocks.
 func maskMissingSlots(row *clusterpb.Extent) {
 	switch {
-	case row.State == clusterpb.Extent_OPEN:
+	case row.State == clusterpb.Extent_OPEN && !row.HasProvisionalSeal:
 	case row.BlockCount == 0:
 		row.SetMissingSlots(erasure.SlotSet{})
 	default:

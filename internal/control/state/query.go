@@ -35,6 +35,9 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 	addKey := func(index workIndex, rank int64) {
 		keys = append(keys, buildWorkKey(index, cluster.ExtentGroupID(row.Id), uint64(max(0, rank)), row.Id))
 	}
+	if cluster.IsSealedData(row) && !row.MissingSlots().IsEmpty() {
+		addKey(degradedIndex, 0)
+	}
 	switch row.State {
 	case clusterpb.Extent_OPEN:
 		addKey(openIndex, 0)
@@ -50,9 +53,6 @@ func listWorkKeys(row *clusterpb.Extent) [][]byte {
 		}
 		if row.GarbageBytes > 0 && row.RecordBytes > 0 {
 			addKey(garbageIndex, 100-int64(min(row.GarbageBytes, row.RecordBytes)*100/row.RecordBytes))
-		}
-		if !row.MissingSlots().IsEmpty() {
-			addKey(degradedIndex, 0)
 		}
 		if cluster.IsUrgent(row.RepackReason) {
 			addKey(repackIndex, 0)

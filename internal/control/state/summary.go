@@ -25,7 +25,7 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 	class := &clusterpb.ExtentClass{
 		State: row.State, Geometry: row.Geometry,
 		CopiedMoveId: row.CopiedMoveId, Unrecoverable: row.Unrecoverable, IsRecovery: cluster.IsRecoveryExtent(row.Id),
-		RepackReason: row.RepackReason,
+		RepackReason: row.RepackReason, HasProvisionalSeal: row.HasProvisionalSeal,
 	}
 	class.SetMissingSlots(row.MissingSlots())
 	index, found := slices.BinarySearchFunc(summary.Classes, class, compareClasses)
@@ -47,7 +47,8 @@ func (m *Machine) addToSummary(row *clusterpb.Extent, sign int64) {
 func compareClasses(a, b *clusterpb.ExtentClass) int {
 	order := cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Geometry, b.Geometry),
 		a.MissingSlots().Compare(b.MissingSlots()), cmp.Compare(a.CopiedMoveId, b.CopiedMoveId), cmp.Compare(a.RepackReason, b.RepackReason))
-	return cmp.Or(order, compareBooleans(a.Unrecoverable, b.Unrecoverable), compareBooleans(a.IsRecovery, b.IsRecovery))
+	return cmp.Or(order, compareBooleans(a.Unrecoverable, b.Unrecoverable), compareBooleans(a.IsRecovery, b.IsRecovery),
+		compareBooleans(a.HasProvisionalSeal, b.HasProvisionalSeal))
 }
 
 func compareBooleans(a, b bool) int {

@@ -61,7 +61,7 @@ func (t *Table) ReplaceSlot(groupID uint32, slot int, driveID uint64) {
 	group.DriveIds[slot] = driveID
 	for _, row := range t.rows {
 		if cluster.ExtentGroupID(row.Id) == groupID {
-			row.SetMissingSlots(row.MissingSlots().With(slot))
+			row.InvalidateSlots(erasure.SlotSetOf(slot))
 			row.Revision++
 		}
 	}
@@ -127,9 +127,7 @@ func (t *Table) AllocateExtents(ctx context.Context, request cluster.AllocationR
 // SealExtent implements cluster.ExtentTable.
 func (t *Table) SealExtent(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
 	return t.modifyRow(ctx, seal.ExtentID, func(row *clusterpb.Extent) error {
-		if row.State == clusterpb.Extent_OPEN {
-			row.State, row.Geometry, row.BlockCount, row.SealedMs = clusterpb.Extent_SEALED, seal.Geometry, seal.BlockCount, time.Now().UnixMilli()
-			row.SetMissingSlots(row.MissingSlots().Union(seal.MissingSlots))
+		if seal.ApplyTo(row, time.Now().UnixMilli()) {
 			row.Revision++
 		}
 		return nil
@@ -178,7 +176,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.AbandonedExtents:
 		return row.State == clusterpb.Extent_OPEN && (t.deadWriters[row.WriterId] || row.GroupGeneration < clusterMap.Groups[cluster.ExtentGroupID(row.Id)].Generation)
 	case cluster.DegradedExtents:
-		return isSealed && !row.MissingSlots().IsEmpty()
+		return cluster.IsSealedData(row) && !row.MissingSlots().IsEmpty()
 	case cluster.CollectableExtents:
 		return isSealed && row.MeasuredMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
@@ -239,7 +237,7 @@ func (t *Table) ReportDamage(extentID uint64, slots erasure.SlotSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if row := t.rows[extentID]; row != nil && !slots.Subtract(row.MissingSlots()).IsEmpty() {
-		row.SetMissingSlots(row.MissingSlots().Union(slots))
+		row.InvalidateSlots(slots)
 		row.Revision++
 	}
 }

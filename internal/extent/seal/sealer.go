@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -21,8 +22,6 @@ const (
 	trimTimeout  = 2 * time.Second
 	// surveyTimeout bounds one read or verification of at most drive.MaxRequestBlocks.
 	surveyTimeout = 30 * time.Second
-	// Until it is sealed, an extent cannot be repaired.
-	sealClass = drive.ClassRepairUrgent
 )
 
 // Sealer seals extents whose writer cannot. journal/sealing.md derives its rules.
@@ -35,12 +34,24 @@ func New(dependencies extent.Dependencies) *Sealer {
 	return &Sealer{dependencies.ApplyDefaults()}
 }
 
+// attempt is the state of one call of Seal.
+type attempt struct {
+	dependencies extent.Dependencies
+	clusterMap   *cluster.Map
+	row          *clusterpb.Extent
+	shards       []drive.Shard
+	class        drive.Class
+	// fenced has the slots that answered the fence, and fileLengths their lengths by slot.
+	fenced      erasure.SlotSet
+	fileLengths []uint32
+}
+
 // Seal fences the extent, finds the prefix that may have been acknowledged, records the seal and
 // returns the sealed row. It is idempotent and safe to run on several nodes at once, also while the
-// writer is alive. After ErrSealUndecided, retry later.
+// writer is alive. After ErrSealUndecided, retry later; the known stripes then normally have a provisional seal.
 func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, error) {
 	// The row is read after the map. A drive in the map that never held this extent is therefore in a
-	// slot that the row marks missing, and its "absent" proves nothing.
+	// slot that the row marks untrusted, and its "absent" proves nothing.
 	clusterMap, err := s.dependencies.Source.RefreshMap(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("seal extent %#x: %w", extentID, err)
@@ -52,102 +63,129 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 	if row.State != clusterpb.Extent_OPEN {
 		return row, nil
 	}
-	shards := extent.LocateShards(clusterMap, extentID)
-	fileLengths, fenced := s.fenceShards(ctx, row, shards)
-
-	replaced := row.MissingSlots()
-	group := clusterMap.Groups[cluster.ExtentGroupID(extentID)]
-	isGenerationFenced := group.GetGeneration() > row.GroupGeneration && group.State == clusterpb.Group_ACTIVE
-	if len(shards) == 0 || !isGenerationFenced && !erasure.IsGroupFenced(len(shards), fenced.Subtract(replaced)) {
-		return nil, fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, extentID, fenced.Subtract(replaced))
+	// Until it has a seal, an extent cannot be repaired.
+	a := &attempt{dependencies: s.dependencies, clusterMap: clusterMap, row: row, shards: extent.LocateShards(clusterMap, extentID), class: drive.ClassRepairUrgent}
+	if err := a.fenceShards(ctx); err != nil {
+		return nil, err
 	}
 	s.dependencies.Hook.Reach(extent.PointRecoveryAfterFence)
 
-	survey := s.surveyShards(ctx, shards, fileLengths, fenced)
-	for slot, shard := range shards {
-		if replaced.Contains(slot) || survey.unreachable.Contains(slot) && !clusterMap.IsDriveUsable(shard.DriveID) {
-			survey.lost, survey.unreachable = survey.lost.With(slot), survey.unreachable.Without(slot)
-			if !replaced.Contains(slot) && clusterMap.Drives[shard.DriveID].GetState() == clusterpb.Drive_FAILED {
+	if row.HasProvisionalSeal {
+		// The blocks after the provisional seal show whether the wait goes on. Any new seal rests on a survey of all blocks.
+		a.class = drive.ClassRepair
+		seal, _, err := a.findSeal(ctx, cluster.Seal{Geometry: row.Geometry, BlockCount: row.BlockCount})
+		if err != nil && seal.BlockCount <= row.BlockCount {
+			return nil, err
+		}
+	}
+	seal, partial, waitErr := a.findSeal(ctx, cluster.Seal{})
+	if waitErr != nil && (!seal.IsProvisional || !clusterMap.Supports(release.ProvisionalSeals)) {
+		return nil, waitErr
+	}
+	a.completeStripes(ctx, seal, partial)
+	if row, err = a.recordSeal(ctx, seal); err == nil && row.State == clusterpb.Extent_OPEN {
+		return nil, waitErr
+	}
+	return row, err
+}
+
+// findSeal surveys the blocks after prefix, and returns the results of blockSurvey.findSeal.
+func (a *attempt) findSeal(ctx context.Context, prefix cluster.Seal) (cluster.Seal, []partialStripe, error) {
+	survey := a.surveyShards(ctx, prefix)
+	untrusted := a.row.UntrustedSlots()
+	for slot, shard := range a.shards {
+		if untrusted.Contains(slot) || survey.unreachable.Contains(slot) && !a.clusterMap.IsDriveUsable(shard.DriveID) {
+			survey.lost = survey.lost.With(slot)
+			survey.unreachable = survey.unreachable.Without(slot)
+			if !untrusted.Contains(slot) && a.clusterMap.Drives[shard.DriveID].GetState() == clusterpb.Drive_FAILED {
 				survey.failed = survey.failed.With(slot)
 			}
 		}
 	}
-	finder := headerFinder{drives: s.dependencies.Drives, shards: shards, survey: survey}
-	seal, partial, err := survey.findSeal(extentID, sealReader{
+	finder := headerFinder{attempt: a, survey: survey}
+	return survey.findSeal(a.row.Id, sealReader{
 		readHeader:        func(block uint32) (format.UnitHeader, error) { return finder.readHeader(ctx, block) },
-		findFormerHolders: func(block uint32) erasure.SlotSet { return s.findFormerHolders(ctx, extentID, replaced, block) },
+		findFormerHolders: func(block uint32) erasure.SlotSet { return a.findFormerHolders(ctx, block) },
 	})
-	if err != nil {
-		return nil, err
-	}
-	s.completeStripes(ctx, seal, shards, partial)
-	// An unacknowledged stripe may have been kept for units on drives that have left the group since.
-	if row, err = s.dependencies.Table.GetExtent(ctx, extentID); err != nil {
-		return nil, fmt.Errorf("seal extent %#x: %w", extentID, err)
-	}
-	if changed := row.MissingSlots().Subtract(replaced); !changed.IsEmpty() && row.State == clusterpb.Extent_OPEN {
-		return nil, fmt.Errorf("%w: slots %v of extent %#x were replaced or damaged during the survey", extent.ErrSealUndecided, changed, extentID)
-	}
-	s.dependencies.Logger.Info("sealing an abandoned extent", "extent", extentID, "block_count", seal.BlockCount, "missing_slots", seal.MissingSlots)
-	return RecordSeal(ctx, s.dependencies, seal, shards)
 }
 
-// findFormerHolders returns those of the replaced slots whose former drives hold block, or may return with it.
-func (s *Sealer) findFormerHolders(ctx context.Context, extentID uint64, replaced erasure.SlotSet, block uint32) erasure.SlotSet {
+func (a *attempt) recordSeal(ctx context.Context, seal cluster.Seal) (*clusterpb.Extent, error) {
+	// An unacknowledged stripe may have been kept for units on drives that have left the group since.
+	row, err := a.dependencies.Table.GetExtent(ctx, seal.ExtentID)
+	if err != nil {
+		return nil, fmt.Errorf("seal extent %#x: %w", seal.ExtentID, err)
+	}
+	if changed := row.UntrustedSlots().Subtract(a.row.UntrustedSlots()); !changed.IsEmpty() {
+		return nil, fmt.Errorf("%w: slots %v of extent %#x were replaced or damaged during the survey", extent.ErrSealUndecided, changed, seal.ExtentID)
+	}
+	a.dependencies.Logger.Info("sealing an abandoned extent",
+		"extent", seal.ExtentID, "block_count", seal.BlockCount, "missing_slots", seal.MissingSlots, "provisional", seal.IsProvisional)
+	return RecordSeal(ctx, a.dependencies, seal, a.shards)
+}
+
+// findFormerHolders returns the untrusted slots whose former drives hold block, or may return with it.
+func (a *attempt) findFormerHolders(ctx context.Context, block uint32) erasure.SlotSet {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	clusterMap := s.dependencies.Source.Map() // It is at least as new as the row.
-	return reader.FindFormerHolders(ctx, s.dependencies.Drives, sealClass, clusterMap, extentID, replaced, block)
+	clusterMap := a.dependencies.Source.Map() // It is at least as new as the row.
+	return reader.FindFormerHolders(ctx, a.dependencies.Drives, a.class, clusterMap, a.row.Id, a.row.UntrustedSlots(), block)
 }
 
 // completeStripes writes the missing units of stripes that are about to enter the seal with little or
 // no margin. Nothing refers to such a stripe, but its loss after the seal would make the extent
 // impossible to scan. After a failure the slot is left to repair, which the seal tells about it anyway.
-func (s *Sealer) completeStripes(ctx context.Context, seal cluster.Seal, shards []drive.Shard, partial []partialStripe) {
-	unitReader := reader.New(reader.Config{Dependencies: s.dependencies, Background: true})
+func (a *attempt) completeStripes(ctx context.Context, seal cluster.Seal, partial []partialStripe) {
+	unitReader := reader.New(reader.Config{Dependencies: a.dependencies, Background: true})
 	defer unitReader.Close()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	row := &clusterpb.Extent{Id: seal.ExtentID, Geometry: seal.Geometry, BlockCount: seal.BlockCount}
 	for _, stripe := range partial {
 		extent.RunForSlots(stripe.lacking, func(slot int) {
-			unit, _, err := unitReader.RecoverUnit(ctx, sealClass, row, slot, stripe.start)
+			unit, _, err := unitReader.RecoverUnit(ctx, a.class, row, slot, stripe.start)
 			if err == nil {
-				err = s.dependencies.Drives.WriteRepair(ctx, sealClass, shards[slot], stripe.start, rpc.Payload{Bytes: unit})
+				err = a.dependencies.Drives.WriteRepair(ctx, a.class, a.shards[slot], stripe.start, rpc.Payload{Bytes: unit})
 			}
 			if err != nil {
-				s.dependencies.Logger.Debug("unacknowledged stripe was not completed", "shard", shards[slot], "block", stripe.start, "error", err)
+				a.dependencies.Logger.Debug("unacknowledged stripe was not completed", "shard", a.shards[slot], "block", stripe.start, "error", err)
 			}
 		})
 	}
 }
 
-// fenceShards returns the slots that were fenced, and the lengths of their files.
-func (s *Sealer) fenceShards(ctx context.Context, row *clusterpb.Extent, shards []drive.Shard) (fileLengths []uint32, fenced erasure.SlotSet) {
+// fenceShards sets a.fenced and a.fileLengths. It fails if the writer could still acknowledge a stripe.
+func (a *attempt) fenceShards(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	fileLengths = make([]uint32, len(shards))
-	errs := make([]error, len(shards))
-	extent.RunForSlots(erasure.AllSlots(len(shards)), func(slot int) {
-		fileLengths[slot], errs[slot] = s.dependencies.Drives.FenceExtent(ctx, shards[slot], row.GroupGeneration)
+	width := len(a.shards)
+	a.fileLengths = make([]uint32, width)
+	errs := make([]error, width)
+	extent.RunForSlots(erasure.AllSlots(width), func(slot int) {
+		a.fileLengths[slot], errs[slot] = a.dependencies.Drives.FenceExtent(ctx, a.shards[slot], a.row.GroupGeneration)
 	})
 	for slot, err := range errs {
 		if err == nil {
-			fenced = fenced.With(slot)
+			a.fenced = a.fenced.With(slot)
 		}
 	}
-	return fileLengths, fenced
+	trusted := a.fenced.Subtract(a.row.UntrustedSlots())
+	group := a.clusterMap.Groups[cluster.ExtentGroupID(a.row.Id)]
+	isGenerationFenced := group.GetGeneration() > a.row.GroupGeneration && group.State == clusterpb.Group_ACTIVE
+	if width == 0 || !isGenerationFenced && !erasure.IsGroupFenced(width, trusted) {
+		return fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, a.row.Id, trusted)
+	}
+	return nil
 }
 
-// surveyShards verifies every block of the fenced slots at their drives.
-func (s *Sealer) surveyShards(ctx context.Context, shards []drive.Shard, fileLengths []uint32, fenced erasure.SlotSet) *blockSurvey {
-	survey := &blockSurvey{states: make([]drive.BlockStates, len(shards)), unreachable: erasure.AllSlots(len(shards)).Subtract(fenced)}
-	errs := make([]error, len(shards))
-	extent.RunForSlots(fenced, func(slot int) {
-		for start := uint32(0); start < fileLengths[slot] && errs[slot] == nil; start += drive.MaxRequestBlocks {
+// surveyShards verifies every block after prefix in the fenced slots, at their drives.
+func (a *attempt) surveyShards(ctx context.Context, prefix cluster.Seal) *blockSurvey {
+	survey := &blockSurvey{states: make([]drive.BlockStates, len(a.shards)), unreachable: erasure.AllSlots(len(a.shards)).Subtract(a.fenced), prefix: prefix}
+	errs := make([]error, len(a.shards))
+	extent.RunForSlots(a.fenced, func(slot int) {
+		for start := prefix.BlockCount; start < a.fileLengths[slot] && errs[slot] == nil; start += drive.MaxRequestBlocks {
 			requestContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 			var states drive.BlockStates
-			states, errs[slot] = s.dependencies.Drives.Verify(requestContext, sealClass, shards[slot], start, min(fileLengths[slot]-start, drive.MaxRequestBlocks))
+			states, errs[slot] = a.dependencies.Drives.Verify(requestContext, a.class, a.shards[slot], start, min(a.fileLengths[slot]-start, drive.MaxRequestBlocks))
 			survey.states[slot] = append(survey.states[slot], states...)
 			cancel()
 		}
@@ -162,8 +200,7 @@ func (s *Sealer) surveyShards(ctx context.Context, shards []drive.Shard, fileLen
 
 // headerFinder reads consecutive unit headers from whichever slot has them.
 type headerFinder struct {
-	drives     *drive.Client
-	shards     []drive.Shard
+	*attempt
 	survey     *blockSurvey
 	window     format.BlockWindow // The last read.
 	unitBlocks uint32             // Of the last header.
@@ -195,7 +232,7 @@ func (f *headerFinder) readHeader(ctx context.Context, block uint32) (header for
 func (f *headerFinder) readWindow(ctx context.Context, slot int, start, count uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	blocks, err := f.drives.Read(ctx, sealClass, f.shards[slot], start, count)
+	blocks, err := f.dependencies.Drives.Read(ctx, f.class, f.shards[slot], start, count)
 	if err != nil {
 		return err
 	}
@@ -204,8 +241,8 @@ func (f *headerFinder) readWindow(ctx context.Context, slot int, start, count ui
 	return nil
 }
 
-// RecordSeal stores seal unless the extent already has one, and then releases the space beyond the
-// recorded length in shards. A failed trim only wastes space until the scrubber sees the file.
+// RecordSeal stores seal unless the extent already has a final one, and then releases the space beyond the
+// final length in shards. A failed trim only wastes space until the scrubber sees the file.
 func RecordSeal(ctx context.Context, dependencies extent.Dependencies, seal cluster.Seal, shards []drive.Shard) (*clusterpb.Extent, error) {
 	dependencies.Hook.Reach(extent.PointBeforeSeal)
 	sealContext, cancelSeal := context.WithTimeout(ctx, extent.ControlTimeout)
@@ -215,6 +252,9 @@ func RecordSeal(ctx context.Context, dependencies extent.Dependencies, seal clus
 		return nil, fmt.Errorf("record the seal of extent %#x at %d blocks: %w", seal.ExtentID, seal.BlockCount, err)
 	}
 	dependencies.Hook.Reach(extent.PointAfterSeal)
+	if seal.IsProvisional { // Absent drives may complete the stripes after it.
+		return row, nil
+	}
 	if row.BlockCount == 0 { // A trim would delete the files without a quarantine.
 		return row, nil
 	}

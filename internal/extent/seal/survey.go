@@ -1,8 +1,10 @@
 package seal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive"
@@ -17,6 +19,8 @@ type blockSurvey struct {
 	unreachable erasure.SlotSet     // They may hold any block, and may return.
 	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and are not awaited.
 	failed      erasure.SlotSet     // The lost slots that still have their drive, which may yet return.
+	// prefix is a provisional seal whose blocks were not surveyed, or zero.
+	prefix cluster.Seal
 }
 
 // sealReader performs the reads that findSeal needs beyond the survey.
@@ -60,9 +64,34 @@ func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
 	return evidence
 }
 
+// gatherEvidence is assessBlock for a verdict. If the seal could end at block, failed and former drives count as
+// unreachable, so that it waits for those that can make the stripe decodable. After the rollback of a whole site, an
+// acknowledged stripe appears unacknowledged. A former drive copies its blocks to the slot while the extent is open.
+func (s *blockSurvey) gatherEvidence(block uint32, geometries []erasure.Geometry, reader sealReader) blockEvidence {
+	evidence := s.assessBlock(block)
+	if evidence.valid.IsEmpty() || evidence.hasVerdict(geometries, verdictDrop) {
+		evidence.unreachable = evidence.unreachable.Union(s.failed).Union(reader.findFormerHolders(block))
+	}
+	return evidence
+}
+
+func (e blockEvidence) findPossibleHolders() erasure.SlotSet {
+	return e.valid.Union(e.unreachable).Union(e.lost)
+}
+
+// hasVerdict reports whether any of geometries gives the expected verdict.
+func (e blockEvidence) hasVerdict(geometries []erasure.Geometry, expected verdict) bool {
+	return slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return e.decideVerdict(geometry) == expected })
+}
+
+// mayBeDurable reports whether the block can have been acknowledged in one of geometries if no drive was rolled back.
+func (e blockEvidence) mayBeDurable(geometries []erasure.Geometry) bool {
+	return slices.ContainsFunc(geometries, func(geometry erasure.Geometry) bool { return geometry.IsDurable(e.findPossibleHolders()) })
+}
+
 // decideVerdict decides the fate of the stripe that contains the block.
 func (e blockEvidence) decideVerdict(geometry erasure.Geometry) verdict {
-	possible := e.valid.Union(e.unreachable).Union(e.lost)
+	possible := e.findPossibleHolders()
 	switch {
 	case geometry.IsDecodable(e.valid):
 		return verdictKeep
@@ -95,83 +124,104 @@ type partialStripe struct {
 	lacking erasure.SlotSet // Slots that answered and do not have the whole unit.
 }
 
-// findSeal walks the stripes from block zero and returns the seal that ends before the first one that
+// stripeEvidence combines the evidence of the blocks of one stripe.
+type stripeEvidence struct {
+	header   format.UnitHeader // Zero if no drive has one. The verdict is then not verdictKeep.
+	verdict  verdict
+	complete erasure.SlotSet
+	awaited  erasure.SlotSet
+	// isPartial is set if the stripe was not acknowledged, even if one drive was rolled back.
+	isPartial    bool
+	mayBeDurable bool
+}
+
+// findSeal walks the stripes after s.prefix and returns the seal that ends before the first one that
 // is proved unacknowledged. Stripes are acknowledged in order, so no later one was acknowledged either.
-func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster.Seal, partial []partialStripe, err error) {
+//
+// If a stripe must wait for drives, the error is ErrSealUndecided. The seal is then provisional, and ends before
+// the first undecodable stripe that was unacknowledged unless a drive was rolled back. If that position is unknown,
+// IsProvisional is not set, and the seal is void.
+func (s *blockSurvey) findSeal(extentID uint64, reader sealReader) (seal cluster.Seal, partial []partialStripe, waitErr error) {
+	seal = s.prefix
 	seal.ExtentID = extentID
 	geometries := erasure.GroupGeometries(len(s.states))
 	for {
-		header, err := s.findNextHeader(seal.BlockCount, geometries, reader)
+		if seal.BlockCount > 0 {
+			geometries = []erasure.Geometry{erasure.Geometry(seal.Geometry)}
+		}
+		stripe, err := s.findNextStripe(seal.BlockCount, geometries, reader)
 		if err != nil {
-			return seal, nil, fmt.Errorf("%w: extent %#x: %w", extent.ErrSealUndecided, extentID, err)
+			return cluster.Seal{}, nil, fmt.Errorf("%w: extent %#x: %w", extent.ErrSealUndecided, extentID, err)
 		}
-		if header.BlockCount == 0 {
-			return seal, partial, nil
+		header := stripe.header
+		if stripe.verdict == verdictWait {
+			waitErr = cmp.Or(waitErr, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable",
+				extent.ErrSealUndecided, seal.BlockCount, extentID, stripe.complete, stripe.awaited))
 		}
-		start := header.StripeBlock
-		if header.Geometry.Width() != len(s.states) || seal.BlockCount > 0 && header.Geometry != geometries[0] {
-			return seal, nil, fmt.Errorf("%w: stripe at block %d of extent %#x has geometry %v, expected %v", format.ErrCorrupt, start, extentID, header.Geometry, geometries)
+		switch {
+		case stripe.verdict == verdictDrop, stripe.verdict == verdictWait && !stripe.mayBeDurable:
+			seal.IsProvisional = waitErr != nil
+			return seal, partial, waitErr
+		case header.BlockCount == 0:
+			return cluster.Seal{}, nil, waitErr
+		case stripe.isPartial:
+			partial = append(partial, partialStripe{header.StripeBlock, header.Geometry.Slots().Subtract(stripe.complete.Union(s.unreachable).Union(s.lost))})
 		}
-		geometries = []erasure.Geometry{header.Geometry}
-
-		outcome, complete, isPartial := verdictKeep, header.Geometry.Slots(), false
-		for block := start; block < start+header.BlockCount; block++ {
-			evidence := s.assessBlock(block)
-			if outcome != verdictDrop && evidence.decideVerdict(header.Geometry) == verdictDrop {
-				// After the rollback of a whole site, an acknowledged stripe appears unacknowledged.
-				// It must stay if failed or former drives can make it decodable.
-				evidence.unreachable = evidence.unreachable.Union(s.failed).Union(reader.findFormerHolders(block))
-			}
-			outcome, complete = max(outcome, evidence.decideVerdict(header.Geometry)), complete.Intersect(evidence.valid)
-			isPartial = isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.valid.Union(evidence.unreachable).Union(evidence.lost))
+		if header.StripeBlock != seal.BlockCount {
+			stripe.complete = erasure.SlotSet{} // The seal now includes a lost stripe.
 		}
-		switch outcome {
-		case verdictDrop:
-			return seal, partial, nil
-		case verdictWait:
-			return seal, nil, fmt.Errorf("%w: stripe at block %d of extent %#x is in slots %v, and slots %v are unreachable", extent.ErrSealUndecided, start, extentID, complete, s.unreachable)
-		}
-		if isPartial {
-			partial = append(partial, partialStripe{start, header.Geometry.Slots().Subtract(complete.Union(s.unreachable).Union(s.lost))})
-		}
-		if start != seal.BlockCount {
-			complete = erasure.SlotSet{} // The seal now includes a lost stripe.
-		}
-		seal.Geometry, seal.BlockCount = uint32(header.Geometry), start+header.BlockCount
-		seal.MissingSlots = seal.MissingSlots.Union(header.Geometry.Slots().Subtract(complete))
+		seal.Geometry = uint32(header.Geometry)
+		seal.BlockCount = header.StripeBlock + header.BlockCount
+		seal.MissingSlots = seal.MissingSlots.Union(header.Geometry.Slots().Subtract(stripe.complete))
 	}
 }
 
-// findNextHeader returns the header at block start, or the zero value if the extent ends there. If a
-// stripe at start may have been acknowledged in one of geometries, but is lost together with its header,
-// waiting cannot help: the result is the next header that any drive has.
-func (s *blockSurvey) findNextHeader(start uint32, geometries []erasure.Geometry, reader sealReader) (format.UnitHeader, error) {
-	first := s.assessBlock(start)
-	if !first.valid.IsEmpty() {
-		return reader.readHeader(start)
-	}
-	// Without a header the seal would end here, so even a failed drive is worth waiting for. So is a former
-	// drive, which copies its blocks to the slot's current drive while the extent is open.
-	first.unreachable = first.unreachable.Union(s.failed).Union(reader.findFormerHolders(start))
-	mayBeLost := false
-	for _, geometry := range geometries {
-		switch first.decideVerdict(geometry) {
-		case verdictWait:
-			return format.UnitHeader{}, fmt.Errorf("unreachable slots %v may hold a stripe at block %d", first.unreachable, start)
-		case verdictKeep:
-			mayBeLost = true
+// findNextStripe returns the stripe at block start. If that may have been acknowledged in one of geometries, but is
+// lost together with its header, waiting cannot help: the result is the next stripe whose header any drive has.
+func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry, reader sealReader) (stripeEvidence, error) {
+	if !s.assessBlock(start).valid.IsEmpty() {
+		header, err := reader.readHeader(start)
+		if err != nil {
+			return stripeEvidence{}, err
 		}
+		return s.assessStripe(header, geometries, reader)
 	}
+	first := s.gatherEvidence(start, geometries, reader)
+	if first.hasVerdict(geometries, verdictWait) {
+		return stripeEvidence{verdict: verdictWait, awaited: first.unreachable, mayBeDurable: first.mayBeDurable(geometries)}, nil
+	}
+	mayBeLost := first.hasVerdict(geometries, verdictKeep)
 	end := 0
 	for _, states := range s.states {
 		end = max(end, len(states))
 	}
 	for block := start + 1; mayBeLost && int(block) < end; block++ {
-		if !s.assessBlock(block).valid.IsEmpty() {
-			if header, err := reader.readHeader(block); !errors.Is(err, format.ErrCorrupt) {
-				return header, err
-			}
+		if s.assessBlock(block).valid.IsEmpty() {
+			continue
+		}
+		if header, err := reader.readHeader(block); err == nil {
+			return s.assessStripe(header, geometries, reader)
+		} else if !errors.Is(err, format.ErrCorrupt) {
+			return stripeEvidence{}, err
 		}
 	}
-	return format.UnitHeader{}, nil
+	return stripeEvidence{verdict: verdictDrop}, nil
+}
+
+// assessStripe returns the evidence of the stripe of header. A single element of geometries is that of the earlier stripes.
+func (s *blockSurvey) assessStripe(header format.UnitHeader, geometries []erasure.Geometry, reader sealReader) (stripeEvidence, error) {
+	if header.Geometry.Width() != len(s.states) || len(geometries) == 1 && header.Geometry != geometries[0] {
+		return stripeEvidence{}, fmt.Errorf("%w: stripe at block %d has geometry %v, expected %v", format.ErrCorrupt, header.StripeBlock, header.Geometry, geometries)
+	}
+	geometries = []erasure.Geometry{header.Geometry}
+	stripe := stripeEvidence{header: header, complete: header.Geometry.Slots(), mayBeDurable: true}
+	for block := header.StripeBlock; block < header.StripeBlock+header.BlockCount && stripe.verdict != verdictDrop; block++ {
+		evidence := s.gatherEvidence(block, geometries, reader)
+		stripe.verdict = max(stripe.verdict, evidence.decideVerdict(header.Geometry))
+		stripe.complete = stripe.complete.Intersect(evidence.valid)
+		stripe.awaited = stripe.awaited.Union(evidence.unreachable)
+		stripe.isPartial = stripe.isPartial || !mayHaveBeenAcknowledged(header.Geometry, evidence.findPossibleHolders())
+		stripe.mayBeDurable = stripe.mayBeDurable && evidence.mayBeDurable(geometries)
+	}
+	return stripe, nil
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -11,20 +12,24 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-// needsFormerDrives reports whether the extent may be undecodable, or impossible to seal, without
-// the shards that remain on drives whose slots were replaced while they were absent.
-func needsFormerDrives(clusterMap *cluster.Map, row *clusterpb.Extent) bool {
-	if row.State != clusterpb.Extent_SEALED {
-		return row.State == clusterpb.Extent_OPEN
-	}
+// findFirstNeededBlock returns the block from which the extent may be undecodable, or impossible to seal, without
+// the shards that remain on drives whose slots were replaced while they were absent. It returns math.MaxUint32 if there is none.
+func findFirstNeededBlock(clusterMap *cluster.Map, row *clusterpb.Extent) uint32 {
 	online := clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
-	return row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online.Subtract(row.MissingSlots())) < 0
+	switch {
+	case cluster.IsSealedData(row) && (row.Unrecoverable || erasure.Geometry(row.Geometry).Margin(online.Subtract(row.MissingSlots())) < 0):
+		return 0
+	case row.State == clusterpb.Extent_OPEN:
+		return row.BlockCount // Repair rebuilds the blocks of a provisional seal.
+	default:
+		return math.MaxUint32
+	}
 }
 
-// restoreShard copies the valid blocks of a former drive's file that the slot's current drive
+// restoreShard copies the valid blocks of a former drive's file, from firstBlock on, that the slot's current drive
 // lacks. Readers, the sealer and rebuilds then find them, because they use any valid block.
-func (s *Service) restoreShard(ctx context.Context, class drive.Class, former, current drive.Shard, blockCount uint32) error {
-	for start := uint32(0); start < blockCount; start += windowBlocks {
+func (s *Service) restoreShard(ctx context.Context, class drive.Class, former, current drive.Shard, firstBlock, blockCount uint32) error {
+	for start := firstBlock; start < blockCount; start += windowBlocks {
 		if err := s.restoreBlocks(ctx, class, former, current, start, min(blockCount-start, windowBlocks)); err != nil {
 			return fmt.Errorf("restore %v from drive %016x: %w", current, former.DriveID, err)
 		}

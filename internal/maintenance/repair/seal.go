@@ -2,8 +2,12 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/timing"
@@ -12,13 +16,15 @@ import (
 const (
 	maxConcurrentSeals = 32
 	sealTimeout        = 5 * time.Minute
+	minSealRetryDelay  = 2 * pollInterval
+	maxSealRetryDelay  = time.Minute
 )
 
 // runSeals seals the open extents whose writer is dead or whose group generation is old. An extent that
-// cannot be sealed yet is tried again after a few polls, and delays no other.
+// cannot be sealed yet delays no other.
 func (s *Service) runSeals(ctx context.Context) {
 	var running sync.Map
-	tokens := make(chan struct{}, maxConcurrentSeals)
+	limit := semaphore.NewWeighted(maxConcurrentSeals)
 	for timing.Sleep(ctx, pollInterval) {
 		rows, err := s.listExtents(ctx, s.listGroupsToPoll(s.config.Source.Map()), cluster.AbandonedExtents)
 		s.logFailure(ctx, "abandoned extents could not be listed", err)
@@ -26,18 +32,58 @@ func (s *Service) runSeals(ctx context.Context) {
 			if _, isRunning := running.LoadOrStore(row.Id, nil); isRunning {
 				continue
 			}
-			tokens <- struct{}{}
 			s.workers.Go(func(context.Context) {
-				err := s.sealExtent(ctx, row.Id)
-				<-tokens
-				if err != nil {
-					s.logFailure(ctx, "abandoned extent could not be sealed", err, "extent_id", row.Id)
-					timing.Sleep(ctx, 2*pollInterval)
-				}
+				s.sealWithRetries(ctx, row.Id, limit)
 				running.Delete(row.Id)
 			})
 		}
 	}
+}
+
+// sealWithRetries returns when the extent is sealed, or another node maintains its group. The delay between two
+// attempts doubles. It ends and starts over when the map shows a change of the group, its drives or their nodes.
+func (s *Service) sealWithRetries(ctx context.Context, extentID uint64, limit *semaphore.Weighted) {
+	groupID := cluster.ExtentGroupID(extentID)
+	var version uint64
+	var delay time.Duration
+	for {
+		clusterMap := s.config.Source.Map()
+		if clusterMap.GroupMaintainer(clusterMap.Groups[groupID]) != s.config.Transport.NodeID() || limit.Acquire(ctx, 1) != nil {
+			return
+		}
+		err := s.sealExtent(ctx, extentID)
+		limit.Release(1)
+		if err == nil || errors.Is(err, cluster.ErrExtentNotFound) {
+			return
+		}
+		delay = min(2*delay, maxSealRetryDelay)
+		if attemptedVersion := findLastChange(clusterMap, groupID); attemptedVersion != version || delay == 0 {
+			version = attemptedVersion
+			delay = minSealRetryDelay
+			s.logFailure(ctx, "abandoned extent could not be sealed", err, "extent_id", extentID)
+		}
+		retryTime := time.Now().Add(delay)
+		for timing.Sleep(ctx, pollInterval) {
+			if !time.Now().Before(retryTime) || findLastChange(s.config.Source.Map(), groupID) != version {
+				break
+			}
+		}
+	}
+}
+
+// findLastChange returns the map version of the last change of a group, its current and former drives, or their nodes.
+func findLastChange(clusterMap *cluster.Map, groupID uint32) uint64 {
+	group := clusterMap.Groups[groupID]
+	driveIDs := slices.Clone(group.DriveIds)
+	for _, former := range group.FormerDrives {
+		driveIDs = append(driveIDs, former.DriveId)
+	}
+	version := group.ModifiedVersion
+	for _, driveID := range driveIDs {
+		entity := clusterMap.Drives[driveID]
+		version = max(version, entity.GetModifiedVersion(), clusterMap.Nodes[entity.GetNodeId()].GetModifiedVersion())
+	}
+	return version
 }
 
 func (s *Service) sealExtent(ctx context.Context, extentID uint64) error {

@@ -140,12 +140,15 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 	for _, file := range files {
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
 		row := state.Extents[file.ExtentID]
-		blockCount := min(file.BlockCount, cmp.Or(row.GetBlockCount(), file.BlockCount))
+		blockCount := file.BlockCount
+		if row.GetBlockCount() > 0 && !row.HasProvisionalSeal {
+			blockCount = min(blockCount, row.BlockCount)
+		}
 		switch {
-		case row.MissingSlots().Contains(file.Slot):
+		case row.MissingSlots().Union(row.UntrustedSlots()).Contains(file.Slot):
 			delete(s.quarantine, shard)
-			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); needsFormerDrives(clusterMap, row) && clusterMap.IsDriveOnline(current.DriveID) {
-				firstErr = cmp.Or(firstErr, s.restoreShard(ctx, drive.ClassRepairCritical, shard, current, blockCount))
+			if current := drive.LocateShard(clusterMap, row.Id, file.Slot); clusterMap.IsDriveOnline(current.DriveID) {
+				firstErr = cmp.Or(firstErr, s.restoreShard(ctx, drive.ClassRepairCritical, shard, current, findFirstNeededBlock(clusterMap, row), blockCount))
 			}
 		case state.Group.Move.GetDestinationDriveId() == address.DriveID && int(state.Group.Move.GetSlot()) == file.Slot:
 			delete(s.quarantine, shard)
@@ -166,7 +169,7 @@ func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, 
 		if !clusterMap.IsDriveOnline(current.DriveID) {
 			return nil
 		}
-		if err := s.restoreShard(ctx, drive.ClassRepair, shard, current, blockCount); err != nil {
+		if err := s.restoreShard(ctx, drive.ClassRepair, shard, current, 0, blockCount); err != nil {
 			return err
 		}
 	}
