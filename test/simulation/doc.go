@@ -9,6 +9,7 @@
 //  4. After the quarantine period, no index entry dangles, and every key still reads back.
 //  5. No status was better than what the stores held, and health ends as ok.
 //  6. After all keys are deleted, no drive holds a shard file.
+//  7. When a node reports an unrecoverable stripe, the index refers neither to it nor to a later one of its extent.
 //
 // Some schedules end their faults with the loss of all index disks, or of a majority of one group's, and a
 // recovery. Their history may lack writes of the 10 s before that loss, and no others.

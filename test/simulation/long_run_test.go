@@ -30,7 +30,6 @@ func TestLongRun(t *testing.T) {
 	failurePattern := regexp.MustCompile(`(FAILURE|panic|fatal error|DATA RACE).*`)
 	pointPattern := regexp.MustCompile(`SIMULATION (?:point|metadata fault) ([^\s:]+)`)
 	errorPattern := regexp.MustCompile(`level=ERROR msg="([^"]*)"`)
-	unrecoverablePattern := regexp.MustCompile(`level=ERROR msg="[^"]*unrecoverable`)
 	var mutex sync.Mutex
 	var cpuTime time.Duration
 	failureCount, pointCounts, errorCounts := 0, make(map[string]int), make(map[string]int)

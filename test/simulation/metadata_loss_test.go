@@ -38,6 +38,7 @@ func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
 	time.Sleep(cluster.MaxRecoveryPointAge + drawDuration(random, 0, 2*time.Second))
 	s.waitUntil("health shows a recent recovery point", s.checkRecoveryPoint)
 	wiped, stopped := s.drawLostIndexDisks(random)
+	currentStores := s.findCurrentStores()
 	if random.IntN(3) == 0 {
 		logEvent(s.t, "crash all nodes, which leaves gaps in the logs")
 		s.cluster.Crash(s.cluster.ListNodes()...)
@@ -58,7 +59,7 @@ func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
 		s.cluster.Crash(restarted)
 		s.cluster.Start(restarted)
 	}
-	requireNoError(s.t, s.recoverMetadata(3*time.Minute))
+	requireNoError(s.t, s.recoverAndAttest(currentStores))
 	stopLoad()
 	s.cluster.Start(stopped...)
 	s.waitUntil("the hold is released", func() error {

@@ -43,6 +43,7 @@ type simulation struct {
 	progress      checkProgress
 	clusterID     uint64
 	lossWindow    lossWindow
+	lostStripes   lostStripeChecks
 }
 
 func TestSchedules(t *testing.T) {
@@ -107,7 +108,7 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s := &simulation{t: t, injector: newInjector(t), witnesses: witnessTracker{links: map[link]linkHistory{}}}
-	options.Hook, options.Log = s.injector.reachPoint, logInspector{t}
+	options.Hook, options.Log = s.injector.reachPoint, logInspector{s}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
 	s.clusterID = s.cluster.Node(0).Control.Map().Header.ClusterId
@@ -177,6 +178,7 @@ func (s *simulation) verify(checkOptions history.Options) {
 	if err := s.modelWorkload.Check(); err != nil {
 		s.t.Fatalf("FAILURE: %v", err)
 	}
+	s.waitUntil("every unrecoverable stripe is proved unreferenced", s.lostStripes.checkCompletion)
 	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
 	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
 	recoveryExtents := harness.RecoveryExtentBound{}
@@ -216,12 +218,13 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 var defectPattern = regexp.MustCompile(`Raft assertion|dangling index entry|differs? from the majority|wrong parity|handler panicked`)
 
 // logInspector passes the nodes' log records to the test's output.
-type logInspector struct{ t *testing.T }
+type logInspector struct{ *simulation }
 
 func (l logInspector) Write(record []byte) (int, error) {
 	if !bytes.Contains(record, []byte("level=INFO")) && defectPattern.Match(record) {
 		l.t.Errorf("FAILURE: %s", record)
 	}
+	l.startLostStripeCheck(record)
 	return l.t.Output().Write(record)
 }
 

@@ -91,6 +91,8 @@ type Inspection struct {
 	// UnnamedBlockCount is the length of the stripes whose header or record table is lost, so that
 	// only the index knows the keys of their records.
 	UnnamedBlockCount uint32
+	// FirstUnnamedBlock is the start of the first of those stripes.
+	FirstUnnamedBlock uint32
 }
 
 // InspectExtent transfers all units of a sealed extent to this node, to find out exactly what is damaged.
@@ -104,6 +106,9 @@ func (r *Reader) InspectExtent(ctx context.Context, row *clusterpb.Extent) (Insp
 			contents.release()
 		}
 		if errors.Is(err, format.ErrCorrupt) {
+			if inspection.UnnamedBlockCount == 0 {
+				inspection.FirstUnnamedBlock = block
+			}
 			inspection.UnnamedBlockCount += nextBlock - block
 		} else if err != nil {
 			return inspection, fmt.Errorf("inspect extent %#x: %w", row.Id, err)

@@ -156,10 +156,12 @@ func (s *Scrubber) inspectExtent(ctx context.Context, row *clusterpb.Extent) (re
 	logger := s.config.Logger.With("extent_id", row.Id)
 	for _, entry := range inspection.LostRecords {
 		bucketName := s.config.Source.Map().Buckets[entry.BucketID].GetName()
-		logger.Error("record is unrecoverable", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID)
+		logger.Error("record is unrecoverable", "bucket", bucketName, "bucket_id", entry.BucketID, "key", entry.Key, "version_id", entry.VersionID,
+			"stripe_block", entry.Locator.StripeBlock)
 	}
 	if inspection.UnnamedBlockCount > 0 {
-		logger.Error("stripes are unrecoverable together with the keys of their records", "block_count", inspection.UnnamedBlockCount)
+		logger.Error("stripes are unrecoverable together with the keys of their records", "block_count", inspection.UnnamedBlockCount,
+			"stripe_block", inspection.FirstUnnamedBlock)
 	}
 	if inspection.InconsistentStripeCount > 0 {
 		s.metrics.inconsistentStripes.Add(float64(inspection.InconsistentStripeCount))
