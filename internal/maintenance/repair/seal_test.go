@@ -95,3 +95,18 @@ func TestWaitingSealIsRetriedWithBackoffAndAfterChangeOfNode(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuildOfProvisionalSealKeepsBlocksThatAreAddedMeanwhile(t *testing.T) {
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtentWithWaitingSeal()
+		resume := f.pauseAt(PointAfterWrite)
+		isComplete := func() bool { return bytes.Equal(f.readShard(f.FindNode(stored.Id, 2), stored, 2), stored.shards[2]) }
+		f.waitUntil("the former drive has copied the second stripe", isComplete)
+		resume()
+		f.waitUntil("the rebuild has ended", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+		blockCount, err := f.Client.Sync(f.Context(), drive.LocateShard(f.Source.Map(), stored.Id, 2))
+		if err != nil || blockCount != stored.BlockCount {
+			f.Errorf("the file has %d blocks and error %v, expected %d", blockCount, err, stored.BlockCount)
+		}
+	})
+}
