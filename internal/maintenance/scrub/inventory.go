@@ -81,7 +81,7 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	listContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := cluster.VisitExtents(listContext, s.config.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
-		if row.State == clusterpb.Extent_SEALED && row.BlockCount > 0 {
+		if cluster.IsSealedData(row) {
 			rows = append(rows, row)
 		}
 		return nil
@@ -188,6 +188,9 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 			untrimmed = untrimmed.With(slot)
 		}
 	}
+	if row.HasProvisionalSeal { // Its files may hold further stripes, so none is trimmed.
+		return s.reportProvisionalDamage(ctx, row, damaged)
+	}
 	var result verification
 	if !untrimmed.IsEmpty() {
 		result = s.verifySlots(ctx, row, untrimmed)
@@ -210,6 +213,21 @@ func (s *Scrubber) compareFileLengths(ctx context.Context, row *clusterpb.Extent
 		s.logDamage(row, damaged)
 	}
 	return s.trimFiles(ctx, row, untrimmed.Subtract(result.damaged.Union(result.unresponsive)))
+}
+
+// reportProvisionalDamage reports the damaged slots unless row has changed: a shorter final seal trims every file.
+func (s *Scrubber) reportProvisionalDamage(ctx context.Context, row *clusterpb.Extent, damaged erasure.SlotSet) error {
+	if damaged.IsEmpty() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	current, err := s.config.Table.GetExtent(ctx, row.Id)
+	if err == nil && current.Revision == row.Revision {
+		s.config.Table.ReportDamage(row.Id, damaged)
+		s.logDamage(row, damaged)
+	}
+	return err
 }
 
 // trimFiles shortens the files of slots, if two sites agree on the block count of row and permit deletions.
