@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -129,5 +131,25 @@ func TestUndeleteRestoresTheVersionsOfADeletedBucket(t *testing.T) {
 		f.requireUndeleted(request, "key key")
 		f.putVersions("key", "c")
 		f.requireContents("key", "a b c")
+	})
+}
+
+func TestRelocationOfANewerVersionDoesNotHideADeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		time.Sleep(5 * time.Second)
+		request := recovery.UndeleteRequest{Since: time.Now().Add(-time.Second), Overwrites: true}
+		f.putVersions("key", "a - b")
+		gateway, key := f.Node(0), index.Key{BucketID: f.BucketID, Name: "key"}
+		row, err := gateway.Index.Get(t.Context(), key)
+		requireNoError(t, err)
+		f.putVersions("key", "b")
+		copied, err := gateway.Index.Get(t.Context(), key)
+		requireNoError(t, err)
+		relocation := &indexpb.Relocation{OldLocators: row.Locators, NewLocator: copied.Locators[0]}
+		requireNoError(t, gateway.Index.Relocate(t.Context(), key, gateway.Control.Map().Header.Epoch, relocation))
+		f.requireUndeleted(request, "key")
+		f.requireContents("key", "a - b b a")
 	})
 }

@@ -45,7 +45,7 @@ func (c *change) saveLocatorRow(row locatorRow, previousLocators []*clusterpb.Lo
 	}
 	previous := version.CloneVT()
 	previous.Locators = previousLocators
-	c.deleteHistoryRow(previous)
+	c.deleteLookupRows(previous) // Undelete would take a deletion of the history row for one of the version.
 	c.setHistoryRow(version)
 }
 

@@ -73,6 +73,10 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 
 func (c *change) deleteHistoryRow(version *indexpb.Object) {
 	c.batch.Delete(makeHistoryKey(c.mutation.Key, version.VersionNumber))
+	c.deleteLookupRows(version)
+}
+
+func (c *change) deleteLookupRows(version *indexpb.Object) {
 	for _, rowKey := range listLookupKeys(c.mutation.Key, version) {
 		c.batch.Delete(rowKey)
 	}
