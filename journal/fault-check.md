@@ -39,10 +39,14 @@ which two cases of `TestRecoverySealDecisions` required. They now expect the wai
 
 **Seed 313002** crashed all nodes and wiped five index drives 0.4 s later. The recovery restored control after 3 s, and reached its timeout of 3 minutes without a result for the index,
 whose ranges stayed unavailable. One more run of the seed passed. By the log, the five wiped nodes were control voters, but only four of them were index voters.
-The five restarted survivors need an attestation, so the recovery rightly left them alone, but then waited without naming the remedy. Its progress line now does. The harness is unchanged.
+The five restarted survivors need an attestation, so the recovery rightly left them alone, but then waited without naming the remedy. Its progress line now does. The harness now attests the stores of a group that has exactly five voters left,
+and `TestRecoveryOfControlWaitsForAttestationOfIndex` builds that state.
 
 **Seed 400024** was the one failure among 64 further schedules. After a recovery, seven quarantined extents whose deletion control had lost were marked unrecoverable, and were still there
-2 minutes after every key was deleted. No answer was wrong. The pause after a search of 108 ranges is the likely cause; that was not confirmed.
+2 minutes after every key was deleted. No answer was wrong. My first guess, the pause after a search of the index, was wrong: a search of 102 ranges takes 0.8 s.
+The recovery had restored 108 of 111 ranges, and the searching node had kept running. A route cache never removed an entry, so the route of a lost split hid the
+recovered range, and no lookup could replace it. The search then retries silently for 30 minutes, and a gateway refuses the PUTs of those keys until its restart.
+`TestRunningGatewayReachesKeysOfLostSplit` reproduced the latter; the seed itself did not fail again. A route now replaces those of earlier incarnations in its span.
 
 ## Release 0.2.0
 

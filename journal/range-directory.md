@@ -12,7 +12,7 @@ leader changes and moves between cells. The first plan put a range directory in 
 | A directory in control | Not built. Each split would need a second commit, in another Raft group, and 400 gateways would ask control in the same 100 ms, exactly when a hot prefix needs speed. A control election would also stall object requests. |
 | The stores are the directory | Chosen. A store that refuses a key returns its own descriptor and leader for it. If it has none, the client asks two stores of each cell. |
 
-Ranges never merge and a parent keeps its start key, so a start key names one range for ever. The
+Ranges never merge and a parent keeps its start key, so a start key names one range until a metadata recovery, which can lose splits ([fault-check.md](fault-check.md)). The
 cache is therefore a sorted array by start key that never removes or trims an entry. A key in a gap
 goes to the leader of the range below, which usually holds a replica of the right one.
 

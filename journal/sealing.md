@@ -54,9 +54,8 @@ but absent.
 | --- | --- |
 | At least `k` valid | Keep |
 | Fewer than `k` possible | Drop |
-| Some valid, and valid + unreachable ≥ `k` | Wait |
-| Possible plus any one more slot fails the durability rule | Drop |
 | Valid + unreachable ≥ `k` | Wait |
+| Possible plus any one more slot fails the durability rule | Drop |
 | Otherwise | Keep: it is lost, but later stripes may have been acknowledged |
 
 A stripe is dropped if any of its blocks is, and otherwise waits if any does.
@@ -67,7 +66,8 @@ The first design had only the first two rows and "wait". Working through cases s
   6+6 acknowledges at 11, so 7 plus one rolled-back drive proves that it was not acknowledged.
 - **An empty extent could not be sealed during a site outage.** Nothing reveals its geometry, and the 4 dark slots are at
   least the `k` = 2 of a two-site geometry. The same proof applies: an acknowledged stripe would also be in a live site.
-  Every dead writer leaves four such extents.
+  Every dead writer leaves four such extents. That proof fails after the restore of a whole site ([fault-check.md](fault-check.md)),
+  so these extents wait again, with a [provisional seal](#provisional-seals).
 - **Judging whole units drops acknowledged data.** One rotted bit in each of 7 units leaves 5 intact units, although every
   block is decodable. The rule therefore applies per block, and a corrupt block counts as possible, because rot cannot be
   told from a torn write.
@@ -80,7 +80,7 @@ that still hold their slots as unreachable (`code-review.md`).
 
 The durability proof could replace the third row too, and sealing would then never wait for a partly written tail. That was
 rejected: there the stripe becomes readable when the site returns, so waiting protects against more than one rollback at no
-cost to data that is readable now. The cost is that such an extent is not repaired until then.
+cost to data that is readable now.
 
 ### Stripes that are kept but were never acknowledged
 
@@ -155,8 +155,62 @@ So no acknowledged stripe was involved.
 Only the dead writer and the index know whether such a stripe was acknowledged. Ending the seal before it would save no bytes, and would hide
 a real loss when the faults exceed P1. So the report stays, and `tristore admin damaged` tells the two cases apart.
 
+The final read-back did not prove that for other runs, because the workload may overwrite the keys first. The simulation now searches the index at
+each report, and fails if a row refers to the stripe or to a later one. Deleting nine shard files of an object made it fail as it should.
+Seed 500015 showed a second source of such reports: five recovery extents were deleted with a `quarantine_period` of zero, apparently in the 2 s
+that a recovery of control then lost. No index row refers to a recovery extent, so the search proves nothing about those.
+
+## Provisional seals
+
+Waiting for a site or for former drives protects stripes after a site's restore. Simulated long outages, on 6+6, showed its price:
+
+| Effect of a waiting seal | How I knew |
+| --- | --- |
+| A destroyed drive's shard of a two-site extent was not rebuilt. Three such drives, however far apart, would have left its objects only in the dark site. | The stripe was still absent after 2 minutes. |
+| A recovery during a site outage skipped 49 extents, and omitted the upload in one of them from its list. The recovered rows were complete. | A test |
+| Two dead nodes of one site hold empty extents open, and health said only `NODE_DOWN`. | A test |
+| Slots stay marked as rebuilding, and moves stall. At most a quarter of the groups move at once, so PUTs keep the others. | Reading |
+| Every replaced slot lowers the margin that health and the guards assume, even for an empty extent. `site-lost`, which ends the wait, is then refused. | Reading |
+| The sealer verifies all blocks about every 6 s, and so does each former drive every 20 s, at the two highest repair classes. | Reading |
+
+| Option | Verdict |
+| --- | --- |
+| The sealer completes the stripes itself, and records nothing | It reads every slot for each unit, outside the order by margin. Control still sees replaced slots, so moves, health and guards stay wrong. |
+| Clear the missing bit of an open extent after a rebuild | The new drive's "absent" would count as proof, and the former drive would be forgotten. That undoes the wait. |
+| Seal it, and allow the seal to grow | Every trim, deletion and audit would need an exception, and one that is forgotten loses data. |
+| **Keep it open, and record the known stripes** | Code that ignores the new fields treats the extent as open. Repair, moves and health opt in through `IsSealedData`. |
+
+The missing bits of an open extent meant both "needs repair" and "its absence proves nothing". A provisional seal moves the second meaning to the *untrusted*
+slots, which nothing clears. The final seal surveys every block and uses only those, so it never depends on the provisional one. On a million random
+surveys of widths 12 to 36, the old and the new walk gave the same 494,951 seals and waited in the same other cases. Of those, 97% got a provisional seal.
+
+The provisional seal ends before the first undecodable stripe whose possible holders fail the durability rule. It makes no allowance for a rollback:
+with one, a stripe in flight at the loss of a site and a drive would raise `DATA_UNREADABLE` for the whole outage. An undecodable stripe that may
+be durable is included, so that health reports it and `site-lost` is refused. If such a stripe has no header, or the fence is incomplete, no provisional seal is recorded.
+
+Three drafts were wrong:
+
+- The seal lists the awaited slots as missing. The guards then took an undecodable extent for lost, and would have approved the removal of the site that holds it.
+- The final seal inherited those slots. It now has only its own, and the untrusted ones.
+- A rebuild ended with a trim to the length that it had seen, which could cut the blocks that a former drive had copied meanwhile.
+
+| With a site down, in virtual time | Before | After |
+| --- | --- | --- |
+| From a drive's loss until the stripe is on its replacement | Over 2 minutes | 1 to 7 s |
+| Extents that the list of unindexed uploads skips | 49 | 0 |
+| Blocks of known stripes that a retry reads | All | None |
+| Interval of the retries | 6 s | 4 s, doubling to 1 minute |
+| From the site's return, after an hour, until all are sealed | Not measured | 3 s |
+
+A retry still surveys all blocks if only a stripe inside the provisional seal waits. Health is then critical.
+
+`findSeal` and the search for a header each added failed and former drives to the evidence. One step now does so wherever the seal could end. Adding them
+for every undecodable block would be simpler, but costs a call to the former drives per block, and a shard has up to 44,000.
+
 ## Evidence
 
+- `TestLongOutage*` in `test/simulation` destroy three of an extent's four reachable drives during an outage, which ends with the site's return or its declared loss.
+  They also cover two nodes that never return, and a recovery. `-outage-duration 1h` lengthens the first three.
 - `TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback` enumerates, for widths 9 and 12 and all their geometries, every
   acknowledged slot set, every rolled-back slot and every valid subset, with every count of unreachable and lost slots.
 - `TestAcknowledgedRecordsSurviveRandomFaultsAndSeals` runs a writer against concurrent recovery seals, partitions, power
