@@ -70,6 +70,21 @@ type ReadSet interface {
 	Union(others []ReadSet) ReadSet
 }
 
+// allRows is the ReadSet that every command affects.
+type allRows struct{}
+
+func (allRows) IsAffectedBy([]byte) bool { return true }
+
+func (allRows) Union([]ReadSet) ReadSet { return allRows{} }
+
+// uniteReadSets passes only the application's own sets to their Union.
+func uniteReadSets(readSets []ReadSet) ReadSet {
+	if slices.Contains(readSets, ReadSet(allRows{})) {
+		return allRows{}
+	}
+	return readSets[0].Union(readSets[1:])
+}
+
 // ReadAnyReplicaAsync is ReadIndexAsync for a replica that need not lead. After done(nil), ReadLocal is
 // linearizable only for the rows of readSet. A replica that cannot serve the read within a second fails
 // with *NotLeaderError.
@@ -197,7 +212,7 @@ func (r *replica) blockReads(poll *positionPoll) {
 	for i, read := range poll.reads {
 		readSets[i] = read.readSet
 	}
-	commands := r.listAffectingCommands(readSets[0].Union(readSets[1:]))
+	commands := r.listAffectingCommands(uniteReadSets(readSets))
 	for _, read := range poll.reads {
 		position := r.applied
 		for _, command := range slices.Backward(commands) {

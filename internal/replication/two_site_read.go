@@ -182,6 +182,9 @@ func (t *TwoSiteReader[Query, Result]) handleSecondRead(ctx context.Context, req
 func (h *Host) readAtIndex(ctx context.Context, groupID, minAppliedIndex uint64) (*View, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxApplyWait)
 	defer cancel()
+	if status, _ := h.Status(groupID); status.AppliedIndex < minAppliedIndex {
+		h.fetchCommitIndex(ctx, groupID)
+	}
 	for {
 		view, err := h.ReadLocal(groupID)
 		if err != nil {
@@ -198,6 +201,17 @@ func (h *Host) readAtIndex(ctx context.Context, groupID, minAppliedIndex uint64)
 		if !timing.Sleep(ctx, applyPollInterval) {
 			return nil, fmt.Errorf("group %d has applied index %d, expected at least %d", groupID, appliedIndex, minAppliedIndex)
 		}
+	}
+}
+
+// fetchCommitIndex makes a follower apply the committed commands, of which it would otherwise learn with the
+// next entry or tick. It ignores errors, because the caller checks the applied index.
+func (h *Host) fetchCommitIndex(ctx context.Context, groupID uint64) {
+	finished := make(chan struct{})
+	h.ReadAnyReplicaAsync(groupID, allRows{}, func(error) { close(finished) })
+	select {
+	case <-finished:
+	case <-ctx.Done():
 	}
 }
 

@@ -15,22 +15,49 @@ import (
 
 var secondReadMethod = rpc.NewMethod[pb.SecondReadRequest, pb.SecondReadResponse](320, "test.SecondRead", rpc.AnyNode)
 
+// startTwoSiteReaders returns a reader for each node. The result of a replica is its own description.
+func (c *testCluster) startTwoSiteReaders(isAgreeing func(first, second *pb.Replica) bool) map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Replica] {
+	status, _ := c.Host(c.WaitForLeader(rootGroupID)).Status(rootGroupID)
+	readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Replica]{}
+	for _, member := range status.Descriptor.Replicas {
+		readers[member.NodeId] = replication.NewTwoSiteReader(c.Host(member.NodeId), replication.TwoSiteQuery[*rpc.Empty, *pb.Replica]{
+			Method:    secondReadMethod,
+			NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
+			NewResult: func() *pb.Replica { return &pb.Replica{} },
+			Evaluate:  func(*replication.View, *rpc.Empty) (*pb.Replica, error) { return member, nil },
+			Reconcile: func(first, second *pb.Replica) (*pb.Replica, bool) { return first, isAgreeing(first, second) },
+		})
+		c.t.Cleanup(readers[member.NodeId].Close)
+	}
+	return readers
+}
+
+func TestTwoSiteReadAfterWriteWaitsForNoTick(t *testing.T) {
+	// A read takes at most three round trips, and a tick takes fifty.
+	const roundTrip = 2 * time.Millisecond
+	const maxDuration = 15 * roundTrip
+	runCluster(t, clusterOptions{siteRoundTrip: roundTrip}, func(t *testing.T, c *testCluster) {
+		c.put("key", "value")
+		readers := c.startTwoSiteReaders(func(_, _ *pb.Replica) bool { return true })
+		reader := readers[c.WaitForLeader(rootGroupID)]
+		for range 40 {
+			c.put("key", "value")
+			startTime := time.Now()
+			if _, err := reader.Read(t.Context(), rootGroupID, &rpc.Empty{}); err != nil {
+				t.Fatal(err)
+			}
+			if actual := time.Since(startTime); actual > maxDuration {
+				t.Errorf("the read took %v, expected at most %v", actual, maxDuration)
+			}
+		}
+	})
+}
+
 func TestReplicasOfOneSiteCannotConfirmEachOther(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.put("key", "value")
 		leaderID := c.WaitForLeader(rootGroupID)
-		status, _ := c.Host(leaderID).Status(rootGroupID)
-		readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Replica]{}
-		for _, member := range status.Descriptor.Replicas {
-			readers[member.NodeId] = replication.NewTwoSiteReader(c.Host(member.NodeId), replication.TwoSiteQuery[*rpc.Empty, *pb.Replica]{
-				Method:    secondReadMethod,
-				NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
-				NewResult: func() *pb.Replica { return &pb.Replica{} },
-				Evaluate:  func(*replication.View, *rpc.Empty) (*pb.Replica, error) { return member, nil },
-				Reconcile: func(first, second *pb.Replica) (*pb.Replica, bool) { return first, first.Site == second.Site },
-			})
-			defer readers[member.NodeId].Close()
-		}
+		readers := c.startTwoSiteReaders(func(first, second *pb.Replica) bool { return first.Site == second.Site })
 		for range 40 {
 			if _, err := readers[leaderID].Read(t.Context(), rootGroupID, &rpc.Empty{}); !errors.Is(err, replication.ErrReplicasDisagree) {
 				t.Fatalf("the error is %v, expected %v", err, replication.ErrReplicasDisagree)
