@@ -82,7 +82,7 @@ func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (re
 	decision := &indexpb.BucketMarker{State: indexpb.BucketMarker_DELETED, Attempt: closing.GetAttempt()}
 	if closing.GetState() == indexpb.BucketMarker_CLOSING {
 		c.config.FaultHook.Reach(PointBucketBeforeClose)
-		isEmpty, err := c.closeBucket(ctx, span, closing)
+		isEmpty, err := c.closeBucket(ctx, span, result.Details.NextKey, closing)
 		if err != nil {
 			return nil, false, err
 		}
@@ -94,15 +94,17 @@ func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (re
 	return c.decideBucketDeletion(ctx, bucketID, decision)
 }
 
-// closeBucket stores the marker closing in every range of span. It reports whether all of them then have
-// that marker and no object.
-func (c *Client) closeBucket(ctx context.Context, span indexkey.Span, closing *indexpb.BucketMarker) (isEmpty bool, err error) {
-	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
-		result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
-		return result.GetDetails().GetNextKey(), err
-	})
-	if err != nil {
-		return false, err
+// closeBucket stores the marker closing in the ranges of span after the first one, which has it already and
+// ends at firstRangeEnd. It reports whether all ranges of span then have that marker and no object.
+func (c *Client) closeBucket(ctx context.Context, span indexkey.Span, firstRangeEnd []byte, closing *indexpb.BucketMarker) (isEmpty bool, err error) {
+	if len(firstRangeEnd) > 0 && span.Contains(firstRangeEnd) {
+		err := c.visitRanges(ctx, indexkey.Span{Start: firstRangeEnd, End: span.End}, func(ctx context.Context, key []byte) ([]byte, error) {
+			result, err := c.changeMarker(ctx, indexpb.Mutation_CLOSE_BUCKET, key, closing)
+			return result.GetDetails().GetNextKey(), err
+		})
+		if err != nil {
+			return false, err
+		}
 	}
 	var mustReopen atomic.Bool
 	err = c.visitRanges(ctx, span, func(ctx context.Context, key []byte) ([]byte, error) {
