@@ -103,8 +103,13 @@ func (e *xmlElement) listChildren(name string) []*xmlElement {
 }
 
 func (e *xmlElement) findChild(name string) *xmlElement {
-	if children := e.listChildren(name); len(children) > 0 {
-		return children[0]
+	if e == nil {
+		return nil
+	}
+	for _, child := range e.Children {
+		if child.Name == name {
+			return child
+		}
 	}
 	return nil
 }
