@@ -116,7 +116,7 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 		e.retireLocked()
 	case e.hasReachedLimit(clusterMap, 1) && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty):
 		e.retireLocked()
-	case e.siteReturnTime.Sub(e.openTime) >= minDegradedAge && time.Since(e.siteReturnTime) < siteReturnDelay:
+	case e.siteReturnTime.Sub(e.openTime) >= minDegradedAge && (time.Since(e.siteReturnTime) < siteReturnDelay || w.pool.isSiteInTransition()):
 	case penalty > 0 && time.Since(e.openTime) >= minDegradedAge:
 		// Repair backfills only sealed extents, so seal as soon as a skipped drive can take its shard.
 		if w.pool.hasSpare(clusterMap, penalty) || !e.missing.Subtract(unavailable).IsEmpty() && w.pool.hasSpare(clusterMap, extent.UnwritablePenalty) {

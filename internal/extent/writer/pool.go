@@ -23,8 +23,7 @@ const (
 
 	allocationRetryInterval = 250 * time.Millisecond
 	// groupSearchInterval limits how often the whole map is searched for a healthier group. While a spare is
-	// writable, the interval also grows with the cluster. Until control notices an outage, every group of
-	// nodes that the Writer has never contacted looks healthy, and each attempt opens connections to them.
+	// writable, the interval also grows with the cluster, because each new group costs connections.
 	groupSearchInterval        = 500 * time.Millisecond
 	groupSearchIntervalPerNode = 10 * time.Millisecond
 	// demandPeriod is how long the pool stays active after a stream asked for an extent.
@@ -59,6 +58,7 @@ type extentPool struct {
 	demandTime      time.Time
 	offeredPenalty  int  // Of the best spare at the last wakeup for a stream.
 	isFull          bool // The last search found no group with space.
+	transition      siteTransition
 
 	// Used only by run.
 	preferredGroups [preferredGroupCount][]uint32
@@ -184,13 +184,17 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	hasDemand := time.Since(p.demandTime) < demandPeriod
 	var useful []allocation
 	bestPenalty := extent.UnwritablePenalty
+	unavailableSlotCount := 0
 	for _, spare := range p.spares {
 		if !spare.isObsolete(clusterMap) && time.Since(spare.allocationTime) < refreshAge {
 			useful = append(useful, spare)
 			_, penalty := p.health.SelectGeometry(clusterMap, spare.driveIDs)
 			bestPenalty = min(bestPenalty, penalty)
+			unavailable, _ := p.health.AssessGroup(clusterMap, spare.driveIDs)
+			unavailableSlotCount = max(unavailableSlotCount, unavailable.Count())
 		}
 	}
+	p.transition.observeSpares(clusterMap, bestPenalty, unavailableSlotCount)
 	p.mutex.Unlock()
 
 	// Old spares stay until their replacements exist, so that writes continue while control is down.
@@ -206,7 +210,7 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	} else if p.searchedPenalty < extent.UnwritablePenalty { // Records wait for this search, which may find every group full.
 		searchInterval = 0
 	}
-	if isFilled && (extent.IsLowestPenalty(clusterMap, bestPenalty) || !hasDemand || time.Since(p.searchTime) < searchInterval) {
+	if isFilled && (p.isAcceptablePenalty(clusterMap, bestPenalty) || !hasDemand || time.Since(p.searchTime) < searchInterval) {
 		return nil, delay
 	}
 	p.searchedPenalty = bestPenalty
@@ -234,7 +238,7 @@ func (p *extentPool) chooseGroups(clusterMap *cluster.Map) (cluster.AllocationRe
 	}
 	preferred := p.preferredGroups[p.allocationCount%preferredGroupCount]
 	if len(preferred) > 0 {
-		if penalty := rateGroup(clusterMap.Groups[preferred[0]]); extent.IsLowestPenalty(clusterMap, penalty) {
+		if penalty := rateGroup(clusterMap.Groups[preferred[0]]); p.isAcceptablePenalty(clusterMap, penalty) {
 			request.PreferredGroups = preferred
 			return request, penalty
 		}
