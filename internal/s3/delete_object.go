@@ -3,10 +3,9 @@ package s3
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"net/http"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
@@ -22,6 +21,7 @@ func (r *request) deleteObject() error {
 	var markerID string
 	err := r.writeConditionally(func(conditions object.Conditions) (err error) {
 		markerID, err = r.deleteAddress(address, conditions)
+		r.logObjectDeletion(address.Key, address.VersionID, markerID, err)
 		return err
 	})
 	if err != nil && !errors.Is(err, object.ErrNoSuchKey) {
@@ -50,9 +50,11 @@ func (r *request) deleteAddress(address object.Address, conditions object.Condit
 	default:
 		return "", errScopedKey
 	}
-	markerID, err = r.store.DeleteWithMarker(r.ctx, address, conditions)
-	r.logDeletion(address.Key, err, "version_id", address.VersionID, "delete_marker", markerID)
-	return markerID, err
+	return r.store.DeleteWithMarker(r.ctx, address, conditions)
+}
+
+func (r *request) logObjectDeletion(key, versionID, markerID string, err error) {
+	r.logDeletion(key, err, slog.String("version_id", versionID), slog.String("delete_marker", markerID))
 }
 
 // deleteEntry is one Object element of DeleteObjects, and its outcome.
@@ -101,18 +103,7 @@ func (r *request) deleteObjects() error {
 		if err := r.reserveResponse(size); err != nil {
 			return err
 		}
-		// All deletes run at once, so that they share one index commit for each range.
-		var group errgroup.Group
-		for index := range entries {
-			group.Go(func() error {
-				entry := &entries[index]
-				if entry.err = r.deleteEntry(entry); errors.Is(entry.err, object.ErrNoSuchBucket) {
-					return entry.err
-				}
-				return nil
-			})
-		}
-		if err := group.Wait(); err != nil {
+		if err := r.executeDeletes(entries); err != nil {
 			return err
 		}
 		r.deleteEntries = entries
@@ -124,6 +115,27 @@ func (r *request) deleteObjects() error {
 		}
 		return r.writeXML(http.StatusOK, document)
 	})
+}
+
+// executeDeletes runs all entries at once, so that they share one index commit for each range. It fails only if the
+// bucket is gone. It logs on one goroutine, because the logger would make each of the others grow its stack and wait for a mutex.
+func (r *request) executeDeletes(entries []deleteEntry) (err error) {
+	finished := make(chan *deleteEntry, len(entries))
+	for index := range entries {
+		go func() {
+			entry := &entries[index]
+			entry.err = r.deleteEntry(entry)
+			finished <- entry
+		}()
+	}
+	for range entries {
+		entry := <-finished
+		r.logObjectDeletion(entry.key, entry.fields.getText("VersionId"), entry.markerID, entry.err)
+		if errors.Is(entry.err, object.ErrNoSuchBucket) {
+			err = entry.err
+		}
+	}
+	return err
 }
 
 func estimateDeleteResponse(entries []deleteEntry) (size int) {

@@ -53,7 +53,7 @@ func (r *request) buildTraceRecord(key string, err error, duration time.Duration
 }
 
 // logDeletion logs the deletion of key, or of the bucket if key is empty, unless err shows that it had no effect.
-func (r *request) logDeletion(key string, err error, attributes ...any) {
+func (r *request) logDeletion(key string, err error, versionAttributes ...slog.Attr) {
 	outcome := "deleted"
 	if err != nil {
 		if translateError(err).status != http.StatusInternalServerError {
@@ -61,6 +61,9 @@ func (r *request) logDeletion(key string, err error, attributes ...any) {
 		}
 		outcome = "unknown"
 	}
-	r.logger.Info("S3 deletion", append([]any{"request_id", r.id, "operation", r.operation.name, "bucket", r.bucketName, "key", key,
-		"access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr, "outcome", outcome}, attributes...)...)
+	const maxAttributeCount = 9 // A constant capacity keeps the slice on the stack.
+	attributes := append(make([]slog.Attr, 0, maxAttributeCount),
+		slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("bucket", r.bucketName), slog.String("key", key),
+		slog.String("access_key", r.authorization.AccessKeyID), slog.String("client", r.http.RemoteAddr), slog.String("outcome", outcome))
+	r.logger.LogAttrs(r.ctx, slog.LevelInfo, "S3 deletion", append(attributes, versionAttributes...)...)
 }
