@@ -71,3 +71,20 @@ func TestWriterOfALargeClusterKeepsItsGroupsThroughASiteOutage(t *testing.T) {
 		extenttest.RequireEqual(t, "groups used", f.countUsedGroups(), expectedCount)
 	})
 }
+
+func TestWriterOfALargeClusterKeepsItsGroupsWhenASiteIsKilled(t *testing.T) {
+	runWithCluster(t, 12, 20, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, 1000)
+		time.Sleep(time.Second)
+		expectedCount := f.countUsedGroups()
+		for _, nodeID := range f.listSiteNodes(1) {
+			f.Nodes[nodeID-1].Stop()
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			f.writeRecords(writer, 1000)
+		}
+		extenttest.RequireEqual(t, "groups used", f.countUsedGroups(), expectedCount)
+	})
+}

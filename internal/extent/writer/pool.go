@@ -184,17 +184,14 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	hasDemand := time.Since(p.demandTime) < demandPeriod
 	var useful []allocation
 	bestPenalty := extent.UnwritablePenalty
-	unavailableSlotCount := 0
 	for _, spare := range p.spares {
 		if !spare.isObsolete(clusterMap) && time.Since(spare.allocationTime) < refreshAge {
 			useful = append(useful, spare)
 			_, penalty := p.health.SelectGeometry(clusterMap, spare.driveIDs)
 			bestPenalty = min(bestPenalty, penalty)
-			unavailable, _ := p.health.AssessGroup(clusterMap, spare.driveIDs)
-			unavailableSlotCount = max(unavailableSlotCount, unavailable.Count())
 		}
 	}
-	p.transition.observeSpares(clusterMap, bestPenalty, unavailableSlotCount)
+	p.transition.observeSpares(clusterMap, p.health, useful)
 	p.mutex.Unlock()
 
 	// Old spares stay until their replacements exist, so that writes continue while control is down.

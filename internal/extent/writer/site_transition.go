@@ -21,7 +21,7 @@ const (
 // would change groups several times, and open connections to most nodes of each new group.
 //
 // A transition starts, or is extended, when the map changes the availability of a site, or when the number of
-// unavailable slots changes while no spare can be written in three sites. The failure of one node starts none.
+// unavailable slots changes while a spare cannot be written in three sites. The failure of one node starts none.
 type siteTransition struct {
 	unavailableSlotCount int
 	lacksSite            bool
@@ -29,9 +29,16 @@ type siteTransition struct {
 	endTime              time.Time
 }
 
-// observeSpares takes the lowest penalty of the spares, and their highest number of unavailable slots.
-func (t *siteTransition) observeSpares(clusterMap *cluster.Map, bestPenalty, unavailableSlotCount int) {
-	lacksSite := bestPenalty >= extent.TwoSitePenalty
+// observeSpares takes the worst spare, because the nodes of the others may not have been contacted since they failed.
+func (t *siteTransition) observeSpares(clusterMap *cluster.Map, health *extent.DriveHealth, spares []allocation) {
+	unavailableSlotCount := 0
+	lacksSite := false
+	for _, spare := range spares {
+		unavailable, _ := health.AssessGroup(clusterMap, spare.driveIDs)
+		unavailableSlotCount = max(unavailableSlotCount, unavailable.Count())
+		_, penalty := health.SelectGeometry(clusterMap, spare.driveIDs)
+		lacksSite = lacksSite || penalty >= extent.TwoSitePenalty
+	}
 	unavailableSites := clusterMap.FindUnavailableSites()
 	switch {
 	case unavailableSlotCount == 0:
