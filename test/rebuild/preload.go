@@ -36,7 +36,7 @@ func (s *scenario) preload(ctx context.Context) error {
 	case s.repackWidth > 0:
 		err = s.writeAndRepack(ctx, s.preloadBytes)
 	default:
-		err = s.writeObjects(ctx, s.preloadBytes)
+		err = s.writeToIngestGroups(ctx, s.preloadBytes)
 	}
 	if err != nil {
 		return err
@@ -83,7 +83,7 @@ func (s *scenario) fillGroups(ctx context.Context, isSelected func(*clusterpb.Gr
 			return nil
 		}
 		log.Printf("%d groups are empty", emptyCount)
-		if err := writeRound(emptyCount); err != nil {
+		if err := s.directToEmptyGroups(ctx, isSelected, func() error { return writeRound(emptyCount) }); err != nil {
 			return err
 		}
 	}
@@ -95,22 +95,22 @@ func (s *scenario) writeObjects(ctx context.Context, byteCount int64) error {
 	if s.repackWidth > 0 { // Repacking replaces the layout, so the size of the stripes has no effect.
 		step.Concurrency = saturatingConcurrency / 4
 	}
-	return s.directToEmptyGroups(ctx, isIngestGroup, func() error {
-		_, err := s.runClients(ctx, preloadWorkload, step, byteCount)
-		return err
-	})
+	_, err := s.runClients(ctx, preloadWorkload, step, byteCount)
+	return err
 }
 
 func (s *scenario) writeAndRepack(ctx context.Context, byteCount int64) error {
-	return s.directToEmptyGroups(ctx, cluster.IsWideGroup, func() error {
-		if err := s.writeObjects(ctx, byteCount); err != nil {
-			return err
-		}
-		time.Sleep(settleTime)           // The last extents are sealed.
-		defer time.Sleep(settleTime / 2) // The last merges end.
-		return errors.Join(s.ChangeSettings(ctx, map[string]string{"repack_age": "1s"}), s.WaitUntilNoExtent(ctx, harness.MayAwaitRepacking),
-			s.ChangeSettings(ctx, map[string]string{"repack_age": "6h"}))
-	})
+	if err := s.writeToIngestGroups(ctx, byteCount); err != nil {
+		return err
+	}
+	time.Sleep(settleTime)           // The last extents are sealed.
+	defer time.Sleep(settleTime / 2) // The last merges end.
+	return errors.Join(s.ChangeSettings(ctx, map[string]string{"repack_age": "1s"}), s.WaitUntilNoExtent(ctx, harness.MayAwaitRepacking),
+		s.ChangeSettings(ctx, map[string]string{"repack_age": "6h"}))
+}
+
+func (s *scenario) writeToIngestGroups(ctx context.Context, byteCount int64) error {
+	return s.directToEmptyGroups(ctx, isIngestGroup, func() error { return s.writeObjects(ctx, byteCount) })
 }
 
 // directToEmptyGroups closes each selected group that has data while write runs, because writers otherwise keep a
@@ -125,13 +125,7 @@ func (s *scenario) directToEmptyGroups(ctx context.Context, isSelected func(*clu
 				return err
 			}
 			shouldReopen = isFinished.Load() || p.countEmptyGroups(s.Control.Map(), isSelected) == 0
-			oldState, newState := clusterpb.Group_ACTIVE, clusterpb.Group_CLOSED
-			if shouldReopen {
-				oldState, newState = newState, oldState
-			}
-			if err := s.setGroupStates(ctx, newState, func(group *clusterpb.Group) bool {
-				return isSelected(group) && group.State == oldState && (shouldReopen || p.hasData[group.Id])
-			}); err != nil {
+			if err := s.setClosedGroups(ctx, isSelected, func(groupID uint32) bool { return p.hasData[groupID] && !shouldReopen }); err != nil {
 				return err
 			}
 		}
@@ -142,14 +136,19 @@ func (s *scenario) directToEmptyGroups(ctx context.Context, isSelected func(*clu
 	return errors.Join(err, closer.Wait())
 }
 
-func (s *scenario) setGroupStates(ctx context.Context, state clusterpb.Group_State, isSelected func(*clusterpb.Group) bool) error {
+func (s *scenario) setClosedGroups(ctx context.Context, isSelected func(*clusterpb.Group) bool, shouldClose func(groupID uint32) bool) error {
 	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		update := &clusterpb.MapUpdate{}
 		for _, group := range m.Groups {
-			if isSelected(group) {
-				group = group.CloneVT()
-				group.State = state
-				update.Groups = append(update.Groups, group)
+			changed := group.CloneVT()
+			switch {
+			case group.State == clusterpb.Group_ACTIVE && shouldClose(group.Id):
+				changed.State = clusterpb.Group_CLOSED
+			case group.State == clusterpb.Group_CLOSED && !shouldClose(group.Id):
+				changed.State = clusterpb.Group_ACTIVE
+			}
+			if isSelected(group) && changed.State != group.State {
+				update.Groups = append(update.Groups, changed)
 			}
 		}
 		return update, nil

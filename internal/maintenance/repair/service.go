@@ -129,7 +129,11 @@ func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
 		maintained = &maintainedGroups{clusterMap, clusterMap.ListMaintainedGroups(s.config.Transport.NodeID())}
 		s.maintained.Store(maintained)
 	}
-	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move != nil }) {
+	isChanging := func(groupID uint32) bool {
+		group := clusterMap.Groups[groupID]
+		return group.Move != nil || !group.RebuildingSlots().IsEmpty()
+	}
+	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, isChanging) {
 		return nil
 	}
 	return slices.Clone(maintained.groupIDs)
