@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -76,15 +77,29 @@ func (d *drive) fenceExtent(key fileKey, generation uint64) (blockCount uint32, 
 	return d.sync(key)
 }
 
+func (d *drive) raiseGroupFenceLocked(groupID uint32, generation uint64) {
+	if generation <= d.fences.GroupGenerations[groupID] {
+		return
+	}
+	d.fences.GroupGenerations[groupID] = generation
+	maps.DeleteFunc(d.fences.ExtentGenerations, func(extentID, extentGeneration uint64) bool {
+		return cluster.ExtentGroupID(extentID) == groupID && extentGeneration < generation
+	})
+	d.fences.Sequence++
+}
+
 func (d *drive) fenceGroup(groupID uint32, generation uint64) error {
 	var keys []fileKey
+	clusterMap := d.config.Source.Map()
 	d.mutex.Lock()
 	if generation > d.fences.GroupGenerations[groupID] {
-		d.fences.GroupGenerations[groupID] = generation
-		maps.DeleteFunc(d.fences.ExtentGenerations, func(extentID, extentGeneration uint64) bool {
-			return cluster.ExtentGroupID(extentID) == groupID && extentGeneration < generation
-		})
-		d.fences.Sequence++
+		d.raiseGroupFenceLocked(groupID, generation)
+		// Control fences many groups in one round. The map already rejects their old appends, so they share this write.
+		for otherID := range d.groupBytes {
+			if other := clusterMap.Groups[otherID]; other.GetState() == clusterpb.Group_FENCING {
+				d.raiseGroupFenceLocked(otherID, other.Generation)
+			}
+		}
 	}
 	for key := range d.writers {
 		if key.groupID() == groupID {
