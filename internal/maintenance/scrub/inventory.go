@@ -14,12 +14,16 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
 	// inventoryIntervalPerExtent spaces the inventories of a large group, so that control serves four
 	// rows per second and group however much is stored.
 	inventoryIntervalPerExtent = 250 * time.Millisecond
+	// inventoryPausePerSlot follows each inventory. Nodes start their rounds together, and those with many groups
+	// would otherwise delay clients with a burst of listings.
+	inventoryPausePerSlot = 5 * time.Millisecond
 	// trimGracePeriod leaves the trimming of a new seal to its sealer. A seal that is further than that
 	// in the future was stamped by a wrong clock.
 	trimGracePeriod = 10 * time.Second
@@ -30,6 +34,7 @@ const (
 // groupInventory is what the last inventory of a group left for the next.
 type groupInventory struct {
 	dueTime          time.Time
+	driveIDs         []uint64        // In the last map.
 	online           erasure.SlotSet // In the last map.
 	returned         erasure.SlotSet // Came online after the last inventory.
 	lostRecordCounts map[uint64]int  // By unrecoverable extent, once its records were reported.
@@ -54,6 +59,7 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 			inventory := inventories[groupID]
 			if inventory.followMap(s.config.Source.Map(), groupID); !time.Now().Before(inventory.dueTime) {
 				s.logFailure(ctx, "compare shard files with the extent table", s.takeInventory(ctx, groupID, inventory))
+				timing.Sleep(ctx, time.Duration(inventory.online.Count())*inventoryPausePerSlot)
 			}
 			for _, count := range inventory.lostRecordCounts {
 				lostRecordCount += count
@@ -64,13 +70,23 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 }
 
 // followMap makes the inventory due, and returns true, if a drive of the group has come online. It
-// may have returned with an old or a damaged filesystem.
+// may have returned with an old or a damaged filesystem. The replacement of a lost drive has not returned: repair writes all its files.
 func (i *groupInventory) followMap(clusterMap *cluster.Map, groupID uint32) bool {
-	previous := i.online
-	if i.online = clusterMap.FindOnlineSlots(clusterMap.Groups[groupID]); i.online.Subtract(previous).IsEmpty() {
+	group := clusterMap.Groups[groupID]
+	online := clusterMap.FindOnlineSlots(group)
+	returned := online.Subtract(i.online)
+	for slot, driveID := range i.driveIDs {
+		if driveID != group.DriveIds[slot] {
+			returned = returned.Without(slot)
+		}
+	}
+	i.driveIDs = group.DriveIds
+	i.online = online
+	if returned.IsEmpty() {
 		return false
 	}
-	i.dueTime, i.returned = time.Time{}, i.returned.Union(i.online.Subtract(previous))
+	i.dueTime = time.Time{}
+	i.returned = i.returned.Union(returned)
 	return true
 }
 

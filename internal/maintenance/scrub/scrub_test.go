@@ -306,3 +306,17 @@ func TestUnrecoverableRecordsAreReportedByKeyOnce(t *testing.T) {
 		f.requireLogCount(fmt.Sprint("block_count=", f.locators[0].UnitBlockCount), 1)
 	})
 }
+
+func TestReplacementOfLostDriveStartsNoInventory(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.setNodeDown(6, true)
+		f.startScrubber()
+		time.Sleep(maxRoundInterval + time.Second)
+		f.requireNoError(f.Client.Delete(t.Context(), f.locateShard(3))) // The next inventory finds this.
+		f.table.ReplaceSlot(1, 6, f.AddNode(t).Address().DriveID)
+		time.Sleep(maxRoundInterval / 2)
+		f.requireState(false, 6)
+		time.Sleep(maxRoundInterval / 2)
+		f.requireState(false, 3, 6)
+	})
+}
