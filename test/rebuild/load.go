@@ -18,6 +18,7 @@ import (
 
 const (
 	shardReadBytesMetric = `tristore_extent_shard_read_bytes_total{class="client",origin="client"}`
+	processorMetric      = "process_cpu_seconds_total"
 	sentBytesMetric      = "tristore_s3_sent_bytes_total"
 
 	// getsPerPut is the ratio of the main workload.
@@ -44,10 +45,15 @@ func (s *scenario) runClients(ctx context.Context, name string, step bench.Step,
 
 // measureCapacity returns the PUT/s that a closed loop of the main workload reaches in one window.
 func (s *scenario) measureCapacity(ctx context.Context) (float64, error) {
-	measured, err := s.runClients(ctx, "main", bench.Step{Concurrency: saturatingConcurrency, Duration: s.window}, 0)
+	var measured *result.Result
+	growth, duration, err := harness.MeasureMetrics(ctx, s.Describe().Nodes, func() (err error) {
+		measured, err = s.runClients(ctx, "main", bench.Step{Concurrency: saturatingConcurrency, Duration: s.window}, 0)
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}
+	log.Printf("closed loop: %.1f cores busy", growth[processorMetric]/duration.Seconds())
 	harness.LogLatencies("closed loop", measured, 0, s.window)
 	var putCount int64
 	for _, class := range measured.SummarizeStep(measured.NewWindow(0, int(s.window/time.Second))).Classes {
@@ -75,7 +81,7 @@ func (s *scenario) runLoad(ctx context.Context) (*loadResult, error) {
 		return errors.Join(err, reads.Wait())
 	})
 	log.Printf("during the load: %.2f bytes read per byte returned, %.0f MB rebuilt, %.1f cores busy",
-		growth[shardReadBytesMetric]/growth[sentBytesMetric], growth[writtenBytesMetric]/1e6, growth["process_cpu_seconds_total"]/duration.Seconds())
+		growth[shardReadBytesMetric]/growth[sentBytesMetric], growth[writtenBytesMetric]/1e6, growth[processorMetric]/duration.Seconds())
 	var timeline []int64
 	for _, latencies := range measured.preloadLatencies {
 		timeline = append(timeline, computePercentileMs(latencies, 99))

@@ -73,7 +73,7 @@ func run(ctx context.Context, o options) error {
 	o.Settings = map[string]string{"group_width": strconv.Itoa(o.width), "extent_max_bytes": strconv.FormatInt(o.extentBytes, 10)}
 	if o.repackWidth > 0 {
 		maps.Copy(o.Settings, map[string]string{
-			"repack_group_width": strconv.Itoa(o.repackWidth), "extent_max_age": "5s", "epoch_interval": "1s", "collection_interval": "2s",
+			"repack_group_width": strconv.Itoa(o.repackWidth), "extent_max_age": "5s", "epoch_interval": "1s", "collection_interval": "2s", "quarantine_period": "2s",
 		})
 	}
 	return harness.RunCluster(ctx, o.Options, func(c *harness.Cluster) error { return (&scenario{options: o, Cluster: c}).run(ctx) })

@@ -56,7 +56,7 @@ func (s *scenario) preload(ctx context.Context) error {
 		return err
 	}
 	log.Printf("%d drives; %d of %d groups hold %d sealed extents, %d MB with parity", len(s.Control.Map().Drives), len(p.hasData), len(s.Control.Map().Groups), p.extentCount, p.storedBytes/1e6)
-	return s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": "1GiB", "extent_max_age": "10m", "epoch_interval": "30s", "collection_interval": "1m"})
+	return s.ChangeSettings(ctx, map[string]string{"extent_max_bytes": "1GiB", "extent_max_age": "10m", "epoch_interval": "30s", "collection_interval": "1m", "quarantine_period": "1d"})
 }
 
 func (s *scenario) fillIngestGroups(ctx context.Context) error {

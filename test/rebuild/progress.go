@@ -17,6 +17,8 @@ type progress struct {
 	// pendingBytes are the shards in the two live sites that are lost or missing, and can be rebuilt
 	// before the third site returns.
 	pendingBytes uint64
+	// decodedBytes counts them once for each extent and site, because those share their source reads.
+	decodedBytes uint64
 	// fencedExtentCount is the number of open extents in groups with a deleted drive.
 	fencedExtentCount uint64
 	// marginCounts counts the three-site extents by margin. It assumes that the third site is stopped.
@@ -53,6 +55,11 @@ func (s *scenario) measureProgress(ctx context.Context, isDeleted map[uint64]boo
 			p.storedBytes += class.BlockCount * uint64(geometry.Slots().Count()) * drive.BlockSize
 			if geometry.Margin(available) >= 0 {
 				p.pendingBytes += class.BlockCount * uint64(live.Subtract(available).Count()) * drive.BlockSize
+				for site := range erasure.SiteCount {
+					if !live.Subtract(available).InSite(site).IsEmpty() {
+						p.decodedBytes += class.BlockCount * drive.BlockSize
+					}
+				}
 			}
 			if _, isTwoSite := geometry.ExcludedSite(); !isTwoSite {
 				p.marginCounts[geometry.Margin(available)] += class.ExtentCount

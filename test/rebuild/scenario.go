@@ -34,6 +34,8 @@ type scenario struct {
 	*harness.Cluster
 	isDeleted map[uint64]bool
 	samples   []sample
+	// initialProgress precedes the repair.
+	initialProgress progress
 	// preloadKeys are the preload's objects of at most 1 MiB, in random order.
 	preloadKeys      []string
 	preloadReadCount int
@@ -133,12 +135,13 @@ func (s *scenario) run(ctx context.Context) error {
 }
 
 // computeRoofline returns the rebuilt bytes per second if all live drives of two sites are always busy
-// with the k reads and one synced write of each MiB.
-func (s *scenario) computeRoofline() float64 {
+// with one synced write of each MiB, and k reads of decodedShare of them.
+func (s *scenario) computeRoofline(decodedShare float64) float64 {
 	const windowBytes = 1 << 20
 	speed := s.computeDiskSpeed()
 	operationSeconds := speed.SeekTime.Seconds() + windowBytes/float64(speed.BytesPerSecond)
-	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (float64(erasure.DefaultGeometry(cmp.Or(s.repackWidth, s.width)).DataShards()+1) * operationSeconds)
+	operationCount := 1 + decodedShare*float64(erasure.DefaultGeometry(cmp.Or(s.repackWidth, s.width)).DataShards())
+	return float64(2*s.NodesPerSite*s.DrivesPerNode-s.failedDriveCount) * windowBytes / (operationCount * operationSeconds)
 }
 
 // measureRepair calls start one second into a window of client load, and follows the repair to its end.
@@ -170,7 +173,8 @@ func (s *scenario) measureRepair(ctx context.Context, start func() error) error 
 	}
 	logSteadyRate(s.samples)
 	if s.diskSlowdown > 0 {
-		log.Printf("the drives allow %.1f MB/s", s.computeRoofline()/1e6)
+		log.Printf("the drives allow %.1f MB/s with k reads for each shard, and %.1f MB/s if the shards of one site share them",
+			s.computeRoofline(1)/1e6, s.computeRoofline(float64(s.initialProgress.decodedBytes)/float64(s.initialProgress.pendingBytes))/1e6)
 	}
 	if measured != nil {
 		measured.logLatencies("whole window", time.Second, s.window)
@@ -191,6 +195,9 @@ func (s *scenario) followRepair(ctx context.Context) (firstTime, endTime time.Ti
 		p, err := s.measureProgress(ctx, s.isDeleted)
 		if err != nil {
 			return firstTime, endTime, fmt.Errorf("follow repair with %d bytes pending: %w", previous.pendingBytes, err)
+		}
+		if p.pendingBytes > s.initialProgress.pendingBytes {
+			s.initialProgress = p
 		}
 		if p.pendingBytes != previous.pendingBytes {
 			log.Printf("%d kB pending; extents by margin: %v", p.pendingBytes/1e3, p.marginCounts)
