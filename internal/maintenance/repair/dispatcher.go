@@ -58,29 +58,21 @@ func newDispatcher(service *Service) *dispatcher {
 func (d *dispatcher) run(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	mapChanged := d.service.config.Source.MapChanged()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case result := <-d.results:
 			d.finishTask(ctx, result)
-		case <-mapChanged:
-			mapChanged = d.service.config.Source.MapChanged()
-			d.refreshQueue(ctx)
-		case <-ticker.C:
-			d.refreshQueue(ctx)
+		case now := <-ticker.C:
+			if !now.Before(d.nextPollTime) {
+				d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
+				d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
+			}
+			d.planQueue()
 		}
 		d.startTasks(ctx)
 	}
-}
-
-func (d *dispatcher) refreshQueue(ctx context.Context) {
-	if now := time.Now(); !now.Before(d.nextPollTime) {
-		d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
-		d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
-	}
-	d.planQueue()
 }
 
 func (d *dispatcher) poll(ctx context.Context) error {

@@ -129,11 +129,7 @@ func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
 		maintained = &maintainedGroups{clusterMap, clusterMap.ListMaintainedGroups(s.config.Transport.NodeID())}
 		s.maintained.Store(maintained)
 	}
-	isChanging := func(groupID uint32) bool {
-		group := clusterMap.Groups[groupID]
-		return group.Move != nil || !group.RebuildingSlots().IsEmpty()
-	}
-	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, isChanging) {
+	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move != nil }) {
 		return nil
 	}
 	return slices.Clone(maintained.groupIDs)
