@@ -13,7 +13,7 @@ leader changes and moves between cells. The first plan put a range directory in 
 | The stores are the directory | Chosen. A store that refuses a key returns its own descriptor and leader for it. If it has none, the client asks two stores of each cell. |
 
 Ranges never merge and a parent keeps its start key, so a start key names one range until a metadata recovery, which can lose splits ([fault-check.md](fault-check.md)). The
-cache is therefore a sorted array by start key that never removes or trims an entry. A key in a gap
+cache is therefore a sorted array by start key that otherwise never removes or trims an entry. A key in a gap
 goes to the leader of the range below, which usually holds a replica of the right one.
 
 ## What went wrong
