@@ -190,8 +190,9 @@ func (h *Host) readAtIndex(ctx context.Context, groupID, minAppliedIndex uint64)
 		if err != nil {
 			return nil, err
 		}
-		appliedIndex, err := view.loadAppliedIndex()
-		if err == nil && appliedIndex >= minAppliedIndex {
+		// A split is stored before its descriptor is published. Meanwhile the view still owns the children's keys.
+		stored, appliedIndex, err := view.ReadPosition()
+		if err == nil && appliedIndex >= minAppliedIndex && stored.Generation == view.Descriptor().Generation {
 			return view, nil
 		}
 		view.Close()

@@ -3,11 +3,13 @@ package replication_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -98,6 +100,36 @@ func TestComparisonThatIsDueDuringRestartIsMadeOnce(t *testing.T) {
 			c.put("key", "value")
 			time.Sleep(time.Second)
 			requireEqual(t, "checks after the due time", checkCount.Load(), 1)
+		}
+	})
+}
+
+// Four followers in other sites have stored the split, but have not published its descriptor yet.
+func TestSplitCausesNoDisagreement(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		readers := map[uint32]*replication.TwoSiteReader[*rpc.Empty, *pb.Descriptor]{}
+		for _, nodeID := range c.ListNodeIDs() {
+			readers[nodeID] = replication.NewTwoSiteReader(c.Host(nodeID), replication.TwoSiteQuery[*rpc.Empty, *pb.Descriptor]{
+				Method:    secondReadMethod,
+				NewQuery:  func() *rpc.Empty { return &rpc.Empty{} },
+				NewResult: func() *pb.Descriptor { return &pb.Descriptor{} },
+				Evaluate:  func(view *replication.View, _ *rpc.Empty) (*pb.Descriptor, error) { return view.Descriptor(), nil },
+				Reconcile: func(first, second *pb.Descriptor) (*pb.Descriptor, bool) { return first, first.EqualVT(second) },
+			})
+			defer readers[nodeID].Close()
+		}
+		resumed := make(chan struct{})
+		defer close(resumed)
+		c.setFaultHook(func(nodeID uint32, point fault.Point) {
+			if slices.Contains([]uint32{2, 3, 5, 6}, nodeID) && point == replication.PointSplitAfterApply {
+				<-resumed
+			}
+		})
+		c.split(rootGroupID, makeChild(77, "m", 1))
+		for range 10 {
+			_, err := readers[1].Read(t.Context(), rootGroupID, &rpc.Empty{})
+			requireNoError(t, err)
 		}
 	})
 }
