@@ -107,3 +107,26 @@ Left as it is:
 - `NodeStatus.silence_ms` is sent and never read.
 - "Dark" for a site that is mostly down, and "judge" for the collector's liveness check, are not standard terms. They are in metric
   names and the admin API.
+
+## Third review, before 0.3.0
+
+It covered quorum reads, undelete, the metadata recovery, the repacker's interaction with uploads, versions and recovery points, lifecycle rules,
+the drives' system calls, and the changes after `eaf4f5f`. Each defect has a test that failed before its fix. None lost data.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| After a restore without a witness, an intact replica with the higher term served an overwritten value. | 119 to 194 of 400 quorum reads were stale, in five runs. A leader's read round accepted such followers too. | Both compare history digests; see [quorum-reads.md](quorum-reads.md#wrong-guesses). |
+| Replicas divide the change log into different batches, so a new leader can repeat a deletion and the write after it. `undelete --overwrite` then restored that write instead of the deleted object. | Random histories that three replicas had logged. | A deletion is ignored if its batch goes on to write the very value that it would remove. Numbering each change would also work, but changes the format. |
+| A relocation of a noncurrent version deleted its row and wrote it again, which undelete took for the key's last deletion. | `undelete --overwrite` omitted the key, without a report. | Only the lookup rows are deleted. |
+| The second replica of a two-site read answered for a child's keys between storing a split and publishing it. | One "replicas in two sites disagree" error, and a comparison of all rows, in three splits on 66 processes. | It waits until the published descriptor is the stored one. |
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| ceph/s3-tests, with 20 ms between sites so that quorum reads are used | `eaf4f5f` | 305 of 305 |
+| `scripts/check-mutations` | `eaf4f5f` | 200 of 200. One was repeated, because its build had lost a cached file. |
+| `TestUndeleteAndErasureThroughSiteOutages` | `eaf4f5f` | Passed |
+| `TestUndeleteAndErasure`, seeds 5000 to 5011 | `eaf4f5f` and the first two fixes | 12 of 12 |
+| `TestHistoryAndUploadsExpireExactlyThroughFaults`, which is new: noncurrent versions, delete markers and uploads, through crashes, partitions and wrong clocks | `3abf507` and the third fix | 20 of 20 seeds |
+
+Reading `drivefs` against the semantics of `io_submit`, `O_DIRECT`, `O_DSYNC` and `fallocate` found no defect. Short writes continue at the remaining offset, `EINTR` is
+repeated, `EAGAIN` is not attributed to the drive, the vectors keep the buffers alive until the event arrives, and no write extends a file.
