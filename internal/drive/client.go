@@ -17,8 +17,9 @@ import (
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
 // default timeouts.
 type Client struct {
-	transport *rpc.Transport
-	pacer     *LinkPacer // May be nil.
+	transport      *rpc.Transport
+	pacer          *LinkPacer // May be nil.
+	prefersLatency bool
 }
 
 // NewClient returns a client that calls through transport.
@@ -26,7 +27,17 @@ func NewClient(transport *rpc.Transport) *Client { return &Client{transport: tra
 
 // WithPacer returns a client that reports the duration of its reads to pacer, and whose WaitForPacer follows it.
 func (c *Client) WithPacer(pacer *LinkPacer) *Client {
-	return &Client{transport: c.transport, pacer: pacer}
+	modified := *c
+	modified.pacer = pacer
+	return &modified
+}
+
+// WithLatencyPreference returns a client whose appends are answered a fraction of a millisecond sooner, and cost
+// the storage node more processor time (journal/photo-put-regression.md).
+func (c *Client) WithLatencyPreference() *Client {
+	modified := *c
+	modified.prefersLatency = true
+	return &modified
 }
 
 // WaitForPacer returns when a transfer of blockCount blocks may start, or ctx has ended. Callers wait
@@ -65,6 +76,7 @@ func annotateError(shard Shard, err error) error {
 func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
 	request := newShardRequest(class, shard, firstBlock, 0)
 	request.Generation = generation
+	request.PrefersLatency = c.prefersLatency
 	method := appendMethod
 	if cluster.IsRecoveryExtent(shard.ExtentID) {
 		method = appendRecoveryMethod

@@ -25,6 +25,8 @@ type operation struct {
 	blocks     []byte
 	isRepair   bool
 	done       func(error) // Optional if run is set.
+	// prefersLatency selects a blocking write, if the operation is the last of its batch.
+	prefersLatency bool
 }
 
 // fileWriter executes all modifications of one shard file in order. Its goroutine exists only while
@@ -205,6 +207,7 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 		return err
 	}
 	w.writtenSize = max(w.writtenSize, end)
+	w.file.SetBlockingWrites(batch[len(batch)-1].prefersLatency)
 	// Stripes are encoded concurrently, so their units arrive in any order. Each contiguous run costs a sync.
 	slices.SortStableFunc(batch, func(a, b operation) int { return cmp.Compare(a.firstBlock, b.firstBlock) })
 	parts := make([][]byte, 0, len(batch))

@@ -138,7 +138,9 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		done(err)
 		return
 	}
-	call.drive.submitWrite(call.key, call.Generation, operation{class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, done: done})
+	call.drive.submitWrite(call.key, call.Generation, operation{
+		class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, prefersLatency: call.PrefersLatency, done: done,
+	})
 }
 
 func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {

@@ -51,6 +51,9 @@ type File interface {
 	// is undefined. A write that extends the file needs a Sync too, because ext4 before Linux 6.7 does not
 	// sync the new size after a direct write.
 	WriteAt(parts [][]byte, offset int64) error
+	// SetBlockingWrites selects whether WriteAt waits in its system call. That costs more processor time than
+	// asynchronous I/O, which is the default, and saves the hand-off of the sync to a kernel thread.
+	SetBlockingWrites(isBlocking bool)
 	// Allocate extends the file with zeros from offset, its size, by length bytes and reserves their space.
 	Allocate(offset, length int64) error
 	Truncate(size int64) error

@@ -138,6 +138,8 @@ func (f *memoryFile) WriteAt(parts [][]byte, offset int64) error {
 	})
 }
 
+func (f *memoryFile) SetBlockingWrites(bool) {}
+
 func (f *memoryFile) syncPages(firstIndex, endIndex int64) {
 	f.dirtyPages = slices.DeleteFunc(f.dirtyPages, func(index int64) bool {
 		isInRange := index >= firstIndex && index < endIndex

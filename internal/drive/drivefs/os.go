@@ -134,9 +134,10 @@ func (o OS) Stat(directory string) (Volume, error) {
 }
 
 type osFile struct {
-	path       string
-	descriptor int
-	isCached   bool
+	path              string
+	descriptor        int
+	isCached          bool
+	hasBlockingWrites bool
 }
 
 // call repeats an interrupted system call, and annotates its error.
@@ -186,7 +187,7 @@ func (f *osFile) WriteAt(parts [][]byte, offset int64) error {
 	for len(parts) > 0 {
 		var count int
 		if err := f.call("write", func() (err error) {
-			if count, err = transferVector(aioWriteVector, f.descriptor, parts[:min(len(parts), maxWriteParts)], offset); err == nil && count == 0 {
+			if count, err = f.writeOnce(parts[:min(len(parts), maxWriteParts)], offset); err == nil && count == 0 {
 				return io.ErrShortWrite
 			}
 			return err
@@ -203,6 +204,15 @@ func (f *osFile) WriteAt(parts [][]byte, offset int64) error {
 	}
 	return nil
 }
+
+func (f *osFile) writeOnce(parts [][]byte, offset int64) (int, error) {
+	if f.hasBlockingWrites {
+		return unix.Pwritev(f.descriptor, parts, offset)
+	}
+	return transferVector(aioWriteVector, f.descriptor, parts, offset)
+}
+
+func (f *osFile) SetBlockingWrites(isBlocking bool) { f.hasBlockingWrites = isBlocking }
 
 func isMisaligned(data []byte) bool {
 	return uintptr(unsafe.Pointer(unsafe.SliceData(data)))%Alignment != 0

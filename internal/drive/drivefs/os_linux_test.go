@@ -77,7 +77,7 @@ func TestConcurrentTransfersReceiveTheirOwnResults(t *testing.T) {
 	for _, pageCount := range []int{1, 2, 3, 5, 8, 13, 21, maxWriteParts + 1} {
 		transfers.Go(func() {
 			for round := range 4 {
-				if err := writeAndCompare(filesystem, strconv.Itoa(pageCount), pageCount, byte(pageCount+round)); err != nil {
+				if err := writeAndCompare(filesystem, strconv.Itoa(pageCount), pageCount, byte(pageCount+round), false); err != nil {
 					t.Errorf("%d pages, round %d: %v", pageCount, round, err)
 				}
 			}
@@ -86,11 +86,24 @@ func TestConcurrentTransfersReceiveTheirOwnResults(t *testing.T) {
 	transfers.Wait()
 }
 
-func writeAndCompare(filesystem FS, name string, pageCount int, value byte) error {
+func TestBlockingWriteStoresAllPartsAndReportsErrors(t *testing.T) {
+	filesystem := OS(t.TempDir())
+	requireSuccess(t, writeAndCompare(filesystem, "shard", maxWriteParts+1, 1, true))
+	file, err := filesystem.Open("shard", ModeRead)
+	requireSuccess(t, err)
+	defer file.Close()
+	file.SetBlockingWrites(true)
+	if err := file.WriteAt([][]byte{makePage(2)}, 0); !errors.Is(err, unix.EBADF) {
+		t.Errorf("write to a read-only file: error %v, expected EBADF", err)
+	}
+}
+
+func writeAndCompare(filesystem FS, name string, pageCount int, value byte, isBlocking bool) error {
 	writer, err := filesystem.Open(name, ModeCreate)
 	if err != nil {
 		return err
 	}
+	writer.SetBlockingWrites(isBlocking)
 	aligned := buffer.Get(Alignment).Bytes
 	copy(aligned, makePage(value))
 	parts := slices.Repeat([][]byte{aligned}, pageCount)

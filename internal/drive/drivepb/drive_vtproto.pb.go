@@ -32,6 +32,7 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.FirstBlock = m.FirstBlock
 	r.BlockCount = m.BlockCount
 	r.Generation = m.Generation
+	r.PrefersLatency = m.PrefersLatency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -189,6 +190,9 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.PrefersLatency != that.PrefersLatency {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -379,6 +383,16 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrefersLatency {
+		i--
+		if m.PrefersLatency {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -726,6 +740,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
+	if m.PrefersLatency {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -975,6 +992,26 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefersLatency", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrefersLatency = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
