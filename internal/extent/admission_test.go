@@ -96,3 +96,22 @@ func TestLargeUploadsAloneAreNotRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestDrivesThatBecomeSlowDoNotReceiveFullWindows(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		const recordCount, maxSentBytes = 20, 10 << 20
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, minBulkRecordSize)
+		f.setDriveSpeed(drivefs.Speed{SeekTime: 900 * time.Millisecond})
+		var waitForLastRecord func() (storedRecord, error)
+		for range recordCount {
+			waitForLastRecord = f.startWrite(writer.NewUpload(), minBulkRecordSize)
+			time.Sleep(40 * time.Millisecond)
+		}
+		if sentBytes := recordCount*minBulkRecordSize - writer.MeasureBacklog().QueuedBytes; sentBytes > maxSentBytes {
+			t.Errorf("%d bytes were sent without an acknowledgment, expected at most %d", sentBytes, maxSentBytes)
+		}
+		_, err := waitForLastRecord()
+		extenttest.RequireNoError(t, err)
+	})
+}

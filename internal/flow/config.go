@@ -68,9 +68,12 @@ type StripeConfig struct {
 	// MaxJoinQueueDelay in queues. A bulk record waits up to MaxJoinDelay for that (journal/stripe-sharing.md).
 	MaxJoinedBytes                  int
 	MaxJoinQueueDelay, MaxJoinDelay time.Duration
+	// A lone upload asks for blocking writes if stripes take less than MaxBlockingLatency on idle drives.
+	MaxBlockingLatency time.Duration
 	// The windows bound the payload of a stream's unacknowledged stripes.
 	SmallWindowBytes, BulkWindowBytes int
-	// In an overload, a window is the throughput of OverloadWindow, and at least MinWindowBytes.
+	// In an overload, and while a stripe spends OverloadWindow in queues, a window is the throughput of that
+	// time, and at least MinWindowBytes.
 	OverloadWindow time.Duration
 	MinWindowBytes int
 }
@@ -83,7 +86,7 @@ type PacingConfig struct {
 	MaxQueueDelay                   time.Duration
 	RateWindow                      time.Duration
 	MinBytesPerSecond               float64
-	// Period is how long bulk stripes are paced after a small stripe.
+	// Period is how long bulk stripes are paced after the append of a small record.
 	Period time.Duration
 	// MaxDelay bounds the time by which pacing delays a record, and MaxQueuedBytes the memory of such
 	// records. A node scales the latter to its memory limit.
@@ -103,9 +106,11 @@ type PacingConfig struct {
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
 type HedgingConfig struct {
 	// A read hedges after MinDelay, plus LatencyFactor times the average latency, plus DelayPerBlock
-	// for each block, and at the latest after MaxDelay. From then on it needs no budget, unless reads are overloaded.
+	// for each block, and at the latest after MaxDelay. From then on it needs no budget, unless reads are
+	// overloaded or more than MaxOutlierShare of the requests take as long.
 	MinDelay, MaxDelay, DelayPerBlock time.Duration
 	LatencyFactor                     int
+	MaxOutlierShare                   float64
 	// Hedges that lose are limited to one in ReadsPerWastedHedge reads, after a burst of MaxWastedHedges.
 	ReadsPerWastedHedge, MaxWastedHedges int64
 	// From an average latency of MaxSiteLatency on, no drive of a site is the exception that a hedge avoids.
@@ -143,7 +148,7 @@ func DefaultConfig() Config {
 			MaxExtension: 60 * ms, ExtensionFactor: 6, MinExtendedLatency: 10 * ms,
 			MaxExtendedBytes: 2 << 20,
 			ReferenceWidth:   12, ConcurrencyPeriod: 250 * ms, MinBulkSharingUploads: 5, MaxBulkDelay: 50 * ms,
-			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms,
+			MaxJoinedBytes: 2<<20 + 16<<10, MaxJoinQueueDelay: 70 * ms, MaxJoinDelay: 250 * ms, MaxBlockingLatency: 10 * ms,
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},
 		Pacing: PacingConfig{
@@ -153,7 +158,7 @@ func DefaultConfig() Config {
 			UploadRateFactor: 1.5, UploadRateWindow: 2000 * ms, MinUploadBytesPerSecond: 40e6,
 		},
 		Hedging: HedgingConfig{
-			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,
+			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2, MaxOutlierShare: 0.15,
 			ReadsPerWastedHedge: 50, MaxWastedHedges: 16, MaxSiteLatency: 150 * ms,
 		},
 		IndexBatches: BatchConfig{WriteDepth: 4, ReadDepth: 1, MaxInterval: 8 * ms, SharedWindow: 1000, SharedRate: 2000, SlowLatency: 250 * ms},

@@ -12,6 +12,9 @@ import (
 // minRateFactor keeps a resource busy while it drains a long queue, whose delay is known only late.
 const minRateFactor = 0.5
 
+// minCapacityGrowth is the ratio of two throughputs from which the second counts as higher.
+const minCapacityGrowth = 1.05
+
 // maxTransferCost is about what one transfer has in flight. The rest follows only as that completes.
 const maxTransferCost = 8 << 20
 
@@ -53,12 +56,14 @@ type Limiter struct {
 	delayCount    int
 	// Exponentially decaying sums over the past intervals. Their ratio is the throughput.
 	pastCost, pastSeconds float64
+	lastQueueThroughput   float64 // At lastQueueTime.
 
 	period          time.Duration
 	highDelayStart  time.Time     // Since when the delay exceeds the target; zero if it does not.
 	firstHighDelay  time.Duration // The delay from which a decrease counts; zero for one interval after a stall.
 	lastQueueTime   time.Time     // When the delay last exceeded half of the target.
 	overloadEnd     time.Time     // Each refusal postpones it.
+	isLatencyLow    bool          // The last RecordLatency contradicts an overload.
 	lastRefusalTime time.Time
 	bucket          fairBucket
 }
@@ -128,6 +133,28 @@ func (l *Limiter) EstimateDelay(backlogCost int, latency time.Duration) time.Dur
 	const maxLatencyGrowth = 3
 	seconds := min(float64(backlogCost)/max(l.Throughput(), 1), maxLatencyGrowth*latency.Seconds())
 	return time.Duration(seconds * float64(time.Second))
+}
+
+// RecordLatency reports the latency of work that has just completed, for an owner whose delays are estimates.
+// An overload then begins only once that latency confirms them: a resource with spare capacity has a low
+// throughput, on which one video is estimated as a long queue.
+func (l *Limiter) RecordLatency(latency time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isLatencyLow = latency < l.computeOnsetDelay()*2/3
+}
+
+// RecordIdleTime reports that the resource has had no work for duration. A pause of at least an Interval does
+// not lower the measured throughput, and ends an overload.
+func (l *Limiter) RecordIdleTime(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if duration < l.config.Interval || l.intervalStart.IsZero() {
+		return
+	}
+	l.intervalStart = l.intervalStart.Add(duration)
+	l.highDelayStart = time.Time{}
+	l.overloadEnd = time.Time{}
 }
 
 // SetPeriod replaces AdmissionConfig.Period.
@@ -206,18 +233,27 @@ func (l *Limiter) detectOverloadLocked(now time.Time, delay time.Duration) bool 
 		// The stall has lowered the measured throughput, whose recovery shrinks the estimate even of a constant backlog.
 		l.firstHighDelay = delay * 3 / 4
 	}
-	// Clients that each await their response form a queue that does not grow, and refusals would only make them
-	// retry. The margin does not postpone the detection of twice the capacity, which adds a Period of delay in a Period.
-	margin := min(l.resource.TargetDelay, l.config.Period)
-	return now.Sub(l.highDelayStart) >= l.period && delay >= l.resource.TargetDelay+margin
+	return !l.isLatencyLow && now.Sub(l.highDelayStart) >= l.period && delay >= l.computeOnsetDelay()
+}
+
+// computeOnsetDelay adds a margin to the target. Clients that each await their response form a queue that does not
+// grow, and refusals would only make them retry. The margin does not postpone the detection of twice the
+// capacity, which adds a Period of delay in a Period.
+func (l *Limiter) computeOnsetDelay() time.Duration {
+	return l.resource.TargetDelay + min(l.resource.TargetDelay, l.config.Period)
 }
 
 func (l *Limiter) updateRateLocked(now time.Time, delay time.Duration) {
+	throughput := l.pastCost / l.pastSeconds
 	if delay > l.resource.TargetDelay/2 {
 		l.lastQueueTime = now
+		l.lastQueueThroughput = throughput
 	}
 	factor := max(1+(l.resource.TargetDelay-delay).Seconds()/l.resource.DrainTime.Seconds(), minRateFactor)
-	// A queue that stays short for more than a window shows that the capacity has grown.
-	factor *= max(1, now.Sub(l.lastQueueTime).Seconds()/l.config.RateWindow.Seconds())
-	l.bucket.rate = max(factor*l.pastCost/l.pastSeconds, l.resource.MinRate)
+	// A queue that stays short for more than a window, at a higher throughput, shows that the capacity has grown.
+	// At the same throughput, admitted bodies may still be arriving, and a higher rate would oscillate.
+	if throughput > minCapacityGrowth*l.lastQueueThroughput {
+		factor *= max(1, now.Sub(l.lastQueueTime).Seconds()/l.config.RateWindow.Seconds())
+	}
+	l.bucket.rate = max(factor*throughput, l.resource.MinRate)
 }

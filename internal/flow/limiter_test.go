@@ -64,6 +64,7 @@ func (m *queueModel) run(duration time.Duration, loads ...float64) (result model
 			delay := m.now.Sub(m.queue[0])
 			m.queue = m.queue[1:]
 			m.limiter.RecordCompletion(photoBytes)
+			m.limiter.RecordLatency(delay)
 			m.limiter.RecordDelay(m.now, m.limiter.EstimateDelay(len(m.queue)*photoBytes, delay))
 			result.maxDelay = max(result.maxDelay, delay)
 			result.goodputShare += photoBytes / (m.capacity * duration.Seconds())
@@ -73,7 +74,7 @@ func (m *queueModel) run(duration time.Duration, loads ...float64) (result model
 }
 
 func TestOverloadKeepsGoodputWithABoundedDelay(t *testing.T) {
-	for _, load := range []float64{1.2, 2, 8} {
+	for _, load := range []float64{1.2, 1.8, 2, 8} {
 		for _, maxBodyTime := range []time.Duration{0, 4 * time.Second} {
 			model := newQueueModel()
 			model.maxBodyTime = maxBodyTime
@@ -157,5 +158,36 @@ func TestDelaysBeforeAStallDoNotPostponeItsDetection(t *testing.T) {
 	limiter.RecordDelay(periodEnd, 3*time.Second)
 	if !limiter.IsOverloaded(periodEnd) {
 		t.Fatalf("no overload after a delay of 3s for %v", policy.Admission.Period)
+	}
+}
+
+func TestIdleTimeDoesNotLowerTheThroughputAndEndsAnOverload(t *testing.T) {
+	const idleDuration = 900 * time.Millisecond
+	model := newQueueModel()
+	model.run(3*time.Second, 2)
+	if !model.limiter.IsOverloaded(model.now.Add(idleDuration)) {
+		t.Fatal("twice the capacity is no overload")
+	}
+	model.queue = nil
+	model.now = model.now.Add(idleDuration)
+	model.limiter.RecordIdleTime(idleDuration)
+	result := model.run(200*time.Millisecond, 3)
+	if throughput := model.limiter.Throughput(); result.refusedCounts[0] > 0 || throughput < 0.95*modelCapacity {
+		t.Errorf("%+v at a throughput of %.0f, expected no refusal and about %.0f", result, throughput, modelCapacity)
+	}
+}
+
+func TestBacklogOnALowThroughputIsNoOverloadWhileLatencyIsNearTheTarget(t *testing.T) {
+	policy := newTestPolicy()
+	limiter, now := policy.NewLimiter(policy.SmallWrites), time.Unix(1, 0)
+	latency := policy.SmallWrites.TargetDelay * 6 / 5
+	for range 20 {
+		now = now.Add(policy.Admission.Interval)
+		limiter.RecordCompletion(photoBytes)
+		limiter.RecordLatency(latency)
+		limiter.RecordDelay(now, limiter.EstimateDelay(50e6, latency))
+		if limiter.IsOverloaded(now) {
+			t.Fatalf("overload at a latency of %v", latency)
+		}
 	}
 }

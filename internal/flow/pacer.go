@@ -14,11 +14,12 @@ type Pacer struct {
 	config       PacingConfig
 	pacedStripes prometheus.Counter
 
-	uploads         uploadPacer
-	average         rateAverage // Of the payload of both streams.
-	smallStripeTime time.Time
-	isCongested     bool
-	idleTime        time.Time // When the last unit of the last bulk stripe is due.
+	uploads           uploadPacer
+	average           rateAverage // Of the payload of both streams.
+	smallAppendTime   time.Time
+	smallSendDuration time.Duration // The average of small stripes.
+	isCongested       bool
+	idleTime          time.Time // When the last unit of the last bulk stripe is due.
 }
 
 // NewPacer returns the Pacer of one writer.
@@ -38,23 +39,28 @@ func (p *Pacer) ComputeDelay(now time.Time, queuedBytes int) time.Duration {
 	return p.idleTime.Sub(now)
 }
 
-// ScheduleSmallStripe starts or prolongs the pacing of bulk stripes. It returns the time over which to send a
-// small stripe whose first record was appended at appendTime. A stripe that has collected records for a long
-// interval would otherwise occupy the link in one burst, behind which reads wait.
+// RecordSmallAppend starts or prolongs the pacing of large uploads.
+func (p *Pacer) RecordSmallAppend(now time.Time) { p.smallAppendTime = now }
+
+// ScheduleSmallStripe returns the time over which to send a small stripe whose first record was appended at
+// appendTime. A stripe that has collected records for a long interval would otherwise occupy the link in one
+// burst, behind which reads wait.
 func (p *Pacer) ScheduleSmallStripe(now time.Time, payloadBytes int, appendTime time.Time) time.Duration {
-	p.smallStripeTime = now
 	rate := p.config.SmallRateFactor * max(p.average.addBytes(now, payloadBytes, p.config.RateWindow), p.config.MinBytesPerSecond)
 	limit := min(now.Sub(appendTime)-p.config.MaxSmallDelay, p.config.MaxSmallDelay)
-	return max(0, min(computeSendDuration(payloadBytes, rate), limit))
+	sendDuration := max(0, min(computeSendDuration(payloadBytes, rate), limit))
+	p.smallSendDuration = UpdateAverage(p.smallSendDuration, sendDuration)
+	return sendDuration
 }
 
 func computeSendDuration(payloadBytes int, bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(payloadBytes) / bytesPerSecond * float64(time.Second))
 }
 
-// RecordQueueDelay reports the time that small stripes now spend in queues.
+// RecordQueueDelay reports how much longer than on an idle cluster small stripes now take. Their own pacing
+// is no congestion. It adds at least half of its duration, in which the units for other sites are sent.
 func (p *Pacer) RecordQueueDelay(delay time.Duration) {
-	p.isCongested = delay >= p.config.MaxQueueDelay
+	p.isCongested = delay-p.smallSendDuration/2 >= p.config.MaxQueueDelay
 }
 
 // ScheduleBulkStripe returns the time over which to send a stripe whose first record was appended at
@@ -62,7 +68,7 @@ func (p *Pacer) RecordQueueDelay(delay time.Duration) {
 func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
 	averageRate := p.average.addBytes(now, payloadBytes, p.config.RateWindow)
 	remainingTime := p.config.MaxDelay - now.Sub(appendTime)
-	if now.Sub(p.smallStripeTime) >= p.config.Period || remainingTime <= 0 || payloadBytes+queuedBytes >= p.config.MaxQueuedBytes {
+	if now.Sub(p.smallAppendTime) >= p.config.Period || remainingTime <= 0 || payloadBytes+queuedBytes >= p.config.MaxQueuedBytes {
 		return 0
 	}
 	drainRate := float64(payloadBytes+queuedBytes) / remainingTime.Seconds()
@@ -79,7 +85,7 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 
 // ScheduleUpload returns how long a large upload waits before it receives a record of byteCount bytes.
 func (p *Pacer) ScheduleUpload(now time.Time, byteCount int) time.Duration {
-	return p.uploads.scheduleRecord(now, byteCount, p.isCongested && now.Sub(p.smallStripeTime) < p.config.Period)
+	return p.uploads.scheduleRecord(now, byteCount, p.isCongested && now.Sub(p.smallAppendTime) < p.config.Period)
 }
 
 // rateAverage is an exponentially weighted average of a rate.

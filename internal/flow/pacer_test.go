@@ -14,7 +14,7 @@ func TestBulkStripesAreNotPacedWithoutRecentSmallStripes(t *testing.T) {
 		if duration := pacer.ScheduleBulkStripe(now, stripeBytes, 0, now); duration != 0 {
 			t.Fatalf("send duration is %v, expected 0", duration)
 		}
-		pacer.ScheduleSmallStripe(now, 100, now)
+		pacer.RecordSmallAppend(now)
 		now = now.Add(pacer.config.Period)
 	}
 }
@@ -29,7 +29,7 @@ func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
 			if now.Sub(start) > timeLimit {
 				t.Fatalf("rate is %.0f bytes/s after %v, expected %.0f", pacer.average.bytesPerSecond, timeLimit, targetRate)
 			}
-			pacer.ScheduleSmallStripe(now, 100, now)
+			pacer.RecordSmallAppend(now)
 			pacer.ScheduleBulkStripe(now, stripeBytes, 0, now)
 		}
 	}
@@ -41,7 +41,7 @@ func TestPacingDelaysABurstOfAnySizeByAtMostMaxDelay(t *testing.T) {
 		start := time.Now()
 		now := start
 		for queuedCount := stripeCount - 1; queuedCount >= 0; queuedCount-- {
-			pacer.ScheduleSmallStripe(now, 100, now)
+			pacer.RecordSmallAppend(now)
 			now = now.Add(pacer.ScheduleBulkStripe(now, stripeBytes, queuedCount*stripeBytes, start))
 		}
 		if elapsed := now.Sub(start); elapsed == 0 || elapsed > pacer.config.MaxDelay {

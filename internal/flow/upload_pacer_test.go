@@ -10,7 +10,7 @@ const recordBytes = 1e6
 // scheduleInCongestion schedules a record while small stripes are queueing.
 func scheduleInCongestion(pacer *Pacer, now time.Time) time.Duration {
 	pacer.RecordQueueDelay(pacer.config.MaxQueueDelay)
-	pacer.ScheduleSmallStripe(now, 100, now)
+	pacer.RecordSmallAppend(now)
 	return pacer.ScheduleUpload(now, recordBytes)
 }
 
@@ -56,5 +56,19 @@ func TestUploadRateGrowsUnderSustainedLoad(t *testing.T) {
 	}
 	if elapsed := now.Sub(start); elapsed > timeLimit {
 		t.Errorf("1 GB took %v, expected at most %v", elapsed, timeLimit)
+	}
+}
+
+func TestPacingOfSmallStripesIsNoCongestion(t *testing.T) {
+	pacer := newTestPolicy().NewPacer()
+	now := time.Now()
+	pacer.RecordSmallAppend(now)
+	sendDuration := pacer.ScheduleSmallStripe(now, stripeBytes, now.Add(-time.Second))
+	for _, queueDelay := range []time.Duration{0, pacer.config.MaxQueueDelay} {
+		pacer.RecordQueueDelay(sendDuration/2 + queueDelay)
+		pacer.ScheduleUpload(now, recordBytes)
+		if delay := pacer.ScheduleUpload(now, recordBytes); (delay > 0) != (queueDelay > 0) {
+			t.Errorf("at a queue delay of %v, the second record waits %v", queueDelay, delay)
+		}
 	}
 }

@@ -35,21 +35,56 @@ func (w *Writer) PaceUpload(ctx context.Context, byteCount int) {
 func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes int) {
 	// The streams share links and drives, so an overload of either limits both.
 	isOverloaded := s.writer.small.limiter.IsOverloaded(now) || s.writer.bulk.limiter.IsOverloaded(now)
-	windowBytes = s.batcher.ComputeWindow(isOverloaded, s.limiter.Throughput())
+	isSaturated := s.writer.small.isSaturatedLocked(now) || s.writer.bulk.isSaturatedLocked(now)
+	windowBytes = s.batcher.ComputeWindow(isOverloaded || isSaturated, s.limiter.Throughput())
 	if policy := s.writer.config.Flow; s.isBulk && now.Sub(s.queue[0].appendTime) > policy.BulkWrites.TargetDelay {
 		// An admitted video is many times the window of an overload, and would take as many round trips through
 		// full queues. The whole normal window would delay reads on a slow link.
 		windowBytes = max(windowBytes, policy.Stripes.BulkWindowBytes/3)
 	}
+	if !isOverloaded {
+		return windowBytes, format.MaxStripePayload
+	}
 	return windowBytes, min(windowBytes/2, format.MaxStripePayload)
+}
+
+// isSaturatedLocked reports whether the stream's stripes wait in long queues. It needs no acknowledgment, unlike
+// the detection of an overload: by then, drives that have become slow would have the full windows of all
+// gateways in their queues, and a unit that was sent cannot be withdrawn.
+func (s *stream) isSaturatedLocked(now time.Time) bool {
+	queueDelay := s.lastQueueDelay
+	if s.extent != nil && len(s.extent.inFlight) > 0 {
+		queueDelay = max(queueDelay, s.measureQueueDelay(s.extent.inFlight[0], now))
+	}
+	return !s.isIdle() && queueDelay > s.writer.config.Flow.Stripes.OverloadWindow
+}
+
+func (s *stream) measureQueueDelay(sent *stripe, now time.Time) time.Duration {
+	return now.Sub(sent.closeTime) - sent.sendDuration - s.batcher.BaseLatency()
+}
+
+// recordAppendLocked passes the arrival of a record to flow control, before the record is queued.
+func (s *stream) recordAppendLocked(now time.Time) {
+	w := s.writer
+	if !s.isBulk {
+		w.pacer.RecordSmallAppend(now)
+	}
+	if w.small.isIdle() && w.bulk.isIdle() {
+		idleDuration := min(now.Sub(w.small.progressTime), now.Sub(w.bulk.progressTime), now.Sub(w.resumeTime))
+		w.resumeTime = now
+		w.small.limiter.RecordIdleTime(idleDuration)
+		w.bulk.limiter.RecordIdleTime(idleDuration)
+	}
 }
 
 // recordAcknowledgmentLocked passes the measurements of a stripe to flow control.
 func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time) {
 	w := s.writer
 	s.progressTime = now
+	s.lastQueueDelay = s.measureQueueDelay(acknowledged, now)
 	s.batcher.RecordLatency(now.Sub(acknowledged.closeTime))
-	delay := s.estimateQueueDelayLocked(now.Sub(acknowledged.records[0].appendTime))
+	latency := now.Sub(acknowledged.records[0].appendTime)
+	delay := s.estimateQueueDelayLocked(latency)
 	switch {
 	case !s.isBulk:
 		w.pacer.RecordQueueDelay(s.batcher.QueueDelay())
@@ -68,6 +103,7 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	}
 	w.bulk.limiter.RecordCompletion(joinedBytes)
 	s.limiter.RecordCompletion(acknowledged.objectBytes - joinedBytes)
+	s.limiter.RecordLatency(latency)
 	s.limiter.RecordDelay(now, delay)
 }
 

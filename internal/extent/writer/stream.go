@@ -13,21 +13,23 @@ import (
 
 // stream is a queue of records and the extent that receives them. writer.mutex guards it.
 type stream struct {
-	writer       *Writer
-	isBulk       bool
-	batcher      *flow.StripeBatcher
-	limiter      *flow.Limiter
-	queue        []*PendingRecord
-	queuedBytes  int
-	extent       *openExtent // Nil until the next stripe needs one.
-	progressTime time.Time   // Of the last acknowledgment.
-	timer        *time.Timer
-	timerExpiry  time.Time // Zero unless the timer is running.
+	writer         *Writer
+	isBulk         bool
+	batcher        *flow.StripeBatcher
+	limiter        *flow.Limiter
+	queue          []*PendingRecord
+	queuedBytes    int
+	extent         *openExtent   // Nil until the next stripe needs one.
+	progressTime   time.Time     // Of the last acknowledgment.
+	lastQueueDelay time.Duration // Of the last acknowledged stripe.
+	timer          *time.Timer
+	timerExpiry    time.Time // Zero unless the timer is running.
 }
 
 func (s *stream) isIdle() bool { return len(s.queue) == 0 && s.batcher.InFlightBytes() == 0 }
 
 func (s *stream) enqueueLocked(pending *PendingRecord) {
+	s.recordAppendLocked(pending.appendTime)
 	s.queue = append(s.queue, pending)
 	s.queuedBytes += pending.payloadShare
 	s.writer.activateLocked()

@@ -50,6 +50,7 @@ type Writer struct {
 	isClosed     bool
 	isActive     bool // The maintenance loop runs every activeCheckInterval.
 	small, bulk  stream
+	resumeTime   time.Time // When a record last found both streams idle.
 	uploads      *flow.UploadCounter
 	pacer        *flow.Pacer
 	extents      map[*openExtent]struct{} // Those that may still acknowledge a record.
