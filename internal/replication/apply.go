@@ -107,7 +107,7 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	batch := newBatch(h.store.database, task.descriptor)
 	batch.filters = &h.store.filters
 	batch.skips = h.skips
-	defer batch.closeIterator()
+	defer batch.closeIterators()
 	for i, entry := range task.entries {
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
 		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {

@@ -19,6 +19,8 @@ type Batch struct {
 	isProposer bool
 	// committedRows serves PeekCommitted, and is nil until then.
 	committedRows *Iterator
+	// currentRows serves Get, and is nil until then.
+	currentRows *Iterator
 	// The budgets are set in the batches of StateMachine.Apply.
 	filters *filterBudget
 	skips   *skipBudget
@@ -53,16 +55,18 @@ func (b *Batch) DeleteSpan(span Span) { b.recordError(b.writes.DeleteRange(span.
 // SetLocal writes a group-local row.
 func (b *Batch) SetLocal(key, value []byte) { b.Set(makeLocalRowKey(b.descriptor.GroupId, key), value) }
 
-// Get returns a copy of the row at key.
+// Get returns a copy of the row at key. It uses an iterator, because Pebble's Get would not report the
+// entries that it skips.
 func (b *Batch) Get(key []byte) (value []byte, found bool, err error) {
-	b.buildIndex()
-	// Pebble's Get would not report the entries that it skips.
-	iterator, err := openIterator(b.writes, nil, b.skips)
-	if err != nil {
-		return nil, false, err
+	if b.currentRows == nil {
+		b.currentRows, err = b.NewIterator(Span{})
+		if err != nil {
+			return nil, false, err
+		}
 	}
-	defer iterator.Close()
-	value, found, err = iterator.seekRow(key)
+	b.currentRows.SetOptions(&pebble.IterOptions{}) // makes the batch's latest writes visible
+	clear(b.currentRows.absentKeys)
+	value, found, err = b.currentRows.seekRow(key)
 	return bytes.Clone(value), found, err
 }
 
@@ -108,11 +112,17 @@ func (b *Batch) buildIndex() {
 	b.writes = indexed
 }
 
-// closeIterator ends the use of PeekCommitted.
-func (b *Batch) closeIterator() {
+// closeIterators releases what Get and PeekCommitted have opened, and may be repeated. Close only repeats
+// a read error, which the failed read has returned.
+func (b *Batch) closeIterators() {
+	if b.currentRows != nil {
+		_ = b.currentRows.Close()
+		b.currentRows = nil
+	}
 	if b.committedRows != nil {
 		b.filters.charge(b.committedRows.Stats())
-		_ = b.committedRows.Close() // only repeats a read error, which the failed read has returned
+		_ = b.committedRows.Close()
+		b.committedRows = nil
 	}
 }
 

@@ -111,6 +111,7 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 	batch.index = initialIndex
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
+			batch.closeIterators()
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}

@@ -38,7 +38,7 @@ func TestLookupsUseFiltersOnlyIfTheyFitInTheCache(t *testing.T) {
 				}
 				statistics := batch.committedRows.Stats().InternalStats
 				readBytes += statistics.BlockBytes - statistics.BlockBytesInCache
-				batch.closeIterator()
+				batch.closeIterators()
 			}
 			if actual := int64(readBytes / lookupCount); actual > test.maxBytesPerLookup {
 				t.Errorf("a lookup read %d bytes, expected at most %d", actual, test.maxBytesPerLookup)

@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,6 +62,7 @@ func (f *skipFixture) writeRows(count int, write func(batch *Batch, index int)) 
 	for index := range count {
 		write(batch, index)
 	}
+	batch.closeIterators()
 	f.requireSuccess(batch.writes.Commit(pebble.NoSync))
 }
 
@@ -127,5 +130,40 @@ func TestScansOfDeletedSpanDropItsTombstones(t *testing.T) {
 				f.Fatal("the scan did not return exactly one row")
 			}
 		})
+	})
+}
+
+func TestBatchGetSeesEveryEarlierWrite(t *testing.T) {
+	const keyCount, batchCount, stepCount = 12, 200, 100
+	runWithSkipFixture(t, func(f *skipFixture) {
+		random := rand.New(rand.NewPCG(1, 2))
+		var expected [keyCount]string
+		for batchIndex := range batchCount {
+			f.writeRows(stepCount, func(batch *Batch, stepIndex int) {
+				number := random.IntN(keyCount)
+				key := makeNumberedKey(number)
+				switch choice := random.IntN(100); {
+				case choice < 25:
+					expected[number] = fmt.Sprint(batchIndex, stepIndex)
+					batch.Set(key, []byte(expected[number]))
+				case choice < 35:
+					for range 2 * maxFreeSkipCount { // The iterator then remembers the key as absent.
+						batch.Delete(key)
+					}
+					expected[number] = ""
+				case choice == 35:
+					batch.DeleteSpan(Span{Start: key, End: makeNumberedKey(keyCount)})
+					clear(expected[number:])
+				default:
+					actual, found, err := batch.Get(key)
+					if err != nil || string(actual) != expected[number] || found != (expected[number] != "") {
+						f.Errorf("batch %d, step %d: key %d has %q, %v and %v, expected %q", batchIndex, stepIndex, number, actual, found, err, expected[number])
+					}
+				}
+			})
+			if batchIndex%10 == 0 {
+				f.requireSuccess(f.database.Flush())
+			}
+		}
 	})
 }

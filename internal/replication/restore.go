@@ -94,10 +94,12 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	}
 	batch := newBatch(h.store.database, descriptor)
 	batch.index = initialIndex
-	if err := spec.Finish(batch); err != nil {
+	err := spec.Finish(batch)
+	batch.closeIterators()
+	if err != nil {
 		return errors.Join(err, batch.writes.Close())
 	}
-	_, err := callOnLoop(h, func() (struct{}, error) {
+	_, err = callOnLoop(h, func() (struct{}, error) {
 		h.startCreatedGroup(batch).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
 		return struct{}{}, nil
 	})

@@ -99,6 +99,7 @@ func (s *store) newIterator(span Span) (*Iterator, error) {
 
 // commit applies and releases batch. An error has failed the store.
 func (s *store) commit(batch *Batch, options *pebble.WriteOptions) error {
+	batch.closeIterators()
 	defer batch.writes.Close()
 	if batch.writeError != nil {
 		s.Fail(fmt.Errorf("build batch: %w", batch.writeError))
