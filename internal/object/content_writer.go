@@ -251,7 +251,7 @@ func (w *contentWriter) reclaimMemory(ctx context.Context) {
 
 // closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and,
 // unless the record is the last, the read of the next record. Under load, the last record is instead hashed
-// after the write, together with the other records of its stripe.
+// together with the other records of its stripe, while the drives sync them.
 func (w *contentWriter) closeRecord(isLast bool) {
 	data := w.open.data
 	if data == nil {
@@ -265,6 +265,7 @@ func (w *contentWriter) closeRecord(isLast bool) {
 	case isLast && w.store.uploadCount.Load() >= minBatchHashUploads && w.store.md5Queue.CanBatch(len(data.Bytes)):
 		waitUntilHashed(previous)
 		job := w.store.md5Queue.Add(w.md5, data.Bytes)
+		record.pending.AfterSend(job.Wait)
 		record.finishHash = sync.OnceFunc(func() {
 			job.Wait()
 			data.Release()

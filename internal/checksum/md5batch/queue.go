@@ -1,7 +1,7 @@
 // Package md5batch computes the MD5 digests of concurrent uploads together.
 //
 // MD5 is serial within one input, but a processor with AVX-512 advances 16 inputs in little more than the
-// time of one. Inputs seldom arrive at the same moment, so they are hashed as late as possible: an upload
+// time of one. Inputs seldom arrive at the same moment, so they are hashed late: an upload
 // needs its digest only after its stripe is written, and so do all other uploads of that stripe.
 // journal/md5.md has the measurements.
 package md5batch

@@ -76,7 +76,10 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	e.stream.batcher.RecordClose(now, e.geometry.Width(), s.payloadBytes)
 
 	encoder := w.findEncoderLocked(e.geometry)
-	w.tasks.Go(func() { s.send(encoder, header, entries, records, targets) })
+	w.tasks.Go(func() {
+		s.send(encoder, header, entries, records, targets)
+		s.runAfterSendTasks()
+	})
 }
 
 func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entries []format.RecordEntry, records []format.Record, targets erasure.SlotSet) {
@@ -117,6 +120,21 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 	w.metrics.skippedUnits.Add(float64(e.geometry.Slots().Count() - sentCount))
 	if _, excluded := e.geometry.ExcludedSite(); excluded {
 		w.metrics.twoSiteStripes.Inc()
+	}
+}
+
+func (s *stripe) runAfterSendTasks() {
+	w := s.extent.writer
+	var tasks []func()
+	w.mutex.Lock()
+	for _, pending := range s.records {
+		if pending.afterSend != nil {
+			tasks = append(tasks, pending.afterSend)
+		}
+	}
+	w.mutex.Unlock()
+	for _, task := range tasks {
+		task()
 	}
 }
 

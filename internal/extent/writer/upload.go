@@ -38,7 +38,8 @@ type PendingRecord struct {
 	upload       *Upload
 	appendTime   time.Time
 	isBulk       bool
-	isRequeued   bool // An earlier stripe with this record was aborted.
+	isRequeued   bool   // An earlier stripe with this record was aborted.
+	afterSend    func() // May be nil.
 
 	done    chan struct{}
 	locator *clusterpb.Locator
@@ -94,6 +95,15 @@ func (u *Upload) updateCountLocked() {
 		u.isCounted = false
 		u.writer.uploads.Remove()
 	}
+}
+
+// AfterSend registers work that should overlap the wait for the drives. The goroutine of the record's stripe
+// calls task after it has sent the units, unless it has sent them already or the stripe is finished by then.
+// After a failover, the next stripe calls task again.
+func (p *PendingRecord) AfterSend(task func()) {
+	p.upload.writer.mutex.Lock()
+	defer p.upload.writer.mutex.Unlock()
+	p.afterSend = task
 }
 
 // Wait returns the record's locator once its stripe satisfies the durability rule. The pieces of a large
