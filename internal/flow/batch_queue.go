@@ -12,9 +12,12 @@ const (
 	// Items often arrive in bursts, such as the commits of one stripe. If the last batch had several
 	// items, an idle queue waits this fraction of an interval for the rest of the next burst.
 	burstDelayDivisor = 16
-	maxBatchItems     = 1024
-	maxBatchBytes     = 1 << 20
-	minWindow         = 2
+	// From minBurstLatency on it always waits, because a burst that is divided between many receivers
+	// often leaves a queue one item. Reads have no bursts, and their latency is capped below this value.
+	minBurstLatency = 20 * time.Millisecond
+	maxBatchItems   = 1024
+	maxBatchBytes   = 1 << 20
+	minWindow       = 2
 )
 
 // ComputeFairInterval returns the time between one sender's messages to a congested receiver.
@@ -70,7 +73,7 @@ func (q *BatchQueue[T]) Add(item T, byteCount int) {
 		q.sendAndUnlock()
 	case q.timerIsSet:
 		q.mutex.Unlock()
-	case q.wasBurst:
+	case q.wasBurst || q.latency >= minBurstLatency:
 		q.scheduleAndUnlock(q.computeInterval() / burstDelayDivisor)
 	default:
 		q.scheduleAndUnlock(0)

@@ -81,6 +81,32 @@ func TestBurstSharesOneBatch(t *testing.T) {
 	})
 }
 
+func TestWritesToADistantReceiverWaitForABurstAfterALoneItem(t *testing.T) {
+	config := DefaultConfig().IndexBatches
+	for depth, expectedItemCount := range map[int]int{config.WriteDepth: 2, config.ReadDepth: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			const latency, loneItemCount = 40 * time.Millisecond, 10
+			itemCounts := make(chan int, 2)
+			queue := NewBatchQueue(newTestPolicy(), depth, func(items []int, finish Finish) {
+				itemCounts <- len(items)
+				time.AfterFunc(latency, func() { finish() })
+			}, func() int { return 1 })
+			for range loneItemCount {
+				queue.Add(0, 1)
+				<-itemCounts
+				time.Sleep(2 * latency)
+			}
+			queue.Add(0, 1)
+			time.Sleep(100 * time.Microsecond)
+			queue.Add(0, 1)
+			if actual := <-itemCounts; actual != expectedItemCount {
+				t.Errorf("depth %d: the first batch of a burst has %d items, expected %d", depth, actual, expectedItemCount)
+			}
+			time.Sleep(2 * latency)
+		})
+	}
+}
+
 // sharedReceiver serves the batches of all senders from one queue. A batch that times out is still
 // served, and its items are added again.
 type sharedReceiver struct {
