@@ -21,6 +21,8 @@ const (
 	minDeferralRoundTrip = 10 * time.Millisecond
 	// A read waits for a follower's sync if that takes at most 1/syncsPerRoundTrip of a round trip.
 	syncsPerRoundTrip = 4
+	// syncMargin allows for a late timer, and for the hand-offs to and from the log writer.
+	syncMargin = 1500 * time.Microsecond
 	// maxDeferredApplyBytes bounds the time for which one deferred task occupies an apply worker.
 	maxDeferredApplyBytes = 32 << 10
 )
@@ -105,6 +107,16 @@ func (h *Host) hasSentRecently(nodeID uint32) bool {
 func (h *Host) canDeferReadResponse(nodeID uint32) bool {
 	p := h.peers[nodeID]
 	return p != nil && p.awaitsAcknowledgment && h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
+}
+
+// computeSyncDelay returns the time from the envelopes of a round to the store's only sync of that round. The
+// sync should end just before the next round, whose envelopes then acknowledge the other leaders' entries
+// that have arrived meanwhile. The store's own entries can wait as long, because their commit takes a round trip.
+func (h *Host) computeSyncDelay(roundInterval time.Duration) time.Duration {
+	if h.slowness.MedianRoundTrip() < roundInterval {
+		return 0
+	}
+	return roundInterval - h.lastSyncDuration*3/2 - syncMargin
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -30,6 +31,40 @@ func TestRoundsShareEnvelopesAndOutlastAFailureInTheirQuorum(t *testing.T) {
 				_, err := proposeCommand(t.Context(), c.Host(1), rootGroupID, "key=value")
 				requireNoError(t, err)
 			})
+		}
+	})
+}
+
+// Every follower leads a group too, and holds its acknowledgments for its own rounds of 12 ms. If it also
+// began its sync with a round, a commit would take 42 ms on average.
+func TestLeadersAcknowledgeEachOthersEntriesInTheirNextRound(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const firstGroupID, proposalCount, roundInterval = 100, 24, 12 * time.Millisecond
+		for nodeID := uint32(9); nodeID > 0; nodeID-- {
+			groupID, key := uint64(firstGroupID+nodeID), fmt.Sprint("key", nodeID)
+			c.split(rootGroupID, makeChild(groupID, key, nodeID))
+			c.moveLeader(groupID, nodeID)
+			c.runUntilEnd(func() {
+				c.Host(nodeID).ProposeAsync(groupID, []byte(key+"=value"), func(any, error) {})
+				time.Sleep(7 * time.Millisecond)
+			})
+			time.Sleep(roundInterval / 9)
+		}
+		time.Sleep(time.Second)
+		initialSyncCount := c.sumMetric("log_sync_seconds")
+		initialRoundCount := c.sumMetric("proposed_entries_total")
+		var totalLatency time.Duration
+		for i := range proposalCount {
+			time.Sleep(time.Duration(i) * roundInterval / proposalCount)
+			startTime := time.Now()
+			_, err := proposeCommand(t.Context(), c.Host(1), firstGroupID+1, "key1=value")
+			requireNoError(t, err)
+			totalLatency += time.Since(startTime)
+		}
+		syncCount := c.sumMetric("log_sync_seconds") - initialSyncCount
+		roundCount := c.sumMetric("proposed_entries_total") - initialRoundCount
+		if meanLatency := totalLatency / proposalCount; meanLatency > 37*time.Millisecond || syncCount > roundCount*11/10 {
+			t.Errorf("commits took %v, with %d syncs in %d rounds, expected at most 37ms and one sync per round", meanLatency, syncCount, roundCount)
 		}
 	})
 }

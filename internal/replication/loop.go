@@ -86,6 +86,8 @@ func (h *Host) runEventLoop() {
 	defer ticker.Stop()
 	batchTimer := time.NewTimer(h.config.BatchInterval)
 	defer batchTimer.Stop()
+	syncTimer := time.NewTimer(h.config.BatchInterval)
+	defer syncTimer.Stop()
 	defer h.pingTimer.Stop()
 	// While isBatchOpen, requests accumulate in the inbox; they share one entry per group, one
 	// envelope per peer and one sync.
@@ -96,11 +98,13 @@ func (h *Host) runEventLoop() {
 		if !isHoldingOutput || h.hasUrgentOutput {
 			h.flushOutput()
 		}
-		var isTick, isPingTick bool
+		var isTick, isPingTick, isSyncDue bool
 		select {
 		case <-h.inbox.wakeup:
 		case <-batchTimer.C:
 			isBatchOpen = false
+		case <-syncTimer.C:
+			isSyncDue = true
 		case <-ticker.C:
 			isTick = true
 		case <-h.pingTimer.C:
@@ -127,6 +131,9 @@ func (h *Host) runEventLoop() {
 			h.handlePingTick()
 		}
 		h.processReplicas()
+		if isSyncDue {
+			h.flushLogWrites()
+		}
 		for !isBatchOpen || h.busyReplicaCount == 0 {
 			if isBatchOpen = h.admitRequests(); !isBatchOpen {
 				batchTimer.Stop()
@@ -136,8 +143,13 @@ func (h *Host) runEventLoop() {
 			interval := h.computeBatchInterval()
 			batchTimer.Reset(interval)
 			h.processReplicas()
-			h.flushOutput()
 			isHoldingOutput = interval >= minSharedRoundInterval
+			if syncDelay := h.computeSyncDelay(interval); isHoldingOutput && syncDelay > 0 {
+				h.sendEnvelopes()
+				syncTimer.Reset(syncDelay)
+			} else {
+				h.flushOutput()
+			}
 		}
 	}
 }
@@ -166,6 +178,10 @@ func (h *Host) processReplicas() {
 func (h *Host) flushOutput() {
 	h.hasUrgentOutput = false
 	h.sendEnvelopes()
+	h.flushLogWrites()
+}
+
+func (h *Host) flushLogWrites() {
 	h.attachEvidence()
 	if len(h.logWrites) > 0 {
 		h.pendingLogWriteCount += len(h.logWrites)
