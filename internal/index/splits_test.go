@@ -18,7 +18,6 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
 // burstInterval makes PUTs share Raft rounds, which cost most of a simulation's CPU time.
@@ -139,27 +138,6 @@ func TestReadOnlyLoadSplitsAndSpreads(t *testing.T) {
 			if status.ReadsPerSecond > readRate/3 {
 				t.Errorf("a range has %v of the %d reads per second", status.ReadsPerSecond, readRate)
 			}
-		}
-	})
-}
-
-// The leaders themselves receive a third of these reads.
-func TestQuorumReadsOfOtherSitesCountAsLoad(t *testing.T) {
-	options := limitRequests
-	options.SiteRoundTrip = failoverRoundTrip
-	runFixture(t, options, func(f *fixture) {
-		f.runReads(makePhotoNames(1, "album"), 360, 5*time.Second)
-		transport := f.NewTransport()
-		var totalLoad float64
-		for _, nodeID := range f.ListNodeIDs() {
-			load, err := indexpb.GetLoadMethod.Call(f.ctx, transport, nodeID, rpc.LaneMetadata, &rpc.Empty{})
-			f.expectSuccess(err)
-			for _, ledLoad := range load.LedLoadByCell {
-				totalLoad += ledLoad
-			}
-		}
-		if totalLoad < 2.4 || totalLoad > 4.8 {
-			t.Errorf("the leaders have a load of %.1f, expected about 3.6", totalLoad)
 		}
 	})
 }

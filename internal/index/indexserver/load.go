@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
@@ -76,30 +75,11 @@ type requestFilter struct {
 
 // countRequest divides one request message between the ranges that serve it.
 func (s *Server) countRequest(ctx context.Context, shares []*rangeShare) {
-	if len(shares) == 0 || !s.filterRequest(ctx) {
+	if len(shares) == 0 {
 		return
 	}
-	for _, share := range shares {
-		s.findActiveRange(share.descriptor).addRequests(1 / float64(len(shares)))
-	}
-}
-
-// countLocalRequest is countRequest for a batch of readCount reads that any replica may serve. A leader
-// receives those of its own site, and assumes that one follower in each other site receives as many.
-func (s *Server) countLocalRequest(ctx context.Context, ledShares []*rangeShare, readCount int) {
-	if len(ledShares) == 0 || !s.filterRequest(ctx) {
-		return
-	}
-	for _, share := range ledShares {
-		s.findActiveRange(share.descriptor).addRequests(cluster.SiteCount * float64(len(share.indexes)) / float64(readCount))
-	}
-}
-
-// filterRequest reports whether a request counts as load, and detects an overload.
-func (s *Server) filterRequest(ctx context.Context) bool {
 	peerID, now := rpc.PeerFromContext(ctx), time.Now()
 	s.requests.mutex.Lock()
-	defer s.requests.mutex.Unlock()
 	isCounted := now.Sub(s.requests.lastTimes[peerID]) >= minRequestGap
 	if isCounted {
 		s.requests.lastTimes[peerID] = now
@@ -112,7 +92,13 @@ func (s *Server) filterRequest(ctx context.Context) bool {
 			s.host.SuppressLeaderTransfer()
 		}
 	}
-	return isCounted
+	s.requests.mutex.Unlock()
+	if !isCounted {
+		return
+	}
+	for _, share := range shares {
+		s.findActiveRange(share.descriptor).addRequests(1 / float64(len(shares)))
+	}
 }
 
 // estimateRequestRate returns the messages per second that the writes of rates and their usual reads,

@@ -61,11 +61,10 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 // divideReads returns the shares that this store can serve. Only those that it leads count as its load.
 func (s *Server) divideReads(ctx context.Context, request *indexpb.ReadBatch) []*rangeShare {
 	ledShares := divideByRange(s.host, s.config.Transport.NodeID(), request.Reads)
+	s.countRequest(ctx, ledShares)
 	if !allowsFollower(request) {
-		s.countRequest(ctx, ledShares)
 		return ledShares
 	}
-	s.countLocalRequest(ctx, ledShares, len(request.Reads))
 	return divideByReplica(s.host, request.Reads, matchAnyReplica)
 }
 
