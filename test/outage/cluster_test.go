@@ -60,7 +60,24 @@ func newFixture(t *testing.T) *fixture {
 	for _, nodeID := range f.ListNodeIDs(f.listRole(config.RoleStorage)...) {
 		f.Network.SetBandwidth(minStorageBandwidth+random.Int64N(maxStorageBandwidth-minStorageBandwidth), nodeID)
 	}
+	if *lossPercent > 0 {
+		f.losePackets(random)
+	}
 	return f
+}
+
+func (f *fixture) losePackets(random *rand.Rand) {
+	const retransmissionTimeout = 200 * time.Millisecond
+	nodes := f.Node(0).Control.Map().Nodes
+	f.Network.SetLatency(func(from, to uint32) time.Duration {
+		switch {
+		case nodes[from].GetSite() == nodes[to].GetSite():
+			return 0
+		case 100*random.Float64() < *lossPercent:
+			return *siteRTT/2 + retransmissionTimeout
+		}
+		return *siteRTT / 2
+	}, time.Millisecond)
 }
 
 func assignRoles(file *config.Cluster) {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/bench/result"
@@ -19,6 +21,8 @@ import (
 const (
 	rangeCount = 4
 	getsPerPut = 27.0 / 65
+	// maxGetSize excludes videos. Their reads are not paced, and would occupy the slower links five times too long.
+	maxGetSize = 4 << 20
 	// maxContentOffset is the number of different contents of one size.
 	maxContentOffset = 1 << 20
 )
@@ -34,6 +38,7 @@ type load struct {
 	startTime time.Time
 	// randomBytes holds the contents of all objects.
 	randomBytes []byte
+	putCount    atomic.Uint64
 
 	mutex sync.Mutex
 	// The unread objects from before the fault, and the later ones.
@@ -55,13 +60,14 @@ func (l *load) runClient(gatewayIndex int, isMeasured bool) {
 	meanInterval := time.Duration(float64(time.Second) / (*putRate * (1 + getsPerPut)))
 	var requests sync.WaitGroup
 	for number := 0; time.Since(l.startTime) < time.Duration(len(l.timeline))*time.Second; number++ {
-		kind := history.Put
-		target := storedObject{fmt.Sprint(number%rangeCount, "/", gatewayIndex, "-", number), l.drawContent(random)}
+		kind := history.Get
+		var target storedObject
 		if random.Float64() < getsPerPut/(1+getsPerPut) {
-			if existing, ok := l.takeUnreadObject(random.IntN(2) == 0, random.Float64()); ok {
-				kind = history.Get
-				target = existing
-			}
+			target = l.takeUnreadObject(random.IntN(2) == 0, random.Float64())
+		}
+		if target.key == "" {
+			kind = history.Put
+			target = storedObject{fmt.Sprint(number%rangeCount, "/", gatewayIndex, "-", number), l.drawContent(random)}
 		}
 		if gateway := l.Node(gatewayIndex); gateway != nil {
 			requests.Go(func() { l.sendRequest(gateway.Store, kind, target, isMeasured) })
@@ -71,17 +77,19 @@ func (l *load) runClient(gatewayIndex int, isMeasured bool) {
 	requests.Wait()
 }
 
+// drawContent spreads the rare sizes evenly over all gateways, as five times as many gateways would.
 func (l *load) drawContent(random *rand.Rand) []byte {
 	sizes := workload.PhotoSizes()
-	for share := random.Float64(); len(sizes) > 1 && share >= sizes[0].Share; sizes = sizes[1:] {
+	_, share := math.Modf(float64(l.putCount.Add(1)+*seed<<10) * math.Phi)
+	for ; len(sizes) > 1 && share >= sizes[0].Share; sizes = sizes[1:] {
 		share -= sizes[0].Share
 	}
 	size := sizes[0].Minimum + random.Int64N(sizes[0].Maximum-sizes[0].Minimum)
 	return l.randomBytes[random.IntN(maxContentOffset):][:size]
 }
 
-// takeUnreadObject returns each object at most once, so that no GET is served from a cache.
-func (l *load) takeUnreadObject(isNew bool, fraction float64) (storedObject, bool) {
+// takeUnreadObject returns each object at most once, so that no GET is served from a cache, or the zero value.
+func (l *load) takeUnreadObject(isNew bool, fraction float64) storedObject {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	objects := &l.oldObjects
@@ -89,12 +97,12 @@ func (l *load) takeUnreadObject(isNew bool, fraction float64) (storedObject, boo
 		objects = &l.newObjects
 	}
 	if len(*objects) == 0 {
-		return storedObject{}, false
+		return storedObject{}
 	}
 	index := int(fraction * float64(len(*objects)))
 	taken := (*objects)[index]
 	*objects = slices.Delete(*objects, index, index+1)
-	return taken, true
+	return taken
 }
 
 func (l *load) sendRequest(store *object.Store, kind history.Kind, target storedObject, isMeasured bool) {
@@ -116,7 +124,7 @@ func (l *load) sendRequest(store *object.Store, kind history.Kind, target stored
 	size := int64(len(target.content))
 	l.timeline[sendTime.Sub(l.startTime)/time.Second].Add(result.Sample{Class: result.Classify(kind, size), Outcome: history.OK, ByteCount: size, Latency: time.Since(sendTime)})
 	switch {
-	case kind != history.Put:
+	case kind != history.Put || size > maxGetSize:
 	case time.Since(l.startTime) < warmUpSeconds*time.Second:
 		l.oldObjects = append(l.oldObjects, target)
 	default:

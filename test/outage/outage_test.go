@@ -27,6 +27,7 @@ var (
 	siteRTT          = flag.Duration("site-rtt", 20*time.Millisecond, "round trip between sites")
 	seekTime         = flag.Duration("seek-time", 2*time.Millisecond, "duration of a drive's read or sync")
 	meanStall        = flag.Duration("mean-stall", 20*time.Millisecond, "mean duration of the stalls that each machine has twice a second")
+	lossPercent      = flag.Float64("loss-percent", 0, "percentage of the writes between sites that wait for a retransmission timeout")
 	seed             = flag.Uint64("seed", 1, "seed of the load, the bandwidths and the stalls")
 	hasNodeLog       = flag.Bool("node-log", false, "print the nodes' logs")
 )
