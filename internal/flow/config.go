@@ -86,6 +86,8 @@ type PacingConfig struct {
 	MaxQueueDelay                   time.Duration
 	RateWindow                      time.Duration
 	MinBytesPerSecond               float64
+	// BacklogRateFactor applies to records younger than half of MaxDelay while small ones have a backlog.
+	BacklogRateFactor float64
 	// Period is how long bulk stripes are paced after the append of a small record.
 	Period time.Duration
 	// MaxDelay bounds the time by which pacing delays a record, and MaxQueuedBytes the memory of such
@@ -152,7 +154,7 @@ func DefaultConfig() Config {
 			SmallWindowBytes: 16 << 20, BulkWindowBytes: 32 << 20, OverloadWindow: 200 * ms, MinWindowBytes: 4 << 20,
 		},
 		Pacing: PacingConfig{
-			RateFactor: 2, CongestedRateFactor: 1.2, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
+			RateFactor: 2, CongestedRateFactor: 1.2, BacklogRateFactor: 0.5, MaxQueueDelay: 5 * ms, RateWindow: 500 * ms,
 			MinBytesPerSecond: 16e6, Period: 250 * ms, MaxDelay: 2000 * ms, MaxQueuedBytes: 64 << 20,
 			SmallRateFactor: 3, MaxSmallDelay: 35 * ms,
 			UploadRateFactor: 1.5, UploadRateWindow: 2000 * ms, MinUploadBytesPerSecond: 40e6,

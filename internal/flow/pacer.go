@@ -9,7 +9,7 @@ import (
 
 // Pacer spreads the units of bulk stripes over time while small records are being written. A large
 // object would otherwise enter the network and the drives as one burst, and delay every request behind it.
-// Its rate exceeds the average, so it does not limit a steady load. It is not safe for concurrent use.
+// Without a backlog its rate exceeds the average, so it does not limit a steady load. It is not safe for concurrent use.
 type Pacer struct {
 	config       PacingConfig
 	pacedStripes prometheus.Counter
@@ -19,6 +19,7 @@ type Pacer struct {
 	smallAppendTime   time.Time
 	smallSendDuration time.Duration // The average of small stripes.
 	isCongested       bool
+	hasBacklog        bool
 	idleTime          time.Time // When the last unit of the last bulk stripe is due.
 }
 
@@ -63,6 +64,9 @@ func (p *Pacer) RecordQueueDelay(delay time.Duration) {
 	p.isCongested = delay-p.smallSendDuration/2 >= p.config.MaxQueueDelay
 }
 
+// SetBacklog reports whether small records have a backlog that a failure has caused.
+func (p *Pacer) SetBacklog(hasBacklog bool) { p.hasBacklog = hasBacklog }
+
 // ScheduleBulkStripe returns the time over which to send a stripe whose first record was appended at
 // appendTime. queuedBytes remain behind it.
 func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int, appendTime time.Time) time.Duration {
@@ -75,6 +79,9 @@ func (p *Pacer) ScheduleBulkStripe(now time.Time, payloadBytes, queuedBytes int,
 	factor := p.config.RateFactor
 	if p.isCongested {
 		factor = p.config.CongestedRateFactor
+	}
+	if p.hasBacklog && remainingTime > p.config.MaxDelay/2 {
+		factor = p.config.BacklogRateFactor
 	}
 	rate := max(factor*averageRate, p.config.MinBytesPerSecond, drainRate)
 	sendDuration := computeSendDuration(payloadBytes, rate)

@@ -35,6 +35,21 @@ func TestPacingRateGrowsUnderSustainedLoad(t *testing.T) {
 	}
 }
 
+func TestBacklogSlowsOnlyRecentBulkRecords(t *testing.T) {
+	computeDuration := func(hasBacklog bool, age time.Duration) time.Duration {
+		pacer, now := newTestPolicy().NewPacer(), time.Now()
+		pacer.ScheduleSmallStripe(now, 10*stripeBytes, now)
+		pacer.RecordSmallAppend(now)
+		pacer.SetBacklog(hasBacklog)
+		return pacer.ScheduleBulkStripe(now, stripeBytes, 0, now.Add(-age))
+	}
+	for age, isSlower := range map[time.Duration]bool{0: true, time.Second: false} {
+		if normal, actual := computeDuration(false, age), computeDuration(true, age); (actual > normal) != isSlower {
+			t.Errorf("a record of age %v is sent in %v with a backlog, and in %v without", age, actual, normal)
+		}
+	}
+}
+
 func TestPacingDelaysABurstOfAnySizeByAtMostMaxDelay(t *testing.T) {
 	for _, stripeCount := range []int{1, 10, 1000} {
 		pacer := newTestPolicy().NewPacer()

@@ -52,11 +52,16 @@ func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes in
 // the detection of an overload: by then, drives that have become slow would have the full windows of all
 // gateways in their queues, and a unit that was sent cannot be withdrawn.
 func (s *stream) isSaturatedLocked(now time.Time) bool {
+	return !s.isIdle() && s.measureRecentQueueDelayLocked(now) > s.writer.config.Flow.Stripes.OverloadWindow
+}
+
+// measureRecentQueueDelayLocked returns the longer queue delay of the last acknowledged stripe and of the next one.
+func (s *stream) measureRecentQueueDelayLocked(now time.Time) time.Duration {
 	queueDelay := s.lastQueueDelay
 	if s.extent != nil && len(s.extent.inFlight) > 0 {
 		queueDelay = max(queueDelay, s.measureQueueDelay(s.extent.inFlight[0], now))
 	}
-	return !s.isIdle() && queueDelay > s.writer.config.Flow.Stripes.OverloadWindow
+	return queueDelay
 }
 
 func (s *stream) measureQueueDelay(sent *stripe, now time.Time) time.Duration {

@@ -99,9 +99,14 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 // takeBatchLocked removes the records of the next stripe from the queues.
 func (s *stream) takeBatchLocked(now time.Time, maxBytes int) []*PendingRecord {
 	w := s.writer
+	hasBacklog := w.hasBacklogLocked(now)
+	w.pacer.SetBacklog(hasBacklog)
+	if !s.isBulk && s.queue[0].isRequeued {
+		maxBytes = min(maxBytes, maxRequeuedStripeBytes)
+	}
 	batch, payloadBytes := s.takeRecordsLocked(max(maxBytes, s.queue[0].payloadShare))
 	// While a bulk stripe is being paced, it uses the share of the links that bulk records have.
-	if s.isBulk || batch[0].isRequeued || w.pacer.ComputeDelay(now, 0) > 0 {
+	if s.isBulk || batch[0].isRequeued || hasBacklog || w.pacer.ComputeDelay(now, 0) > 0 {
 		return batch
 	}
 	joined, _ := w.bulk.takeRecordsLocked(min(maxBytes-payloadBytes, s.batcher.ComputeJoinLimit(now)))
