@@ -2,6 +2,7 @@ package extent_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -59,19 +60,31 @@ func TestHedgeReadsTwoUnitsAndThenOtherSlots(t *testing.T) {
 	})
 }
 
+// packRecords stores records of the given sizes, in that order, as the only stripe of a sealed extent.
+func (f *fixture) packRecords(width int, sizes ...int) (records []storedRecord) {
+	ctx := f.t.Context()
+	var inputs []format.Record
+	var contents [][]byte
+	for _, size := range sizes {
+		input := f.makeRecord(size)
+		inputs = append(inputs, input)
+		contents = append(contents, bytes.Clone(input.Data.Bytes))
+	}
+	output, err := packer.New(f.dependencies, 1).Open(ctx, cluster.AllocationRequest{RepackWidth: width})
+	extenttest.RequireNoError(f.t, err)
+	defer output.Close(ctx)
+	extenttest.RequireNoError(f.t, output.AppendStripe(ctx, inputs))
+	extenttest.RequireNoError(f.t, output.Seal(ctx))
+	extenttest.RequireNoError(f.t, output.Verify(ctx, func(entry format.RecordEntry, _ []byte) error {
+		records = append(records, storedRecord{entry, contents[len(records)]})
+		return nil
+	}))
+	return records
+}
+
 func TestWideHedgeWithoutTripleWaitsForSecondTimeout(t *testing.T) {
 	runWithCluster(t, 63, 1, func(t *testing.T, f *fixture) {
-		input := f.makeRecord(100)
-		record := storedRecord{data: bytes.Clone(input.Data.Bytes)}
-		output, err := packer.New(f.dependencies, 1).Open(t.Context(), cluster.AllocationRequest{RepackWidth: 63})
-		extenttest.RequireNoError(t, err)
-		defer output.Close(t.Context())
-		extenttest.RequireNoError(t, output.AppendStripe(t.Context(), []format.Record{input}))
-		extenttest.RequireNoError(t, output.Seal(t.Context()))
-		extenttest.RequireNoError(t, output.Verify(t.Context(), func(entry format.RecordEntry, _ []byte) error {
-			record.RecordEntry = entry
-			return nil
-		}))
+		record := f.packRecords(63, 100)[0]
 		reader, counts := f.startReader(readerConfig{}), f.countDriveReads()
 		f.markDrivesFailed([]drive.Address{f.Nodes[1].Address()})
 		f.Nodes[0].Throttled.SetSpeed(drivefs.Speed{SeekTime: 40 * time.Millisecond})
@@ -109,6 +122,31 @@ func TestDegradedScanReadsTwoSlots(t *testing.T) {
 		extenttest.RequireEqual(t, "scan finds the record", containsEntry(entries, record.RecordEntry), true)
 		extenttest.RequireEqual(t, "slots read", findReadSlots(counts), erasure.SlotSetOf(1, 2))
 	})
+}
+
+// Data units 0 and 1 share a triple. The second record has the end of one and the start of the other.
+func TestDegradedReadRequestsOnlyTheColumnsOfItsRecordOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		sizes       []int
+		failedSlots erasure.SlotSet
+		maxBytes    float64
+	}{
+		"overlapping columns from the triple": {[]int{10_000, 80_000, 810_000}, erasure.SlotSetOf(1), 2 * 52_000},
+		"disjoint columns from k slots":       {[]int{51_000, 4000, 845_000}, erasure.SlotSetOf(0, 1), 18 * 3 * drive.BlockSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 36, 1, func(t *testing.T, f *fixture) {
+				record := f.packRecords(36, test.sizes...)[1]
+				for slot := range test.failedSlots.All() {
+					f.markDrivesFailed([]drive.Address{f.Nodes[slot].Address()})
+				}
+				_, amplification := f.measureReads(f.startReader(readerConfig{}), []storedRecord{record})
+				if byteCount := math.Round(amplification * float64(len(record.data))); byteCount > test.maxBytes {
+					t.Errorf("%v bytes were requested, expected at most %v", byteCount, test.maxBytes)
+				}
+			})
+		})
+	}
 }
 
 // choosePhotoSize draws from the photo mix, without its objects above 1 MB.
@@ -163,6 +201,19 @@ func TestReadAmplificationWithoutASite(t *testing.T) {
 				getGeometry(records[0]), test.recordsPerStripe, healthyCount, healthyAmplification, requestCount, amplification)
 			if test.version == release.LocalParity && amplification > 1.5 {
 				t.Errorf("%.2f bytes read per byte, expected at most 1.5", amplification)
+			}
+			if test.version == release.LocalParity {
+				f.markSlotsRebuilding(erasure.SlotSetOf(3))
+				_, rebuiltAmplification := f.measureReads(reader, records)
+				t.Logf("%.2f with a slot whose rebuild has passed this extent", rebuiltAmplification)
+				if rebuiltAmplification != amplification {
+					t.Errorf("expected %.2f", amplification)
+				}
+				extenttest.RequireNoError(t, f.Client.Delete(t.Context(), drive.LocateShard(f.Source.Map(), records[0].Locator.ExtentId, 3)))
+				_, absentAmplification := f.measureReads(reader, records)
+				t.Logf("%.2f before that", absentAmplification)
+				time.Sleep(time.Minute)
+				extenttest.RequireEqual(t, "reported shards", f.getCounter("tristore_extent_damaged_shards_total"), 0)
 			}
 		})
 	}

@@ -78,14 +78,19 @@ func TestRangesAreExactWithAndWithoutDataSlots(t *testing.T) {
 	})
 }
 
+func (f *fixture) markSlotsRebuilding(slots erasure.SlotSet) {
+	group := f.Source.Map().Groups[1].CloneVT()
+	group.SetRebuildingSlots(slots)
+	f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+}
+
 func TestRebuildingSlotsAreAskedOnlyIfTheOthersAreTooFew(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		record := f.writeSealedRecords(1000)[0]
 		reader := f.startReader(readerConfig{})
 		f.requireReadable(reader, record)
-		rebuilding, group := erasure.SlotSetOf(0, 1, 4, 5), f.Source.Map().Groups[1].CloneVT()
-		group.SetRebuildingSlots(rebuilding)
-		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		rebuilding := erasure.SlotSetOf(0, 1, 4, 5)
+		f.markSlotsRebuilding(rebuilding)
 		counts := f.countDriveReads()
 		for range 10 {
 			f.requireReadable(reader, record)

@@ -14,6 +14,11 @@ func (r BlockRange) Contains(other BlockRange) bool {
 	return r.Start <= other.Start && other.End <= r.End
 }
 
+// Touches reports whether the ranges overlap or are adjacent.
+func (r BlockRange) Touches(other BlockRange) bool {
+	return r.Start <= other.End && other.Start <= r.End
+}
+
 // Extend returns the smallest range that contains both ranges. An empty r contributes nothing.
 func (r BlockRange) Extend(other BlockRange) BlockRange {
 	if r.Count() == 0 {

@@ -23,6 +23,9 @@ const readTimeout = 10 * time.Second
 // the slowest of k drives, which is rarely faster than the late one.
 const sourcesPerSpareSource = 5
 
+// healthCheckInterval is how soon a waiting read notices that a site has become silent, whatever its hedge delay.
+const healthCheckInterval = 50 * time.Millisecond
+
 // fetch is one read request to a drive.
 type fetch struct {
 	format.Segment
@@ -41,7 +44,7 @@ type segmentRead struct {
 	extentID   uint64
 	geometry   erasure.Geometry
 	driveIDs   []uint64
-	rebuilding erasure.SlotSet // Asking one of these first would often cost a further round trip.
+	rebuilding erasure.SlotSet // These may lack the shard. The further round trip is risked only to save k reads.
 
 	unresolved []format.Segment
 	windows    []format.BlockWindow // By slot, for the resolved segments.
@@ -81,7 +84,8 @@ func (r *Reader) fetchSegments(ctx context.Context, extentID uint64, geometry er
 		return nil, err
 	}
 	for _, finished := range read.fetches {
-		if finished.isFinished && finished.err != nil {
+		isAwaitingRebuild := read.rebuilding.Contains(finished.Slot) && finished.isFinished && errors.Is(finished.err, drive.ErrAbsent)
+		if finished.isFinished && finished.err != nil && !isAwaitingRebuild {
 			r.damage.reportReadError(drive.LocateShard(clusterMap, extentID, finished.Slot), finished.Blocks, finished.err)
 		}
 	}
@@ -95,20 +99,27 @@ func (s *segmentRead) run(ctx context.Context) error {
 	for _, needed := range s.unresolved {
 		slots, blockCount = slots.With(needed.Slot), blockCount+needed.Blocks.Count()
 	}
-	unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, slots)
+	avoided, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, slots)
+	for slot := range slots.Intersect(s.rebuilding).All() {
+		if unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, s.geometry.LocalSources(slot)); unavailable.IsEmpty() {
+			avoided = avoided.With(slot)
+		}
+	}
 	for _, needed := range s.unresolved {
-		if !unavailable.Union(s.rebuilding).Contains(needed.Slot) {
-			r.config.Drives.WaitForPacer(ctx, r.class, needed.Blocks.Count())
-			s.startFetch(needed)
+		if !avoided.Contains(needed.Slot) {
+			requested := s.includeSourceBlocks(needed, avoided)
+			r.config.Drives.WaitForPacer(ctx, r.class, requested.Blocks.Count())
+			s.startFetch(requested)
 		} else {
 			slots = slots.Union(s.geometry.LocalSources(needed.Slot))
 		}
 	}
 
 	delay := r.hedger.StartRead(slots, blockCount, r.config.Background)
-	timer := time.NewTimer(delay)
+	timer := time.NewTimer(min(delay, 2*healthCheckInterval))
 	defer timer.Stop()
 	startTime, hasHedgeToken := time.Now(), false
+	hedgeTime := startTime.Add(delay)
 	timeoutCount := 0
 	for {
 		s.receiveResponses()
@@ -133,6 +144,12 @@ func (s *segmentRead) run(ctx context.Context) error {
 		case <-s.responses.waitFor(awaitedCount):
 		case <-timer.C:
 			outstanding := s.findOutstandingSlots()
+			if remaining := time.Until(hedgeTime); remaining > 0 {
+				unavailable, _ := r.health.AssessSlots(s.clusterMap, s.driveIDs, outstanding)
+				s.hedgeSlots(unavailable)
+				timer.Reset(min(remaining, healthCheckInterval))
+				continue
+			}
 			timeoutCount++
 			if timeoutCount > 1 || !s.needsWideHedge(outstanding) {
 				hasHedgeToken = hasHedgeToken || r.hedger.TakeToken(outstanding)
@@ -144,11 +161,26 @@ func (s *segmentRead) run(ctx context.Context) error {
 			s.hedgeSlots(outstanding)
 			// The new sources may be in more distant sites than the late ones.
 			delay = min(max(2*delay, r.hedger.ComputeDelay(s.geometry.Slots(), blockCount, r.config.Background)), r.config.Flow.Hedging.MaxDelay)
-			timer.Reset(delay)
+			hedgeTime = time.Now().Add(delay)
+			timer.Reset(min(delay, healthCheckInterval))
 		case <-ctx.Done():
 			return fmt.Errorf("read extent %#x: %w", s.extentID, ctx.Err())
 		}
 	}
+}
+
+// includeSourceBlocks extends needed by the overlapping blocks that its slot contributes to the decoding of
+// a segment in one of the avoided slots, so that no block is read twice.
+func (s *segmentRead) includeSourceBlocks(needed format.Segment, avoided erasure.SlotSet) format.Segment {
+	if avoided.IsEmpty() {
+		return needed
+	}
+	for _, decoded := range s.unresolved {
+		if avoided.Contains(decoded.Slot) && s.geometry.LocalSources(decoded.Slot).Contains(needed.Slot) && needed.Blocks.Touches(decoded.Blocks) {
+			needed.Blocks = needed.Blocks.Extend(decoded.Blocks)
+		}
+	}
+	return needed
 }
 
 func (s *segmentRead) findOutstandingSlots() (slots erasure.SlotSet) {
@@ -173,7 +205,7 @@ func (s *segmentRead) needsWideHedge(slots erasure.SlotSet) bool {
 
 // hedgeSlots stops relying on the outstanding fetches of slots.
 func (s *segmentRead) hedgeSlots(slots erasure.SlotSet) {
-	if slots.IsEmpty() {
+	if !slices.ContainsFunc(s.fetches, func(candidate *fetch) bool { return !candidate.isLate && slots.Contains(candidate.Slot) }) {
 		return
 	}
 	s.reader.metrics.hedgedReads.Inc()
@@ -239,7 +271,8 @@ func (s *segmentRead) resolveSegments() error {
 		}
 		return false
 	})
-	var columns format.BlockRange // Of the segments that need k sources.
+	// The blocks of the segments that need k sources. A record may have only the end of one unit and the start of the next.
+	var columnRanges []format.BlockRange
 	for _, needed := range toDecode {
 		s.isDegraded = true
 		succeeded, timely, late := s.findFetches(needed.Blocks, nil)
@@ -248,13 +281,28 @@ func (s *segmentRead) resolveSegments() error {
 				return err
 			}
 		} else if !s.requestLocalSources(needed, succeeded.Union(timely), late) {
-			columns = columns.Extend(needed.Blocks)
+			columnRanges = addBlockRange(columnRanges, needed.Blocks)
 		}
 	}
-	if columns.Count() == 0 {
-		return nil
+	for _, columns := range columnRanges {
+		if err := s.requestGlobalSources(columns); err != nil {
+			return err
+		}
 	}
-	return s.requestGlobalSources(columns)
+	return nil
+}
+
+// addBlockRange returns the union of added and ranges, as ranges that do not touch each other.
+func addBlockRange(ranges []format.BlockRange, added format.BlockRange) []format.BlockRange {
+	var disjoint []format.BlockRange
+	for _, existing := range ranges {
+		if existing.Touches(added) {
+			added = added.Extend(existing)
+		} else {
+			disjoint = append(disjoint, existing)
+		}
+	}
+	return append(disjoint, added)
 }
 
 // requestLocalSources fetches the blocks of needed from those slots of its triple that are not expected
@@ -268,7 +316,10 @@ func (s *segmentRead) requestLocalSources(needed format.Segment, expected, late 
 		return true
 	}
 	unavailable, _ := s.reader.health.AssessSlots(s.clusterMap, s.driveIDs, lacking)
-	if !lacking.Intersect(unavailable.Union(s.rebuilding).Union(s.failed).Union(late)).IsEmpty() {
+	if s.rebuilding.Contains(needed.Slot) {
+		unavailable = unavailable.Union(s.rebuilding)
+	}
+	if !lacking.Intersect(unavailable.Union(s.failed).Union(late)).IsEmpty() {
 		return false
 	}
 	for slot := range lacking.All() {
