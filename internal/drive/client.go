@@ -54,6 +54,9 @@ func (c *Client) IsReachable(nodeID uint32) bool { return c.transport.IsReachabl
 // Connect starts to open the connection for client I/O to the node, unless it exists. It does not block.
 func (c *Client) Connect(nodeID uint32) { c.transport.Connect(nodeID, ClassClient.Lane()) }
 
+// WarmUp is rpc.Transport.WarmUp for that connection.
+func (c *Client) WarmUp(nodeID uint32) bool { return c.transport.WarmUp(nodeID, ClassClient.Lane()) }
+
 func newShardRequest(class Class, shard Shard, firstBlock, blockCount uint32) *drivepb.ShardRequest {
 	return &drivepb.ShardRequest{
 		DriveId: shard.DriveID, ExtentId: shard.ExtentID, Slot: uint32(shard.Slot),

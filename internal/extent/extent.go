@@ -68,6 +68,8 @@ type Dependencies struct {
 	Hook       fault.Hook
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
+	// SiteMonitor may be nil, for one that is not shared.
+	SiteMonitor *SiteMonitor
 }
 
 func (d Dependencies) ApplyDefaults() Dependencies {

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -29,11 +30,11 @@ const (
 // DriveHealth decides which drives to avoid, from the cluster map, the transport and the outcomes of
 // its owner's requests. Every local verdict expires, after which the next request is the probe.
 type DriveHealth struct {
-	client *drive.Client
+	client  *drive.Client
+	monitor *SiteMonitor
 
-	mutex          sync.Mutex
+	mutex          sync.Mutex // Acquired before the monitor's.
 	drives         map[uint64]*driveActivity
-	sites          siteMonitor
 	averageLatency time.Duration
 	stragglerBytes int
 }
@@ -50,8 +51,8 @@ type driveActivity struct {
 	stragglerBytes int
 }
 
-func NewDriveHealth(client *drive.Client) *DriveHealth {
-	return &DriveHealth{client: client, drives: map[uint64]*driveActivity{}}
+func NewDriveHealth(dependencies Dependencies) *DriveHealth {
+	return &DriveHealth{client: dependencies.Drives, monitor: cmp.Or(dependencies.SiteMonitor, new(SiteMonitor)), drives: map[uint64]*driveActivity{}}
 }
 
 // StartRequest returns the start time to pass to finishRequest.
@@ -65,7 +66,7 @@ func (h *DriveHealth) StartRequest(driveID uint64) time.Time {
 	}
 	activity.requestCount++
 	if activity.nodeID != 0 {
-		h.sites.recordRequest(activity.site, activity.nodeID)
+		h.monitor.recordRequest(activity.site, activity.nodeID)
 	}
 	return now
 }
@@ -77,7 +78,7 @@ func (h *DriveHealth) FinishRequest(driveID uint64, startTime time.Time, err err
 	activity := h.drives[driveID]
 	activity.requestCount--
 	if activity.nodeID != 0 {
-		h.sites.recordResult(activity.site, now)
+		h.monitor.recordResult(activity.site, now, now.Sub(startTime))
 	}
 	switch {
 	case err == nil:
@@ -135,7 +136,7 @@ func (h *DriveHealth) AssessSlots(clusterMap *cluster.Map, driveIDs []uint64, sl
 		hasFailed := now.Before(activity.retryTime)
 		isStalled := activity.requestCount > 0 && now.Sub(activity.progressTime) > stallTimeout
 		isLagging := activity.stragglerBytes > maxDriveStragglerBytes || activity.stragglerBytes > 0 && h.stragglerBytes > maxTotalStragglerBytes
-		if hasFailed || isStalled || isLagging || h.sites.isSilent(activity.site, now, h.averageLatency) {
+		if hasFailed || isStalled || isLagging || h.monitor.checkSilence(activity.site, now, h.averageLatency) {
 			unavailable = unavailable.With(slot)
 		}
 		if hasFailed && activity.isFull {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 )
 
@@ -23,6 +25,45 @@ func TestSilentSiteDelaysAWriteOnlyByItsTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSiteThatReadsFoundSilentDelaysNoWrite(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		f.dependencies.SiteMonitor = new(extent.SiteMonitor)
+		writer, reader := f.startWriter(writerConfig{}), f.startReader(readerConfig{})
+		record := f.writeRecords(writer, 100_000)[0]
+		time.Sleep(oneRoundTrip) // The last answers to the write arrive.
+		f.Network.Isolate(f.listSiteNodes(1)...)
+		f.requireReadable(reader, record)
+		time.Sleep(100 * time.Millisecond)
+		f.writeRecordWithin(writer, 1000, oneRoundTrip)
+		extenttest.RequireEqual(t, "failovers", f.getCounter("tristore_extent_failovers_total"), 0)
+	})
+}
+
+func TestSuddenSlowdownOfAllSitesIsNoOutageOfTheSlowest(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, 1000)
+		f.setDriveSpeed(drivefs.Speed{SeekTime: 300 * time.Millisecond})
+		for slot := range erasure.AllSlots(12).InSite(1).All() {
+			f.Nodes[slot].Throttled.SetSpeed(drivefs.Speed{SeekTime: 550 * time.Millisecond})
+		}
+		f.writeRecords(writer, 1000)
+		extenttest.RequireEqual(t, "failovers", f.getCounter("tristore_extent_failovers_total"), 0)
+	})
+}
+
+func TestOldestRecordsOfABacklogAreWrittenAgainInAStripeOfTheirOwn(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, 1000)
+		f.Network.Isolate(f.listSiteNodes(1)...)
+		records := f.writeRecords(writer, 1_000_000, 1_000_000, 1_000_000)
+		for index, record := range records {
+			extenttest.RequireEqual(t, fmt.Sprint("record ", index, " is in the first stripe"), record.Locator.StripeBlock == 0, index < 2)
+		}
+	})
 }
 
 func TestSiteThatReturnsNodeByNodeCausesOneChangeOfExtent(t *testing.T) {

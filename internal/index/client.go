@@ -35,9 +35,11 @@ type ClientConfig struct {
 	Transport *rpc.Transport
 	Source    cluster.Source
 	// WriterID is random. No other Client, in this or any other process, ever uses it.
-	WriterID   uint64
-	Registerer prometheus.Registerer
-	FaultHook  fault.Hook
+	WriterID uint64
+	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
+	IsSiteSilent func(site int) bool
+	Registerer   prometheus.Registerer
+	FaultHook    fault.Hook
 	// Flow may be nil, for the default.
 	Flow *flow.Policy
 }

@@ -67,7 +67,7 @@ func (m *storeMonitor) addBatch(added *batch, send func()) {
 	m.batches[added] = struct{}{}
 	if !m.isTimerRunning {
 		m.isTimerRunning = true
-		time.AfterFunc(minSilence, m.checkSilence)
+		time.AfterFunc(m.computeTimeoutLocked(), m.checkSilence)
 	}
 }
 
@@ -84,6 +84,16 @@ func (m *storeMonitor) removeBatch(ended *batch, hasResponded bool) bool {
 	return found
 }
 
+// computeTimeoutLocked returns the silence after which lookups start. A gateway commits nothing while its stripes
+// wait for a lost site, so a second timeout for that site's stores would add to the first.
+func (m *storeMonitor) computeTimeoutLocked() time.Duration {
+	config := &m.client.config
+	if config.IsSiteSilent != nil && config.IsSiteSilent(int(config.Source.Map().Nodes[m.nodeID].GetSite())) {
+		return 0
+	}
+	return max(minSilence, silenceLatencyFactor*m.averageLatency)
+}
+
 func (m *storeMonitor) checkSilence() {
 	c := m.client
 	m.mutex.Lock()
@@ -93,7 +103,7 @@ func (m *storeMonitor) checkSilence() {
 		return
 	}
 	silence := time.Since(m.progressTime)
-	delay := max(minSilence, silenceLatencyFactor*m.averageLatency) - silence
+	delay := m.computeTimeoutLocked() - silence
 	if delay <= 0 {
 		m.lookUpLeadersLocked()
 		delay = flow.AddJitter(max(minLookupInterval, silence/lookupsPerSilence, c.computeLeaderlessPause()))
@@ -119,6 +129,10 @@ func (m *storeMonitor) lookUpLeadersLocked() {
 			request.Keys = append(request.Keys, op.key)
 			otherIDs := slices.DeleteFunc(slices.Clone(route.NodeIds), func(nodeID uint32) bool { return nodeID == m.nodeID })
 			nodeIDs = c.addLookupNodes(nodeIDs, otherIDs)
+			// One of these stores will lead, and the handshake takes as long as its election.
+			for _, nodeID := range otherIDs {
+				c.config.Transport.Connect(nodeID, rpc.LaneMetadata)
+			}
 		}
 	}
 	for _, nodeID := range nodeIDs {

@@ -28,6 +28,7 @@ import (
 	"github.com/tristore/tristore/internal/control/schedule"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
@@ -59,6 +60,7 @@ type Node struct {
 	identity    *identity.Resolver
 	logger      *slog.Logger
 	registry    *prometheus.Registry
+	siteMonitor extent.SiteMonitor
 	flowPolicy  *flow.Policy
 	writerID    uint64
 	tlsConfig   *tls.Config    // of the S3 and admin listeners; nil for HTTP
@@ -175,6 +177,7 @@ func (n *Node) startClients() (err error) {
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
+		IsSiteSilent: n.siteMonitor.IsSilent,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -204,6 +207,7 @@ func (n *Node) startClients() (err error) {
 	n.Index = index.NewClient(index.ClientConfig{
 		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
+		IsSiteSilent: n.siteMonitor.IsSilent,
 	})
 	n.addCloser(n.Index.Close)
 	return nil

@@ -175,6 +175,7 @@ func (n *Node) startGateway() error {
 	}
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
+	dependencies.SiteMonitor = &n.siteMonitor
 	n.Store = object.NewStore(object.Config{
 		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),

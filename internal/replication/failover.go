@@ -15,7 +15,7 @@ const activeGroupTicks = 20
 // liveness declares its store dead. No safety rule depends on it: it only starts elections earlier.
 //
 //  1. A follower pings the store of a leader that has had requests and has become silent, or that a
-//     client or a candidate doubts. Any envelope from that store answers the ping.
+//     client or a candidate doubts, and the other stores of its site. Any envelope answers a ping.
 //  2. After half of the timeout the store is suspected, and its followers grant votes to others. All
 //     other peers are pinged then, so that those that have failed with it are not ranked as candidates,
 //     and the followers report their log positions, so that the first candidate has the longest log.
@@ -71,16 +71,31 @@ func (r *replica) pingLeader() {
 		r.failOver()
 	default:
 		p.Monitor()
-		r.host.sendPing(p)
+		r.host.pingSite(p)
 	}
 }
 
-func (h *Host) sendPing(p *peer) {
-	if p.StartPing() {
-		p.outbox.IsPing = true
-		h.markUrgentOutput(p)
-		h.startPingTimer()
+// pingSite pings leader and, with each new ping of it, the other peers in its site.
+func (h *Host) pingSite(leader *peer) {
+	if !h.sendPing(leader) {
+		return
 	}
+	for _, other := range h.peers {
+		if other.IsInSiteOf(&leader.Peer) {
+			h.sendPing(other)
+		}
+	}
+}
+
+// sendPing returns false if p is dead or has an unanswered ping.
+func (h *Host) sendPing(p *peer) bool {
+	if !p.StartPing() {
+		return false
+	}
+	p.outbox.IsPing = true
+	h.markUrgentOutput(p)
+	h.startPingTimer()
+	return true
 }
 
 func (h *Host) startPingTimer() {
@@ -118,7 +133,7 @@ func (h *Host) checkResponsiveness(p *peer) {
 		}
 		h.visitActiveFollowers(p, (*replica).reportPosition)
 	case liveness.SendPing:
-		h.sendPing(p)
+		h.pingSite(p)
 	}
 }
 

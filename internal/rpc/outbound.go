@@ -50,6 +50,8 @@ type outboundConnection struct {
 	cancel   context.CancelCauseFunc
 	// hasReceived is set when bytes arrive, and cleared by every liveness check.
 	hasReceived atomic.Bool
+	// isWarm is set by Transport.WarmUp.
+	isWarm atomic.Bool
 
 	mutex      sync.Mutex
 	calls      map[uint64]*pendingCall

@@ -218,6 +218,22 @@ func TestIdleConnectionSendsNothingAndIsReplaced(t *testing.T) {
 	})
 }
 
+func TestEachConnectionIsWarmedUpOnceAndStaysUsable(t *testing.T) {
+	runWithPair(t, func(t *testing.T, network *simnet.Network, client, server *rpc.Transport) {
+		for range 2 {
+			if first, second := client.WarmUp(server.NodeID(), rpc.LaneData), client.WarmUp(server.NodeID(), rpc.LaneData); !first || second {
+				t.Fatalf("WarmUp returned %v and %v, expected true and false", first, second)
+			}
+			time.Sleep(10 * time.Second)
+			if client.WarmUp(server.NodeID(), rpc.LaneData) {
+				t.Fatal("the connection was replaced after its padding")
+			}
+			network.ResetConnections(server.NodeID())
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestRestartedPeerIsRedialed(t *testing.T) {
 	runWithPair(t, func(t *testing.T, network *simnet.Network, client, server *rpc.Transport) {
 		server.Close()

@@ -50,6 +50,9 @@ func (l Lane) String() string {
 // acceptRetryDelay follows a failed Accept, such as one at the limit of open files.
 const acceptRetryDelay = 100 * time.Millisecond
 
+// warmUpPadding has the size of a unit of a full 18+18 stripe.
+var warmUpPadding [256 << 10]byte
+
 // Config describes a Transport.
 type Config struct {
 	NodeID uint32
@@ -125,6 +128,16 @@ func (t *Transport) Close() {
 // Connect starts to open the connection to node on lane, unless it exists. It does not block.
 func (t *Transport) Connect(node uint32, lane Lane) {
 	_, _ = t.findPeer(node).acquireConnection(lane) // a failure is reported by the first call
+}
+
+// WarmUp is Connect that also sends padding, once for each connection. The first large request then does not
+// take the several round trips of TCP's slow start. It reports whether this call has queued the padding.
+func (t *Transport) WarmUp(node uint32, lane Lane) bool {
+	connection, err := t.findPeer(node).acquireConnection(lane)
+	if err != nil || connection.isWarm.Swap(true) {
+		return false
+	}
+	return connection.queue.push(&queuedFrame{frame: frame{kind: frameKindPing, payload: Payload{Bytes: warmUpPadding[:]}}}) == nil
 }
 
 // IsReachable is a cheap hint: it is false if the last dial to node failed, or if node has left

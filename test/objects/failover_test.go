@@ -118,6 +118,24 @@ func TestFailureAndReturnDelayNoRequestForLong(t *testing.T) {
 	}
 }
 
+// The gateway has no index request in flight when the leader's site fails, and notices the loss only by a read.
+func TestSiteThatIsSilentToReadsCostsNoIndexTimeout(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		route, err := f.Node(0).Index.Locate(t.Context(), index.Key{BucketID: f.BucketID, Name: "before"})
+		requireError(t, err, nil)
+		failedSite := slices.Index(f.ListNodeIDs(f.ListNodes()...), route.LeaderNodeId) % 3
+		store, data := f.Node((failedSite+1)%3).Store, generateBytes(1, 100_000)
+		requireError(t, f.putThrough(store, "before", data), nil)
+		stored := f.getObject("before")
+		f.Network.Isolate(f.ListNodeIDs(f.ListSite(failedSite)...)...)
+		requireError(t, store.WriteRange(t.Context(), new(bytes.Buffer), stored, 0, stored.Size), nil)
+		time.Sleep(500 * time.Millisecond)
+		maxima := new(latencyMaxima)
+		maxima.measure(t, &maxima.put, func() error { return f.putThrough(store, "after", data) })
+		maxima.requireAtMost(t, "after the election", 130*time.Millisecond, 0)
+	})
+}
+
 func (f *fixture) listOtherNodeIDs(indexes []int) []uint32 {
 	return f.ListNodeIDs(slices.DeleteFunc(f.ListNodes(), func(i int) bool { return slices.Contains(indexes, i) })...)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	WriterID uint64
 	// WallClock is the local wall clock, one input of the cluster time. The default is time.Now.
 	WallClock func() time.Time
+	// IsSiteSilent, if set, reports that other traffic shows the loss of a site. It must not block.
+	IsSiteSilent func(site int) bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -89,6 +89,10 @@ func (c *Client) getTrustedLeader() *leaderHandle {
 	if c.leader == nil || c.leader.isSuspect {
 		return nil
 	}
+	// A call to a lost site would end only with its connection, seconds after the election of another leader.
+	if c.config.IsSiteSilent != nil && c.config.IsSiteSilent(int(c.Map().Nodes[c.leader.nodeID].GetSite())) {
+		return nil
+	}
 	return c.leader
 }
 

@@ -77,7 +77,7 @@ type openExtent struct {
 // NewWriter returns a Writer of extents of kind.
 func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
 	config.Dependencies = config.ApplyDefaults()
-	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Drives)}
+	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Dependencies)}
 }
 
 // Append compresses and stores message. After an error it may have been stored, and otherwise more than once.

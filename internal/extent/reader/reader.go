@@ -54,7 +54,7 @@ type Reader struct {
 // New returns a Reader.
 func New(config Config) *Reader {
 	config.Dependencies = config.ApplyDefaults()
-	r := &Reader{config: config, health: extent.NewDriveHealth(config.Drives), cache: newRecordCache(config.CacheBytes)}
+	r := &Reader{config: config, health: extent.NewDriveHealth(config.Dependencies), cache: newRecordCache(config.CacheBytes)}
 	r.hedger = config.Flow.NewHedger()
 	r.limiter = config.Flow.NewLimiter(config.Flow.Reads)
 	r.class = cmp.Or(config.Class, extent.SelectClass(config.Background))

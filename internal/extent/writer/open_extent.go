@@ -46,6 +46,7 @@ type openExtent struct {
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
 	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
+	wasBacklogged      bool                 // isBacklogged held for its last acknowledged stripe.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
 	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
@@ -129,16 +130,17 @@ func (e *openExtent) checkStateLocked(clusterMap *cluster.Map) time.Duration {
 	return time.Until(e.allocationTime.Add(cluster.Duration(clusterMap.Settings().ExtentMaxAgeMs)))
 }
 
-// detectSiteReturnLocked updates siteReturnTime, and opens the connections to a site that has returned.
+// detectSiteReturnLocked updates siteReturnTime, and prepares the connections to a site that has returned.
 func (e *openExtent) detectSiteReturnLocked(clusterMap *cluster.Map) {
-	if _, hasTwoSites := e.geometry.ExcludedSite(); !hasTwoSites || !e.writer.pool.hasSpare(clusterMap, extent.TwoSitePenalty) {
+	excludedSite, hasTwoSites := e.geometry.ExcludedSite()
+	if !hasTwoSites || !e.writer.pool.hasSpare(clusterMap, extent.TwoSitePenalty) {
 		e.siteReturnTime = time.Time{}
 		return
 	}
 	if e.siteReturnTime.IsZero() {
 		e.siteReturnTime = time.Now()
 	}
-	e.writer.pool.connectToSpares(clusterMap)
+	e.writer.pool.warmUpSite(clusterMap, excludedSite)
 }
 
 // retireLocked detaches the extent from its stream. It is sealed after its last stripe is acknowledged.

@@ -28,6 +28,8 @@ const (
 	groupSearchIntervalPerNode = 10 * time.Millisecond
 	// demandPeriod is how long the pool stays active after a stream asked for an extent.
 	demandPeriod = 2 * time.Second
+	// maxWarmUpsPerCheck spreads the padding for a site that has returned over siteReturnDelay.
+	maxWarmUpsPerCheck = 2
 )
 
 // allocation is an extent that control assigned to this Writer.
@@ -301,11 +303,18 @@ func (p *extentPool) allocate(ctx context.Context, clusterMap *cluster.Map, requ
 	return err
 }
 
-func (p *extentPool) connectToSpares(clusterMap *cluster.Map) {
+// warmUpSite opens the connections to the spares' drives, and warms up a few more of those in site.
+func (p *extentPool) warmUpSite(clusterMap *cluster.Map, site int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	warmUpCount := 0
 	for _, spare := range p.spares {
 		p.connectToDrives(clusterMap, spare)
+		for slot := range erasure.AllSlots(len(spare.driveIDs)).InSite(site).All() {
+			if warmUpCount < maxWarmUpsPerCheck && p.config.Drives.WarmUp(clusterMap.Drives[spare.driveIDs[slot]].GetNodeId()) {
+				warmUpCount++
+			}
+		}
 	}
 }
 

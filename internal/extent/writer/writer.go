@@ -63,7 +63,7 @@ func New(config Config) *Writer {
 	config.Dependencies = config.ApplyDefaults()
 	w := &Writer{
 		config:       config,
-		health:       extent.NewDriveHealth(config.Drives),
+		health:       extent.NewDriveHealth(config.Dependencies),
 		wakeup:       make(chan struct{}, 1),
 		extents:      map[*openExtent]struct{}{},
 		leaseHolders: map[*Upload]struct{}{},

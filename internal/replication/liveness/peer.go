@@ -66,6 +66,11 @@ func (p *Peer) SetSite(site uint32) {
 	p.hasSite = true
 }
 
+// IsInSiteOf reports whether both peers are known to be in the same site.
+func (p *Peer) IsInSiteOf(other *Peer) bool {
+	return p.hasSite && other.hasSite && p.site == other.site
+}
+
 // RecordEnvelope ends the peer's silence and answers its ping. It is called for every envelope.
 func (p *Peer) RecordEnvelope(tick uint64) {
 	p.lastHeardTick = tick

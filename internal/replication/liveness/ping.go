@@ -11,6 +11,8 @@ const (
 	// and at least minPingTimeout.
 	minPingTimeout    = 100 * time.Millisecond
 	pingTimeoutMargin = 50 * time.Millisecond
+	// If a whole site is silent, the timeout is siteTimeoutPercent of that of a store that never stalls.
+	siteTimeoutPercent = 60
 )
 
 // PingAction is what the host must do after CheckPing.
@@ -36,7 +38,7 @@ type pingState struct {
 	isSuspected        bool
 	isUnresponsive     bool
 	hasSharedSuspicion bool
-	// isSiteSilent replaces the peak round trip with the base round trip in the timeout.
+	// isSiteSilent shortens the timeout.
 	isSiteSilent bool
 }
 
@@ -80,7 +82,7 @@ func (p *Peer) DetectSiteSilence(peers []*Peer) {
 	}
 	overdueCount := 0
 	for _, other := range peers {
-		if !other.isLive || !other.hasSite || other.site != p.site {
+		if !other.isLive || !other.IsInSiteOf(p) {
 			continue
 		}
 		if !other.isPingOverdue() {
@@ -121,7 +123,7 @@ func (p *Peer) hasUsedHalfOf(timeout time.Duration) bool {
 
 func (p *Peer) computePingTimeout() time.Duration {
 	if p.isSiteSilent {
-		return p.computeTimeoutFor(p.baseRoundTrip)
+		return p.computeTimeoutFor(p.baseRoundTrip) * siteTimeoutPercent / 100
 	}
 	return p.computeTimeoutFor(p.peakRoundTrip)
 }
