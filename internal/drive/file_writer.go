@@ -181,7 +181,7 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 // is queued behind them: that holds a grant which they may be waiting for, so they proceed under it.
 func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 	if class == ClassClient { // Never waits for another class.
-		return w.drive.scheduler.acquire(context.Background(), class, byteCount)
+		return w.drive.scheduler.acquireWithDeadline(context.Background(), class, byteCount, time.Now().Add(maxAppendWait))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
