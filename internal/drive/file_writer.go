@@ -98,75 +98,43 @@ func (w *fileWriter) takeBatch() []operation {
 		}
 		return nil
 	}
-	if w.queue[0].run != nil {
-		return w.dequeueLocked(1)
-	}
-	return w.takeWritesLocked(w.queue[0].class, w.queue[0].isRepair)
-}
-
-// takeWritesLocked removes the leading writes that match class and isRepair.
-func (w *fileWriter) takeWritesLocked(class Class, isRepair bool) []operation {
-	count := 0
-	for count < len(w.queue) && w.queue[count].run == nil && w.queue[count].class == class && w.queue[count].isRepair == isRepair {
+	first, count := w.queue[0], 1
+	for first.run == nil && count < len(w.queue) && w.queue[count].run == nil &&
+		w.queue[count].class == first.class && w.queue[count].isRepair == first.isRepair {
 		count++
 	}
-	return w.dequeueLocked(count)
-}
-
-func (w *fileWriter) dequeueLocked(count int) []operation {
 	batch := w.queue[:count:count]
 	w.queue = w.queue[count:]
 	return batch
 }
 
-func countWriteBytes(batch []operation) (byteCount int) {
+// executeWrites completes the writes with wrong trailers, and returns the others with their result.
+func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
+	d, class, isRepair := w.drive, batch[0].class, batch[0].isRepair
+	valid, byteCount := batch[:0], 0
 	for _, write := range batch {
 		byteCount += len(write.blocks)
-	}
-	return byteCount
-}
-
-// rejectWrongTrailers completes the writes with wrong trailers, and returns the others.
-func (w *fileWriter) rejectWrongTrailers(batch []operation) []operation {
-	valid := batch[:0]
-	for _, write := range batch {
 		if err := VerifyBlocks(write.blocks, w.key.extentID, w.key.slot, write.firstBlock).Err(write.firstBlock); err != nil {
 			write.done(fmt.Errorf("%w: wrong trailer: %w", ErrInvalidRequest, err))
 		} else {
 			valid = append(valid, write)
 		}
 	}
-	return valid
-}
-
-// executeWrites returns the writes that the caller must complete, and their result.
-func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
-	d, class, isRepair := w.drive, batch[0].class, batch[0].isRepair
-	byteCount := countWriteBytes(batch)
 	defer func() {
 		d.mutex.Lock()
 		d.queuedBytes -= byteCount
 		d.mutex.Unlock()
 	}()
+	if err := d.getFailure(); err != nil || len(valid) == 0 {
+		return valid, err
+	}
 	if !isRepair {
 		if grant, err := w.acquireGrant(class, byteCount); err == nil {
 			grant.isRecoveryWrite = cluster.IsRecoveryExtent(w.key.extentID)
 			defer d.scheduler.release(grant)
 		} else if !errors.Is(err, context.Canceled) {
-			return batch, err
+			return valid, err
 		}
-	}
-	if !isRepair && class == ClassClient {
-		// Appends that arrived during the wait would otherwise wait for the scheduler a second time.
-		// The grant of another class is for a number of bytes.
-		d.mutex.Lock()
-		batch = append(batch, w.takeWritesLocked(class, isRepair)...)
-		d.mutex.Unlock()
-		byteCount = countWriteBytes(batch)
-	}
-	valid := w.rejectWrongTrailers(batch)
-	if err := d.getFailure(); err != nil || len(valid) == 0 {
-		return valid, err
 	}
 	start := time.Now()
 	if err := w.writeAndSync(valid); err != nil {
@@ -181,7 +149,7 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 // is queued behind them: that holds a grant which they may be waiting for, so they proceed under it.
 func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 	if class == ClassClient { // Never waits for another class.
-		return w.drive.scheduler.acquireWithDeadline(context.Background(), class, byteCount, time.Now().Add(maxAppendWait))
+		return w.drive.scheduler.acquire(context.Background(), class, byteCount)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

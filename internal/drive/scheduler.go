@@ -15,9 +15,6 @@ const (
 	// maxBackgroundOperations applies to each background class while no higher class is active.
 	maxBackgroundOperations = 4
 	maxWaitingOperations    = 4096
-	// maxAppendWait is how long a client append waits in order, before it passes the waiting reads. A gateway
-	// detects an overload from answered appends, and abandons a drive that answers none for a second.
-	maxAppendWait = 500 * time.Millisecond
 	// activityWindow is how long a class counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
 	// clientIdleTimeout is how long after a client operation the repair classes together, and each lower class, run only
@@ -62,7 +59,6 @@ type classState struct {
 
 type waiter struct {
 	byteCount int
-	deadline  time.Time // From then on it goes first in its class. Zero is never.
 	result    chan error
 }
 
@@ -78,11 +74,6 @@ func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: 
 
 // acquire waits until an operation may start. The caller must release the grant.
 func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (grant, error) {
-	return s.acquireWithDeadline(ctx, class, byteCount, time.Time{})
-}
-
-// acquireWithDeadline is acquire for an operation that passes the others of its class from deadline on.
-func (s *scheduler) acquireWithDeadline(ctx context.Context, class Class, byteCount int, deadline time.Time) (grant, error) {
 	state, now := &s.classes[class], time.Now()
 	s.mutex.Lock()
 	err := s.failure
@@ -93,7 +84,7 @@ func (s *scheduler) acquireWithDeadline(ctx context.Context, class Class, byteCo
 		s.mutex.Unlock()
 		return grant{class: class, startTime: now}, err
 	}
-	self := &waiter{byteCount: byteCount, deadline: deadline, result: make(chan error, 1)}
+	self := &waiter{byteCount: byteCount, result: make(chan error, 1)}
 	state.waiters = append(state.waiters, self)
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
@@ -190,22 +181,10 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 	return 0
 }
 
-// promoteOverdueWaiter moves the first waiter with a deadline to the front, if that has passed.
-func (c *classState) promoteOverdueWaiter(now time.Time) {
-	index := slices.IndexFunc(c.waiters, func(candidate *waiter) bool { return !candidate.deadline.IsZero() })
-	if index <= 0 || now.Before(c.waiters[index].deadline) {
-		return
-	}
-	overdue := c.waiters[index]
-	copy(c.waiters[1:], c.waiters[:index])
-	c.waiters[0] = overdue
-}
-
 func (s *scheduler) dispatchLocked(now time.Time) {
 	nextDelay := untilRelease
 	for class := range classCount {
 		for state := &s.classes[class]; len(state.waiters) > 0; state.waiters = state.waiters[1:] {
-			state.promoteOverdueWaiter(now)
 			if delay := s.tryStartLocked(class, state.waiters[0].byteCount, now); delay > 0 {
 				nextDelay = min(nextDelay, delay)
 				break

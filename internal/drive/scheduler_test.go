@@ -124,27 +124,3 @@ func TestRepairWriteDoesNotDeadlockWithWaitingBackgroundAppend(t *testing.T) {
 		f.requireError(<-appended, nil)
 	})
 }
-
-func TestAppendJoinsABatchThatWaitsForTheScheduler(t *testing.T) {
-	const seekTime, readCount = 10 * time.Millisecond, 100
-	runWithFixture(t, 1, func(f *fixture) {
-		f.requireError(f.appendBlocks(0, readCount), nil)
-		f.node.Throttled.SetSpeed(drivefs.Speed{SeekTime: seekTime})
-		var reads sync.WaitGroup
-		defer reads.Wait()
-		for block := range uint32(readCount) {
-			reads.Go(func() { _ = f.readBlocks(f.shard, block, 1) }) // It only occupies the drive.
-		}
-		time.Sleep(seekTime)
-		first := f.startAppend(f.shard, 1, readCount, 1)
-		time.Sleep(seekTime)
-		second := f.startAppend(f.shard, 1, readCount+1, 1)
-		f.requireError(<-first, nil)
-		firstTime := time.Now()
-		f.requireError(<-second, nil)
-		if elapsed := time.Since(firstTime); elapsed >= seekTime {
-			f.Errorf("the second append ended %v after the first, expected one sync for both", elapsed)
-		}
-		f.requireError(f.readBlocks(f.shard, readCount, 2), nil)
-	})
-}
