@@ -91,6 +91,12 @@ func (b *StripeBatcher) ComputeDelay(now time.Time, queue StripeQueue, peakUploa
 	return b.closeTime.Add(interval).Sub(now)
 }
 
+// PrefersLatency reports whether storage nodes should spend processor time to save a fraction of a millisecond
+// on the next stripe. That is worthwhile only for a lone upload, with fast drives and nearby sites.
+func (b *StripeBatcher) PrefersLatency(peakUploadCount int) bool {
+	return !b.isBulk && peakUploadCount == 1 && b.baseLatency < b.config.MaxBlockingLatency
+}
+
 // IsCongested reports whether recent stripes have spent MaxJoinQueueDelay in queues. Additional
 // stripes would then lengthen those queues.
 func (b *StripeBatcher) IsCongested(now time.Time) bool {

@@ -51,3 +51,17 @@ func TestAwaitedBulkRecordsWaitForOthersInCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALoneUploadWithFastStripesPrefersLatency(t *testing.T) {
+	for _, test := range []struct {
+		uploadCount int
+		latency     time.Duration
+		expected    bool
+	}{{1, 2 * time.Millisecond, true}, {2, 2 * time.Millisecond, false}, {1, 22 * time.Millisecond, false}} {
+		batcher := newTestPolicy().NewStripeBatcher(false)
+		batcher.RecordLatency(test.latency)
+		if actual := batcher.PrefersLatency(test.uploadCount); actual != test.expected {
+			t.Errorf("%+v: PrefersLatency is %t", test, actual)
+		}
+	}
+}

@@ -35,6 +35,7 @@ type stripe struct {
 	payloadBytes int
 	objectBytes  int // The payload without record table and checksums.
 	closeTime    time.Time
+	drives       *drive.Client
 	// The units are spread over sendDuration from closeTime.
 	sendDuration time.Duration
 	// sentTime is when the transport received the last unit, or acknowledgmentTime if that is earlier.
@@ -63,7 +64,10 @@ func (e *openExtent) appendStripeLocked(batch []*PendingRecord, targets erasure.
 	header, entries := format.PlanStripe(e.row.Id, e.geometry, e.nextBlock, records)
 	s := &stripe{
 		extent: e, blocks: header.Layout().Blocks, payloadBytes: int(header.PayloadLength), closeTime: now,
-		objectBytes: objectBytes, pending: targets, records: batch, entries: entries,
+		objectBytes: objectBytes, pending: targets, records: batch, entries: entries, drives: w.config.Drives,
+	}
+	if e.stream.batcher.PrefersLatency(w.uploads.Peak()) {
+		s.drives = s.drives.WithLatencyPreference()
 	}
 	if e.stream.isBulk {
 		s.sendDuration = w.pacer.ScheduleBulkStripe(now, s.payloadBytes, e.stream.queuedBytes, batch[0].appendTime)
@@ -99,7 +103,7 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 		}
 		shard, unit := e.shards[slot], units[slot]
 		startTime := w.health.StartRequest(shard.DriveID)
-		w.config.Drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
+		s.drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
 			w.health.FinishRequest(shard.DriveID, startTime, err)
 			s.handleResponse(slot, err)
 		})
