@@ -117,8 +117,6 @@ func (h *Host) observePeer(nodeID uint32, sender *pb.Sender) *peer {
 	}
 	if !p.IsLive() {
 		p.MarkLive(h.tickCount)
-		// Followers exchange only heartbeats, and the first append of a new leader holds the whole backlog.
-		h.config.Transport.WarmUp(nodeID, rpc.LaneRaft)
 		p.storeID = sender.StoreId
 		p.runID = sender.RunId
 		p.declinesLeadership = false
