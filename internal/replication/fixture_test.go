@@ -391,21 +391,38 @@ func (c *testCluster) requireConvergence(groupIDs ...uint64) {
 	c.t.Helper()
 	defer c.logStatusesOnFailure()
 	for _, groupID := range groupIDs {
-		var report replication.ConsistencyReport
-		c.WaitUntil(fmt.Sprintf("group %d has converged", groupID), func() bool {
-			if !c.isConverged(groupID) {
-				return false
-			}
-			ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
-			defer cancel()
-			var err error
-			report, err = c.Host(c.WaitForLeader(groupID)).CheckConsistency(ctx, groupID)
-			return err == nil
-		})
-		if len(report.DivergedNodeIDs) > 0 || slices.ContainsFunc(report.SilentNodeIDs, func(nodeID uint32) bool { return c.Host(nodeID) != nil }) {
-			c.t.Fatalf("group %d is inconsistent: %+v", groupID, report)
+		c.WaitUntil(fmt.Sprintf("group %d has converged", groupID), func() bool { return c.isConverged(groupID) && c.compareReplicas(groupID) })
+	}
+}
+
+// compareReplicas reports whether every running replica took part in one consistency check. It fails the test if one differs,
+// or is silent although the leader has not lost contact with it. A check does not wait for a peer that is still reconnecting.
+func (c *testCluster) compareReplicas(groupID uint64) bool {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	leader := c.Host(c.WaitForLeader(groupID))
+	report, err := leader.CheckConsistency(ctx, groupID)
+	if err != nil {
+		return false
+	}
+	if len(report.DivergedNodeIDs) > 0 {
+		c.t.Fatalf("group %d is inconsistent: %+v", groupID, report)
+	}
+	silentNodeIDs := slices.DeleteFunc(slices.Clone(report.SilentNodeIDs), func(nodeID uint32) bool { return c.Host(nodeID) == nil })
+	if len(silentNodeIDs) == 0 {
+		return true
+	}
+	time.Sleep(250 * time.Millisecond) // ListPeers lags by up to 200 ms.
+	for _, nodeID := range silentNodeIDs {
+		wasDead := func(peer replication.PeerStatus) bool {
+			return peer.NodeID == nodeID && (!peer.IsLive || peer.HasJustReturned)
+		}
+		if !slices.ContainsFunc(leader.ListPeers(), wasDead) {
+			c.t.Fatalf("live node %d did not report a checksum of group %d: %+v", nodeID, groupID, report)
 		}
 	}
+	return false
 }
 
 func (c *testCluster) logStatusesOnFailure() {
