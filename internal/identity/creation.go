@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	creationInterval = 100 * time.Millisecond
+	// A survey asks every node, so the interval between two grows with the cluster.
+	minCreationInterval     = 100 * time.Millisecond
+	creationIntervalPerNode = time.Millisecond
 	// creationLogInterval separates the log records that say why no cluster is created.
 	creationLogInterval = 10 * time.Second
 )
@@ -42,7 +44,11 @@ func (r *Resolver) coordinateCreation(ctx context.Context) {
 			lastLogTime = time.Now()
 			r.config.Logger.Warn("not creating a cluster", "reason", err)
 		}
-		if !timing.Sleep(ctx, creationInterval) {
+		interval := minCreationInterval // A permission must stay recent.
+		if err != nil {
+			interval = max(interval, time.Duration(len(r.config.Seeds))*creationIntervalPerNode)
+		}
+		if !timing.Sleep(ctx, interval) {
 			return
 		}
 	}

@@ -91,8 +91,8 @@ type Client struct {
 	mapSources    chan uint32
 	// discoveryToken is held by the one goroutine that searches for the leader.
 	discoveryToken chan struct{}
-	// leaderlessSince is the start of the first of the consecutive failed searches. discoveryToken guards it.
-	leaderlessSince time.Time
+	// searchPacer is guarded by discoveryToken.
+	searchPacer searchPacer
 
 	mutex          sync.Mutex
 	mapChanged     chan struct{}

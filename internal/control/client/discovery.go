@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
@@ -21,9 +22,6 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// attemptTimeout bounds one attempt of a call. An attempt also ends when another leader is found.
 	attemptTimeout = 15 * time.Second
-	// wideSearchDelay is how long searches ask only the voters. Each probe leaves a connection, so an election
-	// would otherwise connect every node to every node with the control role.
-	wideSearchDelay = 5 * time.Second
 )
 
 var errNoLeader = errors.New("no control leader is reachable")
@@ -53,14 +51,18 @@ func (c *Client) getLeader(ctx context.Context) (*leaderHandle, error) {
 	if leader := c.getTrustedLeader(); leader != nil {
 		return leader, nil
 	}
-	if c.leaderlessSince.IsZero() {
-		c.leaderlessSince = time.Now()
-	}
-	nodeID := c.searchLeader(ctx, c.listCandidates(time.Since(c.leaderlessSince) >= wideSearchDelay))
-	if nodeID == 0 {
+	if pause := time.Until(c.searchPacer.nextSearchTime); pause > 0 && !timing.Sleep(ctx, pause) {
 		return nil, errNoLeader
 	}
-	c.leaderlessSince = time.Time{}
+	startTime := time.Now()
+	nodeID, hasResponse := c.searchLeader(ctx, c.listCandidates(c.searchPacer.isWide))
+	if nodeID == 0 {
+		m := c.Map()
+		// A search that was cancelled does not show that the voters are gone.
+		c.searchPacer.recordFailure(startTime, hasResponse || ctx.Err() != nil, max(len(c.seeds), len(m.Nodes)), cluster.Duration(m.Settings().NodeDownTimeoutMs))
+		return nil, errNoLeader
+	}
+	c.searchPacer = searchPacer{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.leader == nil || c.leader.nodeID != nodeID {
@@ -132,8 +134,8 @@ func (c *Client) listCandidates(isWide bool) []uint32 {
 
 // searchLeader probes the nodes of queue, and the leaders that they name, until one claims to lead.
 // It returns the leader of another cluster only if it finds no other, so that the refusal is reported,
-// and zero if none leads.
-func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
+// and zero if none leads. hasResponse reports that any node answered.
+func (c *Client) searchLeader(ctx context.Context, queue []uint32) (leaderID uint32, hasResponse bool) {
 	var foreignLeaderID uint32
 	type probeResult struct {
 		nodeID   uint32
@@ -163,9 +165,10 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 		select {
 		case received := <-results:
 			pendingCount--
+			hasResponse = hasResponse || received.response != nil
 			if received.response.GetIsLeader() {
 				if clusterID := c.config.Identity.ClusterID(); clusterID == 0 || clusterID == received.response.ClusterId {
-					return received.nodeID
+					return received.nodeID, true
 				}
 				foreignLeaderID = received.nodeID
 			}
@@ -176,13 +179,13 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) uint32 {
 			}
 		case <-nextProbe:
 			if len(queue) == 0 && pendingCount < len(probed) {
-				return foreignLeaderID
+				return foreignLeaderID, hasResponse
 			}
 		case <-ctx.Done():
-			return 0
+			return 0, hasResponse
 		}
 	}
-	return foreignLeaderID
+	return foreignLeaderID, hasResponse
 }
 
 // attemptCall calls the presumed leader once, and suspects it if the call fails.
