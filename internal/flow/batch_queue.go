@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ const (
 	maxBatchItems   = 1024
 	maxBatchBytes   = 1 << 20
 	minWindow       = 2
+	// initialInterval applies until the first answer. The backlog for a new leader would otherwise fill the window
+	// with single items, and the rest would wait for their answers.
+	initialInterval = time.Millisecond
 )
 
 // ComputeFairInterval returns the time between one sender's messages to a congested receiver.
@@ -93,7 +97,7 @@ func (q *BatchQueue[T]) scheduleAndUnlock(minDelay time.Duration) {
 	}
 	interval := q.penalty
 	if q.inFlightCount > 0 {
-		interval = max(interval, q.computeInterval())
+		interval = max(interval, cmp.Or(q.computeInterval(), initialInterval))
 	}
 	delay := max(minDelay, interval-time.Since(q.lastSend))
 	if delay <= 0 {

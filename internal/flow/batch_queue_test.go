@@ -220,3 +220,17 @@ func TestOneStallDelaysNoLaterItem(t *testing.T) {
 		r.measure(t, rate, time.Second, 85*time.Millisecond)
 	})
 }
+
+func TestBacklogForANewReceiverIsSentInTwoBatchesWithoutAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const itemCount = 100
+		batchSizes := make(chan int, itemCount)
+		queue := NewBatchQueue(newTestPolicy(), 4, func(items []int, _ Finish) { batchSizes <- len(items) }, func() int { return 30 })
+		for item := range itemCount {
+			queue.Add(item, 1)
+		}
+		if first, second := <-batchSizes, <-batchSizes; first != 1 || second != itemCount-1 {
+			t.Errorf("the first batches have %d and %d items, expected 1 and %d", first, second, itemCount-1)
+		}
+	})
+}
