@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const appendTimeout = 15 * time.Second
 
 // minPacingSleep bounds the timer wakeups of a stripe.
 const minPacingSleep = 4 * time.Millisecond
+
+// minOverlapLatency is the stripe latency from which a task of AfterSend ends before the drives respond.
+const minOverlapLatency = 10 * time.Millisecond
 
 type stripeState int
 
@@ -131,12 +135,16 @@ func (s *stripe) runAfterSendTasks() {
 	w := s.extent.writer
 	var tasks []func()
 	w.mutex.Lock()
+	hasIdleTime := s.extent.stream.batcher.BaseLatency() >= minOverlapLatency
 	for _, pending := range s.records {
-		if pending.afterSend != nil {
+		if hasIdleTime && pending.afterSend != nil {
 			tasks = append(tasks, pending.afterSend)
 		}
 	}
 	w.mutex.Unlock()
+	if len(tasks) > 0 {
+		runtime.Gosched() // The goroutines that write the last units may be queued on this processor.
+	}
 	for _, task := range tasks {
 		task()
 	}

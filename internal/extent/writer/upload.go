@@ -97,9 +97,9 @@ func (u *Upload) updateCountLocked() {
 	}
 }
 
-// AfterSend registers work that should overlap the wait for the drives. The goroutine of the record's stripe
-// calls task after it has sent the units, unless it has sent them already or the stripe is finished by then.
-// After a failover, the next stripe calls task again.
+// AfterSend offers work that can overlap the wait for the drives. The goroutine of the record's stripe calls
+// task after it has sent the units. It does not if it has sent them already, if the stripe is finished by
+// then, or if stripes take less than minOverlapLatency. After a failover, the next stripe calls task again.
 func (p *PendingRecord) AfterSend(task func()) {
 	p.upload.writer.mutex.Lock()
 	defer p.upload.writer.mutex.Unlock()
