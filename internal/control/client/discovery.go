@@ -140,6 +140,7 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) (leaderID uin
 	type probeResult struct {
 		nodeID   uint32
 		response *controlpb.FindLeaderResponse
+		err      error
 	}
 	// Each candidate causes at most two probes: its own, and that of the leader that it names.
 	results := make(chan probeResult, 2*len(queue))
@@ -153,8 +154,8 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) (leaderID uin
 			probed[nodeID] = true
 			pendingCount++
 			control.FindLeaderMethod.CallAsync(c.transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}, rpc.Payload{}, control.ProbeTimeout,
-				func(response *controlpb.FindLeaderResponse, _ rpc.Payload, _ error) {
-					results <- probeResult{nodeID, response}
+				func(response *controlpb.FindLeaderResponse, _ rpc.Payload, err error) {
+					results <- probeResult{nodeID, response, err}
 				})
 		}
 		// Once the candidates are exhausted, unreachable ones must not delay the next search for long.
@@ -165,7 +166,8 @@ func (c *Client) searchLeader(ctx context.Context, queue []uint32) (leaderID uin
 		select {
 		case received := <-results:
 			pendingCount--
-			hasResponse = hasResponse || received.response != nil
+			// A voter has no handler until its store is open, which includes the creation of the cluster.
+			hasResponse = hasResponse || received.err == nil || errors.Is(received.err, rpc.ErrUnknownMethod)
 			if received.response.GetIsLeader() {
 				if clusterID := c.config.Identity.ClusterID(); clusterID == 0 || clusterID == received.response.ClusterId {
 					return received.nodeID, true
