@@ -6,14 +6,21 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
-// rowsPerInterval paces the sweeps of a group whose erasure is due: each reads all its rows from control.
-const rowsPerInterval = 100
+const (
+	// rowsPerInterval paces the sweeps of a group whose erasure is due: each reads all its rows from control.
+	rowsPerInterval = 100
+	// The first sweeps of the groups take one collection interval for every nodesPerFirstSweepInterval nodes,
+	// and at most erasure_period divided by firstSweepPeriodDivisor.
+	nodesPerFirstSweepInterval = 16
+	firstSweepPeriodDivisor    = 1000
+)
 
 // groupErasure is what the last sweep of a group has found.
 type groupErasure struct {
@@ -23,14 +30,27 @@ type groupErasure struct {
 }
 
 // advanceErasureSchedule counts one collection interval, and reports whether erasure needs a sweep of the group.
-func (s *sweeper) advanceErasureSchedule(clusterMap *cluster.Map, groupID uint32) bool {
+func (s *sweeper) advanceErasureSchedule(clusterMap *cluster.Map, groupID uint32, now time.Time) bool {
 	erasure := s.erasures[groupID]
 	if erasure == nil {
-		return clusterMap.HasErasurePeriod()
+		periodMs := computeFirstSweepPeriodMs(clusterMap, s.Clock.Now().UnixMilli())
+		return clusterMap.HasErasurePeriod() && maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli())
 	}
 	erasure.remainingIntervals--
 	nowMs := s.Clock.Now().UnixMilli()
 	return erasure.remainingIntervals < 0 && cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+}
+
+// computeFirstSweepPeriodMs returns the time within which a new maintainer sweeps a group. A sweep connects to all
+// nodes of the group, so a large cluster spreads them after a start or an outage. A recent erasure request does not wait.
+func computeFirstSweepPeriodMs(clusterMap *cluster.Map, nowMs int64) int64 {
+	settings := clusterMap.Settings()
+	intervalCount := min(len(clusterMap.Nodes)/nodesPerFirstSweepInterval, intervalsPerSweep)
+	periodMs := min(int64(intervalCount)*settings.CollectionIntervalMs, settings.ErasurePeriodMs/firstSweepPeriodDivisor)
+	if clusterMap.Header.ErasureRequestedMs > nowMs-periodMs {
+		return 0
+	}
+	return periodMs
 }
 
 // measureDueExtents measures those of rows whose erasure is due. That proves an extent free of garbage, or

@@ -48,7 +48,7 @@ func (s *sweeper) sweepDueGroups(ctx context.Context) error {
 	periodMs := intervalsPerSweep * clusterMap.Settings().CollectionIntervalMs
 	var failures []error
 	for _, groupID := range groupIDs {
-		isErasureDue := s.advanceErasureSchedule(clusterMap, groupID)
+		isErasureDue := s.advanceErasureSchedule(clusterMap, groupID, now)
 		if isErasureDue || maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli()) || s.hasEndedQuarantine(groupID) {
 			failures = append(failures, s.sweepGroup(ctx, groupID))
 		}
