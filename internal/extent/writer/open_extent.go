@@ -46,7 +46,6 @@ type openExtent struct {
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
 	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
-	wasBacklogged      bool                 // isBacklogged held for its last acknowledged stripe.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
 
 	retainedMap   *cluster.Map // The argument for which retainedSlots is cached.
