@@ -17,6 +17,8 @@ const maxEnvelopeBytes = 4 << 20
 type PeerStatus struct {
 	NodeID uint32
 	IsLive bool
+	// IsSilent is set for a dead peer, and for a live one that is suspected.
+	IsSilent bool
 	// DeclinesLeadership is set while the peer is shutting down or slow; transfers to it are ignored.
 	DeclinesLeadership bool
 	// HasJustReturned is set for ten seconds after a peer that was dead is heard from again.
@@ -169,7 +171,8 @@ func (h *Host) sendLivenessHeartbeats() {
 		if p.HasAnySubscription(h.tickCount) {
 			h.queueLivenessHeartbeat(p)
 			statuses = append(statuses, PeerStatus{
-				NodeID: p.nodeID, IsLive: p.IsLive(), DeclinesLeadership: p.declinesLeadership, HasJustReturned: p.HasJustReturned(h.tickCount), Payload: p.payload,
+				NodeID: p.nodeID, IsLive: p.IsLive(), IsSilent: p.IsSilent(h.tickCount),
+				DeclinesLeadership: p.declinesLeadership, HasJustReturned: p.HasJustReturned(h.tickCount), Payload: p.payload,
 			})
 		}
 	}

@@ -140,8 +140,7 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 		return result, 0, &NotLeaderError{GroupID: descriptor.GroupId}
 	}
 	failures := []error{fmt.Errorf("no replica of group %d in another site answered at index %d", descriptor.GroupId, minAppliedIndex)}
-	for _, i := range rand.Perm(len(descriptor.Replicas)) {
-		member := descriptor.Replicas[i]
+	for _, member := range t.host.shuffleMembers(descriptor) {
 		if member.Site == descriptor.Replicas[ownIndex].Site || !transport.IsReachable(member.NodeId) {
 			continue
 		}
@@ -155,6 +154,21 @@ func (t *TwoSiteReader[Query, Result]) readInOtherSite(ctx context.Context, desc
 		failures = append(failures, err)
 	}
 	return result, 0, errors.Join(failures...)
+}
+
+// shuffleMembers returns the replicas of descriptor in random order, except that those of silent stores are last.
+func (h *Host) shuffleMembers(descriptor *Descriptor) []*pb.Replica {
+	peers := h.ListPeers()
+	var responsive, silent []*pb.Replica
+	for _, i := range rand.Perm(len(descriptor.Replicas)) {
+		member := descriptor.Replicas[i]
+		if slices.ContainsFunc(peers, func(p PeerStatus) bool { return p.NodeID == member.NodeId && p.IsSilent }) {
+			silent = append(silent, member)
+		} else {
+			responsive = append(responsive, member)
+		}
+	}
+	return append(responsive, silent...)
 }
 
 func (t *TwoSiteReader[Query, Result]) handleSecondRead(ctx context.Context, request *pb.SecondReadRequest) (*pb.SecondReadResponse, error) {

@@ -55,6 +55,29 @@ func TestTwoSiteReadAfterWriteWaitsForNoTick(t *testing.T) {
 	})
 }
 
+// A new control leader allocates no extent before such a read, and the transport may not yet have noticed the outage.
+func TestTwoSiteReadAvoidsASilentSite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.moveLeader(rootGroupID, 1)
+		reader := c.startTwoSiteReaders(func(_, _ *pb.Replica) bool { return true })[1]
+		c.put("key", "value")
+		time.Sleep(time.Second)
+		c.Network.Isolate(listSiteNodes(1)...)
+		time.Sleep(850 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var reads sync.WaitGroup
+		for range 20 {
+			reads.Go(func() {
+				if _, err := reader.Read(ctx, rootGroupID, &rpc.Empty{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
 func TestReplicasOfOneSiteCannotConfirmEachOther(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.put("key", "value")
