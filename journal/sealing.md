@@ -210,7 +210,9 @@ for every undecodable block would be simpler, but costs a call to the former dri
 ## Evidence
 
 - `TestLongOutage*` in `test/simulation` destroy three of an extent's four reachable drives during an outage, which ends with the site's return or its declared loss.
-  They also cover two nodes that never return, and a recovery. `-outage-duration 1h` lengthens the first three.
+  They also cover two nodes that never return, and a recovery. `-outage-duration 1h` lengthens the first three, which pass with it.
+- With provisional seals, 154 new schedules pass (seeds from 500000, 501000 and 502000). So do 113 of a temporary variant with a `rebuild_delay` of 4 s, and a drain,
+  two site stops, two partitions and three node stops in each. Its seed 600114 reported an unrecoverable extent to which no key referred, probably one whose deletion a recovery had lost.
 - `TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback` enumerates, for widths 9 and 12 and all their geometries, every
   acknowledged slot set, every rolled-back slot and every valid subset, with every count of unreachable and lost slots.
 - `TestAcknowledgedRecordsSurviveRandomFaultsAndSeals` runs a writer against concurrent recovery seals, partitions, power
