@@ -58,4 +58,4 @@ padding, records of 1 MiB and more, gateways with fewer than 12 uploads, and oth
 
 On this processor a lane has half the speed of the scalar code, so two streams only break even, and the last lane of a batch finishes
 in `crypto/md5`. MD5's share of a gateway's profile fell from 13.5% to 6.2% at 300 PUT/s, in one profile each. Two thirds of the rest is scalar.
-The batch is on the PUT's critical path, for about 3 ms per MB of its second longest record.
+The batch is on the PUT's critical path, for about 3 ms per MB of its second longest record. Between distant sites it [now overlaps the sync](many-gateways.md#commits).

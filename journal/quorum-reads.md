@@ -46,6 +46,6 @@ In `TestFailureAndReturnDelayNoRequestForLong`, the longest GET during the loss 
 
 ## Limits
 
-- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second or 48 gateways, all reads therefore use the leaders, and wait for elections. Neither limit was tuned.
+- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second or 48 gateways, all reads therefore used the leaders, and waited for elections. [A limit for each store](many-gateways.md#reads) has replaced both.
 - When a leader fails, the commit of its last entries is unknown. Reads of those keys, which are the newest and most popular, wait for the election.
 - With a site down, five of six voters must not be ahead of the reader, so only the replicas with the longest logs can serve before the election.

@@ -56,4 +56,5 @@ and commits of 35 to 55 ms. GETs are three messages on that link. Each cell is o
 At 160 MB/s, the units fell from 2.62 to 2.29 by joining 1 MiB, to 2.17 by joining 2 MiB, and to 1.98 with the extension.
 
 The price is median latency: 12 to 33 ms for small PUTs, and 80 to 115 ms for those above 1 MiB. Stripes of 4 MiB cannot go below
-1.37 units per PUT. [gateway-cpu.md](gateway-cpu.md) has the processor time of each change on real processes.
+1.37 units per PUT. [gateway-cpu.md](gateway-cpu.md) has the processor time of each change on real processes, and
+[fixed-cost.md](fixed-cost.md) that of fewer writers and of 9+12.
