@@ -104,6 +104,7 @@ commits b88bd0c and 10e3ca3 alternated three times. Entries are the p99 of the w
 nodes were reachable, possibly on another lane. It now opens its connections and waits 2 s. That is an inference, without a measured gain.
 
 A result from a site resets its lag, so a cut in the middle of a stripe is noticed only with the next stripe. A writer that has no next stripe still waits 1.1 s.
+[site-outage.md](site-outage.md) has the later changes.
 
 ## Starved leaders
 
