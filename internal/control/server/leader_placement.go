@@ -17,9 +17,10 @@ const (
 	// fenceRetryDelay keeps groups that cannot be fenced from delaying the others.
 	fenceRetryDelay   = 10 * time.Second
 	maxFencesPerRound = 128
-	// fenceIntervalPerSlot spreads the fences of a round. Each costs its drive two synced writes, and
-	// all at once they would delay every client request.
-	fenceIntervalPerSlot = 250 * time.Microsecond
+	// The fences of a round start minFenceInterval apart at the leader, and fenceIntervalPerNode apart at the mean
+	// node. Each costs its drive two synced writes, and all at once they would delay every client request.
+	minFenceInterval     = 250 * time.Microsecond
+	fenceIntervalPerNode = 20 * time.Millisecond
 	// maxRowsPerCommand bounds the extent rows that one slot change command rewrites, and so the
 	// time for which allocations wait behind it. A larger group is a command of its own.
 	maxRowsPerCommand = 10_000
@@ -90,13 +91,14 @@ func (l *leader) beginFencing(ctx context.Context, observation *schedule.Observa
 
 // fenceGroups fences the groups concurrently, and returns the generation of each one that is fenced.
 func (l *leader) fenceGroups(ctx context.Context, planned []*clusterpb.Group) map[uint32]uint64 {
+	m := l.getMap()
+	slotInterval := max(fenceIntervalPerNode/time.Duration(len(m.Nodes)), minFenceInterval)
 	startDelays := make([]time.Duration, len(planned))
 	for index := 1; index < len(planned); index++ {
-		startDelays[index] = startDelays[index-1] + time.Duration(len(planned[index-1].DriveIds))*fenceIntervalPerSlot
+		startDelays[index] = startDelays[index-1] + time.Duration(len(planned[index-1].DriveIds))*slotInterval
 	}
 	ctx, cancel := context.WithTimeout(ctx, startDelays[len(planned)-1]+fenceTimeout)
 	defer cancel()
-	m := l.getMap()
 	// FenceGroup finds the drives in the client's map.
 	if err := l.config.Client.RequireMapVersion(ctx, m.Version); err != nil {
 		return nil
