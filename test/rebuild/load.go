@@ -25,6 +25,7 @@ const (
 	getsPerPut = 27.0 / 65
 	// saturatingConcurrency is the number of clients that measure the capacity.
 	saturatingConcurrency = 1024
+	capacityWindow        = 15 * time.Second
 )
 
 // loadResult describes one window of client load.
@@ -43,25 +44,25 @@ func (s *scenario) runClients(ctx context.Context, name string, step bench.Step,
 	return s.RunLoad(ctx, harness.Load{Nodes: nodes, Workload: name, SizeScale: s.sizeScale, Step: step, MaxBytes: maxBytes})
 }
 
-// measureCapacity returns the PUT/s that a closed loop of the main workload reaches in one window.
+// measureCapacity returns the PUT/s that a closed loop of the main workload reaches.
 func (s *scenario) measureCapacity(ctx context.Context) (float64, error) {
 	var measured *result.Result
 	growth, duration, err := harness.MeasureMetrics(ctx, s.Describe().Nodes, func() (err error) {
-		measured, err = s.runClients(ctx, "main", bench.Step{Concurrency: saturatingConcurrency, Duration: s.window}, 0)
+		measured, err = s.runClients(ctx, "main", bench.Step{Concurrency: saturatingConcurrency, Duration: capacityWindow}, 0)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	log.Printf("closed loop: %.1f cores busy", growth[processorMetric]/duration.Seconds())
-	harness.LogLatencies("closed loop", measured, 0, s.window)
+	harness.LogLatencies("closed loop", measured, 0, capacityWindow)
 	var putCount int64
-	for _, class := range measured.SummarizeStep(measured.NewWindow(0, int(s.window/time.Second))).Classes {
+	for _, class := range measured.SummarizeStep(measured.NewWindow(0, int(capacityWindow/time.Second))).Classes {
 		if class.Class == result.SmallPut.String() || class.Class == result.LargePut.String() {
 			putCount += class.SuccessCount
 		}
 	}
-	return float64(putCount) / s.window.Seconds(), nil
+	return float64(putCount) / capacityWindow.Seconds(), nil
 }
 
 // runLoad runs the main workload for one window. That reads only its own objects, so as many GETs
