@@ -32,7 +32,8 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	defer s.partialSumLimit.release()
 	subset := request.SubsetSlots()
 	failed, shards := subset, make([][]byte, t.geometry.Width())
-	for slot, blocks := range t.readSources(ctx, subset, request.FirstBlock, request.BlockCount) {
+	buffers, latenciesMs := t.readSources(ctx, subset, request.FirstBlock, request.BlockCount)
+	for slot, blocks := range buffers {
 		if blocks != nil {
 			defer blocks.Release()
 			failed, shards[slot] = failed.Without(slot), blocks.Bytes
@@ -48,7 +49,7 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	for index := 0; index < len(slots) && err == nil; index++ {
 		err = t.geometry.ComputePartialSum(sums.Bytes[index*sumBytes:][:sumBytes], slots[index], shards, request.SourceSlots(), subset)
 	}
-	return &repairpb.PartialSumResponse{}, rpc.Payload{Buffer: sums, Bytes: sums.Bytes}, err
+	return &repairpb.PartialSumResponse{ReadLatenciesMs: latenciesMs}, rpc.Payload{Buffer: sums, Bytes: sums.Bytes}, err
 }
 
 func countSites(slots erasure.SlotSet) (siteCount int) {
@@ -59,10 +60,10 @@ func countSites(slots erasure.SlotSet) (siteCount int) {
 }
 
 // selectSources returns k independent candidates, from the site of slot and as few other sites as possible,
-// because each of those costs one inter-site transfer. Among those sites the choice is uniform, which
-// spreads the reads over all of their drives. It returns the rest of the triple if that needs no more transfers,
+// because each of those costs one inter-site transfer. Among those sites it follows sortSlots, which receives
+// them in random order. It returns the rest of the triple if that needs no more transfers,
 // or is the single mirror of a two-site code.
-func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet) erasure.SlotSet {
+func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet, sortSlots func([]int)) erasure.SlotSet {
 	if mirror := geometry.LocalSources(slot); mirror.Count() == 1 && geometry.CanDecodeLocally(slot, candidates) {
 		return mirror
 	}
@@ -83,6 +84,7 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 	}
 	slots := slices.Collect(candidates.All())
 	rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	sortSlots(slots)
 	return geometry.SelectSources(erasure.SlotSet{}, slices.Values(slots), 0)
 }
 
@@ -99,10 +101,7 @@ func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []
 		if !r.geometry.CanDecode(r.slot, candidates) {
 			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
 		}
-		// Keeping the sources keeps their reads sequential.
-		if r.sources.IsEmpty() || !r.sources.Subtract(candidates).IsEmpty() {
-			r.sources = selectSources(r.geometry, r.slot, candidates)
-		}
+		r.sources = selectSources(r.geometry, r.slot, candidates, func(slots []int) { r.service.latencies.sortSlots(slots, r.DriveIds) })
 		r.selectSecondaries(firstBlock)
 		windows, failed := r.addPartialSums(ctx, firstBlock, len(blocks))
 		if failed.IsEmpty() {
@@ -140,6 +139,11 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowB
 			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, r.NodeIds[combinerSlot], rpc.LaneRepair, request, rpc.Payload{})
 			defer sum.Release()
 			r.countInterSiteBytes(erasure.SlotSetOf(combinerSlot), len(sum.Bytes))
+			for slot, latencyMs := range response.GetReadLatenciesMs() {
+				if slices.Contains(slots, slot) {
+					r.service.latencies.recordLatency(r.DriveIds[slot], time.Duration(latencyMs)*time.Millisecond)
+				}
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch failedSources := response.FailedSlots().Intersect(subset); {

@@ -34,17 +34,17 @@ func TestReplacedSlotsAreRebuiltWithOneInterSiteBytePerByte(t *testing.T) {
 
 func TestTripleIsUsedOnlyIfItNeedsNoMoreTransfers(t *testing.T) {
 	geometry := erasure.DefaultGeometry(36)
-	if sources := selectSources(geometry, 0, geometry.Slots().OutsideSite(0)); sources != erasure.SlotSetOf(1, 2) {
+	if sources := selectSources(geometry, 0, geometry.Slots().OutsideSite(0), func([]int) {}); sources != erasure.SlotSetOf(1, 2) {
 		t.Errorf("the first slot of a lost site has sources %v, expected its triple", sources)
 	}
-	if sources := selectSources(geometry, 0, geometry.Slots().Without(0)); sources.InSite(1).IsEmpty() == sources.InSite(2).IsEmpty() {
+	if sources := selectSources(geometry, 0, geometry.Slots().Without(0), func([]int) {}); sources.InSite(1).IsEmpty() == sources.InSite(2).IsEmpty() {
 		t.Errorf("a single slot has sources %v, expected exactly one other site", sources)
 	}
 }
 
 func TestTwoSiteShardIsCopiedFromItsMirror(t *testing.T) {
 	geometry, err := erasure.TwoSiteGeometry(36, 2)
-	if sources := selectSources(geometry, 0, geometry.Slots().Without(0)); err != nil || sources != erasure.SlotSetOf(1) {
+	if sources := selectSources(geometry, 0, geometry.Slots().Without(0), func([]int) {}); err != nil || sources != erasure.SlotSetOf(1) {
 		t.Errorf("sources are %v and the error is %v, expected slot 1 alone", sources, err)
 	}
 }

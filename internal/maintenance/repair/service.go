@@ -91,6 +91,7 @@ type Service struct {
 	metrics                       *metrics
 	rebuildLimit, partialSumLimit *prioritySemaphore
 	workers                       *worker.Group
+	latencies                     sourceLatencies
 	maintained                    atomic.Pointer[maintainedGroups]
 }
 

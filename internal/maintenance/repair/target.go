@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/drive"
@@ -41,20 +42,25 @@ func (t *target) locateShard(slot int) drive.Shard {
 	return drive.Shard{Address: drive.Address{NodeID: t.NodeIds[slot], DriveID: t.DriveIds[slot]}, ExtentID: t.ExtentId, Slot: slot}
 }
 
-// readSources reads the same blocks from slots in parallel. The result is indexed by slot, and is nil for
+// readSources reads the same blocks from slots in parallel. The results are indexed by slot. The buffer is nil for
 // a drive that did not answer or has an invalid block. The latter is reported to control.
-func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) []*buffer.Buffer {
-	buffers := make([]*buffer.Buffer, t.geometry.Width())
+func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBlock, blockCount uint32) (buffers []*buffer.Buffer, latenciesMs []uint32) {
+	buffers = make([]*buffer.Buffer, t.geometry.Width())
+	latenciesMs = make([]uint32, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
 		t.service.drives.WaitForPacer(ctx, t.class, blockCount)
 		if ctx.Err() != nil {
 			break
 		}
-		readers.Go(func() { buffers[slot] = t.readSource(ctx, slot, firstBlock, blockCount) })
+		readers.Go(func() {
+			startTime := time.Now()
+			buffers[slot] = t.readSource(ctx, slot, firstBlock, blockCount)
+			latenciesMs[slot] = uint32(time.Since(startTime).Milliseconds())
+		})
 	}
 	readers.Wait()
-	return buffers
+	return buffers, latenciesMs
 }
 
 func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {

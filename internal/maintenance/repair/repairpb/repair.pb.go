@@ -420,6 +420,7 @@ type PartialSumResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FailedSlotsLow  uint64                 `protobuf:"varint,1,opt,name=failed_slots_low,json=failedSlotsLow,proto3" json:"failed_slots_low,omitempty"`
 	FailedSlotsHigh []uint64               `protobuf:"fixed64,2,rep,packed,name=failed_slots_high,json=failedSlotsHigh,proto3" json:"failed_slots_high,omitempty"`
+	ReadLatenciesMs []uint32               `protobuf:"varint,3,rep,packed,name=read_latencies_ms,json=readLatenciesMs,proto3" json:"read_latencies_ms,omitempty"` // Indexed by slot.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -468,6 +469,13 @@ func (x *PartialSumResponse) GetFailedSlotsHigh() []uint64 {
 	return nil
 }
 
+func (x *PartialSumResponse) GetReadLatenciesMs() []uint32 {
+	if x != nil {
+		return x.ReadLatenciesMs
+	}
+	return nil
+}
+
 var File_internal_maintenance_repair_repairpb_repair_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
@@ -511,10 +519,11 @@ const file_internal_maintenance_repair_repairpb_repair_proto_rawDesc = "" +
 	"\x10subset_slots_low\x18\x05 \x01(\x04R\x0esubsetSlotsLow\x12*\n" +
 	"\x11subset_slots_high\x18\a \x03(\x06R\x0fsubsetSlotsHigh\x12.\n" +
 	"\x13secondary_slots_low\x18\b \x01(\x04R\x11secondarySlotsLow\x120\n" +
-	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"j\n" +
+	"\x14secondary_slots_high\x18\t \x03(\x06R\x12secondarySlotsHigh\"\x96\x01\n" +
 	"\x12PartialSumResponse\x12(\n" +
 	"\x10failed_slots_low\x18\x01 \x01(\x04R\x0efailedSlotsLow\x12*\n" +
-	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHighBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"
+	"\x11failed_slots_high\x18\x02 \x03(\x06R\x0ffailedSlotsHigh\x12*\n" +
+	"\x11read_latencies_ms\x18\x03 \x03(\rR\x0freadLatenciesMsBCZAgithub.com/tristore/tristore/internal/maintenance/repair/repairpbb\x06proto3"
 
 var (
 	file_internal_maintenance_repair_repairpb_repair_proto_rawDescOnce sync.Once

@@ -157,6 +157,11 @@ func (m *PartialSumResponse) CloneVT() *PartialSumResponse {
 		copy(tmpContainer, rhs)
 		r.FailedSlotsHigh = tmpContainer
 	}
+	if rhs := m.ReadLatenciesMs; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReadLatenciesMs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +389,15 @@ func (this *PartialSumResponse) EqualVT(that *PartialSumResponse) bool {
 	}
 	for i, vx := range this.FailedSlotsHigh {
 		vy := that.FailedSlotsHigh[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReadLatenciesMs) != len(that.ReadLatenciesMs) {
+		return false
+	}
+	for i, vx := range this.ReadLatenciesMs {
+		vy := that.ReadLatenciesMs[i]
 		if vx != vy {
 			return false
 		}
@@ -770,6 +784,26 @@ func (m *PartialSumResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReadLatenciesMs) > 0 {
+		var pksize2 int
+		for _, num := range m.ReadLatenciesMs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ReadLatenciesMs {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.FailedSlotsHigh) > 0 {
 		for iNdEx := len(m.FailedSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -934,6 +968,13 @@ func (m *PartialSumResponse) SizeVT() (n int) {
 	}
 	if len(m.FailedSlotsHigh) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FailedSlotsHigh)*8)) + len(m.FailedSlotsHigh)*8
+	}
+	if len(m.ReadLatenciesMs) > 0 {
+		l = 0
+		for _, e := range m.ReadLatenciesMs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2119,6 +2160,82 @@ func (m *PartialSumResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailedSlotsHigh", wireType)
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReadLatenciesMs = append(m.ReadLatenciesMs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReadLatenciesMs) == 0 {
+					m.ReadLatenciesMs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReadLatenciesMs = append(m.ReadLatenciesMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadLatenciesMs", wireType)
 			}
 		default:
 			iNdEx = preIndex
