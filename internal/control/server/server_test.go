@@ -157,7 +157,7 @@ func TestFencesOfOneRoundAreStaggered(t *testing.T) {
 		if len(c.fenceTimes) < 2 {
 			t.Fatalf("%d groups were fenced, expected at least 2", len(c.fenceTimes))
 		}
-		expected := time.Duration(len(observer.Map().Groups[1].DriveIds)) * fenceIntervalPerSlot
+		expected := time.Duration(len(observer.Map().Groups[1].DriveIds)) * (fenceIntervalPerNode / time.Duration(len(observer.Map().Nodes)))
 		for index, fenceTime := range c.fenceTimes[1:] {
 			if actual := fenceTime.Sub(c.fenceTimes[index]); actual == 0 || actual < expected {
 				t.Errorf("fences %d and %d start %v apart, expected a positive interval of at least %v", index, index+1, actual, expected)

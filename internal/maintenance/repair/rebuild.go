@@ -156,7 +156,8 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 	}
 	// The sources that failed may be good for the next unit, and the buffered sums may be wrong.
 	r.decoded.discard()
-	r.sources, r.missing, r.failedSources = erasure.SlotSet{}, r.missing.Union(r.failedSources), erasure.SlotSet{}
+	r.missing = r.missing.Union(r.failedSources)
+	r.failedSources = erasure.SlotSet{}
 	row := &clusterpb.Extent{Id: r.ExtentId, Geometry: r.Geometry, BlockCount: r.blockCount}
 	unit, nextPosition, err := r.service.config.Reader.RecoverUnit(ctx, r.class, row, r.slot, position)
 	if nextPosition <= position || ctx.Err() != nil {
