@@ -79,5 +79,5 @@ The host withheld 4 to 10 cores, and the first run was the first use of its memo
 ## The limit
 
 The latency objective allows a stripe about every 95 ms, so 30 gateways write about 12,000 units a second at any load below the peak. A unit and the reads that it
-causes cost 450 to 700 µs in the pairs above. Even at 11,000 PUT/s, with nearly full stripes, that cluster takes 3,300 µs. Fewer writers would give about 4,200 µs at 5,000 PUT/s,
+causes cost 380 to 710 µs in the pairs above. Even at 11,000 PUT/s, with nearly full stripes, that cluster takes 3,300 µs. Fewer writers would give about 4,200 µs at 5,000 PUT/s,
 and a narrower code with them about 3,900. The target would also need storage nodes whose threads do not sleep and wake for each request.
