@@ -124,6 +124,7 @@ the drives' system calls, and the changes after `eaf4f5f`. Each defect has a tes
 | --- | --- | --- |
 | ceph/s3-tests, with 20 ms between sites so that quorum reads are used | `eaf4f5f` | 305 of 305 |
 | `scripts/check-mutations` | `eaf4f5f` | 200 of 200. One was repeated, because its build had lost a cached file. |
+| The same | `eed4951` | 218 of 219. In `TestRolledBackVoterDoesNotCompleteAReadQuorum`, the healed network delivered the lost write, so the mutant returned the right value or waited. The test now drops it, and the mutant reads the stale value in 100 of 100 runs. |
 | `TestUndeleteAndErasureThroughSiteOutages` | `eaf4f5f` | Passed |
 | `TestUndeleteAndErasure`, seeds 5000 to 5011 | `eaf4f5f` and the first two fixes | 12 of 12 |
 | `TestHistoryAndUploadsExpireExactlyThroughFaults`, which is new: noncurrent versions, delete markers and uploads, through crashes, partitions and wrong clocks | `3abf507` and the third fix | 20 of 20 seeds |

@@ -167,6 +167,7 @@ func TestRolledBackVoterDoesNotCompleteAReadQuorum(t *testing.T) {
 		c.put("key", "b")
 		c.Crash(1, 4, 7, 8)
 		c.ReplaceDisk(9, oldDisk)
+		c.Network.ResetConnections(1) // The append is still buffered in them.
 		c.Network.Heal()
 		c.Start(9)
 		time.Sleep(time.Second)
