@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -81,9 +82,12 @@ func (t Topology) ComputeEstimate(scenario Scenario, random *rand.Rand) (Estimat
 	dataShards := geometry.DataShards()
 	liveDriveCount := len(drives) * (SiteCount - 1) / SiteCount
 	failedDriveCount := min(scenario.FailedDriveCount, liveDriveCount)
-	// Each slot goes to its own drive, and costs reads of dataShards slots spread over the survivors.
+	// Each slot goes to its own drive. A group's lost slots in one site together cost reads of dataShards slots,
+	// spread over the survivors.
+	memberProbability := float64(width/SiteCount) / float64(liveDriveCount)
 	computeRebuildTime := func(lostCount, survivorCount int) time.Duration {
-		slotsPerSurvivor := maxDriveSize * float64(lostCount*(dataShards+1)) / float64(max(1, survivorCount))
+		decodedCount := (1 - math.Pow(1-memberProbability, float64(lostCount))) / memberProbability
+		slotsPerSurvivor := maxDriveSize * (decodedCount*float64(dataShards) + float64(lostCount)) / float64(max(1, survivorCount))
 		return time.Duration(slotBytes * max(maxGroupSize, slotsPerSurvivor) / scenario.RepairBytesPerSecond * float64(time.Second))
 	}
 	return Estimate{
