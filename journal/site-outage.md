@@ -140,3 +140,12 @@ Keeping the 24 units that a failed stripe already has would need 14 more, or 0.8
 
 With one record per stripe, the last two rows went from 1.40 to 1.06 and 1.47. The 1.47 includes the blocks that the slot lacks, which no drive reads.
 In the simulated rebuild the mean stayed at 1.40, because little is rebuilt within 9 s. Hedges were 3% of the bytes of its 18-source decodings. The rest had two unavailable slots in a triple, which only repair can change.
+
+## A negative round trip
+
+Simulation seed 727035 never became healthy. Its first finding was `RANGE_CANNOT_SPLIT`, which the harness allows; the failure was `VOTER_DOWN` for a site that had restarted
+within 306 ms. Its followers kept abandoning responsive leaders for more than three minutes.
+
+Until a peer notices a restart, its heartbeats echo the uptime of the earlier run. The new run took that for a round trip of minus 15 s, and made it the base, which rises by at most 78 ms
+per second. The ping timeout stayed at its minimum of 100 ms, for 13 times as long as the earlier run had lasted. That defect was older, but 100 ms had covered the 70 ms between sites, and
+the 60 ms for a silent site did not. Such an echo is now ignored. The seed passed four repeats without the fix; `TestRestartedSiteDoesNotSuspectADistantLeader` failed 10 of 10 runs without it, and none of 40 with it.

@@ -125,3 +125,27 @@ func TestAdverseConditionsCauseNoElectionStorm(t *testing.T) {
 		})
 	}
 }
+
+// Until the peers notice a restart, their heartbeats echo the uptime of the earlier run.
+func TestRestartedSiteDoesNotSuspectADistantLeader(t *testing.T) {
+	runCluster(t, clusterOptions{siteRoundTrip: 70 * time.Millisecond}, func(t *testing.T, c *testCluster) {
+		time.Sleep(30 * time.Second)
+		restarted := listSiteNodes(c.WaitForLeader(rootGroupID) % 3)
+		c.Crash(restarted...)
+		time.Sleep(130 * time.Millisecond)
+		c.Start(restarted...)
+		c.requireConvergence(rootGroupID)
+		for range 20 {
+			c.put("key", "value")
+			for range 150 {
+				time.Sleep(3 * time.Millisecond)
+				for _, nodeID := range restarted {
+					if c.getStatus(nodeID, rootGroupID).LeaderNodeID == 0 {
+						t.Fatalf("node %d has abandoned a responsive leader", nodeID)
+					}
+				}
+			}
+		}
+		requireEqual(t, "periods of slowness", c.sumMetric("slow_periods_total"), 0)
+	})
+}

@@ -49,8 +49,9 @@ func (p *Peer) ReadLatencyFields(heartbeat *pb.Liveness, uptime time.Duration, l
 	isInBurst := uptime-p.localReceiveTime < PingTickInterval
 	p.remoteSendTime = time.Duration(heartbeat.SendTimeNanoseconds)
 	p.localReceiveTime = uptime
-	if heartbeat.EchoTimeNanoseconds != 0 {
-		p.roundTrip = uptime - time.Duration(heartbeat.EchoTimeNanoseconds)
+	// An echo time above uptime is that of an earlier run, whose end the peer has not noticed yet.
+	if echoTime := time.Duration(heartbeat.EchoTimeNanoseconds); echoTime != 0 && echoTime <= uptime {
+		p.roundTrip = uptime - echoTime
 		p.peakRoundTrip -= p.peakRoundTrip / peakDecayDivisor
 		p.raisePeakRoundTrip(p.roundTrip)
 		if !isInBurst || p.baseRoundTrip == 0 {

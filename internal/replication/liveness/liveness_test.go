@@ -156,3 +156,12 @@ func TestSlownessIsRelativeToTheLivePeers(t *testing.T) {
 		}
 	}
 }
+
+func TestEchoOfAnEarlierRunIsNoMeasurement(t *testing.T) {
+	p := newLivePeer(70*time.Millisecond, 0)
+	expected := p.computePingTimeout()
+	p.ReadLatencyFields(&pb.Liveness{EchoTimeNanoseconds: int64(time.Hour)}, 2*time.Second, &SlownessDetector{})
+	if actual := p.computePingTimeout(); actual != expected {
+		t.Errorf("the ping timeout is %v, expected %v", actual, expected)
+	}
+}
