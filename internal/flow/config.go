@@ -108,11 +108,9 @@ type PacingConfig struct {
 // HedgingConfig has the parameters of a Hedger (journal/admission.md).
 type HedgingConfig struct {
 	// A read hedges after MinDelay, plus LatencyFactor times the average latency, plus DelayPerBlock
-	// for each block, and at the latest after MaxDelay. From then on it needs no budget, unless reads are
-	// overloaded or more than MaxOutlierShare of the requests take as long.
+	// for each block, and at the latest after MaxDelay. From then on it needs no budget, unless reads are overloaded.
 	MinDelay, MaxDelay, DelayPerBlock time.Duration
 	LatencyFactor                     int
-	MaxOutlierShare                   float64
 	// Hedges that lose are limited to one in ReadsPerWastedHedge reads, after a burst of MaxWastedHedges.
 	ReadsPerWastedHedge, MaxWastedHedges int64
 	// From an average latency of MaxSiteLatency on, no drive of a site is the exception that a hedge avoids.
@@ -160,7 +158,7 @@ func DefaultConfig() Config {
 			UploadRateFactor: 1.5, UploadRateWindow: 2000 * ms, MinUploadBytesPerSecond: 40e6,
 		},
 		Hedging: HedgingConfig{
-			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2, MaxOutlierShare: 0.15,
+			MinDelay: 20 * ms, MaxDelay: 1000 * ms, DelayPerBlock: ms / 20, LatencyFactor: 2,
 			ReadsPerWastedHedge: 50, MaxWastedHedges: 16, MaxSiteLatency: 150 * ms,
 		},
 		IndexBatches: BatchConfig{WriteDepth: 4, ReadDepth: 1, MaxInterval: 8 * ms, SharedWindow: 1000, SharedRate: 2000, SlowLatency: 250 * ms},

@@ -9,12 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 )
 
-// The share of slow requests is a fixed-point average over about slowShareRequestCount requests.
-const (
-	slowShareScale        = 1 << 20
-	slowShareRequestCount = 256
-)
-
 // Hedger decides when a read stops relying on a slow drive. A hedge reads two to k slots in place of one, which
 // would deepen an overload, so hedges have a budget. Its updates may race; it is a heuristic.
 type Hedger struct {
@@ -22,7 +16,6 @@ type Hedger struct {
 	deniedHedges  prometheus.Counter
 	siteLatencies [erasure.SiteCount]atomic.Int64
 	usedTokens    atomic.Int64 // A wasted hedge uses ReadsPerWastedHedge, and each read returns one.
-	slowShare     atomic.Int64 // Of the recent requests, those that took MaxDelay, in units of 1/slowShareScale.
 }
 
 // NewHedger returns the Hedger of one reader.
@@ -36,12 +29,6 @@ func (h *Hedger) RecordLatency(slot int, latency time.Duration) {
 	previous := time.Duration(average.Load())
 	// One slow drive must not raise the delay for its whole site.
 	average.Store(int64(UpdateAverage(previous, min(latency, 2*previous+h.config.MinDelay))))
-
-	change := -h.slowShare.Load()
-	if latency >= h.config.MaxDelay {
-		change += slowShareScale
-	}
-	h.slowShare.Add(change / slowShareRequestCount)
 }
 
 // StartRead returns how long a read of blockCount blocks in slots waits before it hedges.
@@ -71,11 +58,8 @@ func (h *Hedger) estimateLatency(slots erasure.SlotSet) (latency time.Duration) 
 	return latency
 }
 
-// IsOutlier reports whether a read that has waited for elapsed hedges without a token. While many
-// requests take that long, their hedges would multiply the load that delays them.
-func (h *Hedger) IsOutlier(elapsed time.Duration) bool {
-	return elapsed >= h.config.MaxDelay && float64(h.slowShare.Load()) <= h.config.MaxOutlierShare*slowShareScale
-}
+// IsOutlier reports whether a read that has waited for elapsed hedges without a token.
+func (h *Hedger) IsOutlier(elapsed time.Duration) bool { return elapsed >= h.config.MaxDelay }
 
 // TakeToken reports whether a read that awaits slots may hedge.
 func (h *Hedger) TakeToken(slots erasure.SlotSet) bool {

@@ -2,7 +2,6 @@ package flow
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tristore/tristore/internal/erasure"
 )
@@ -36,24 +35,5 @@ func TestWideHedgesAddAtMostOneRequestPerTenReadsEvenIfTheyWin(t *testing.T) {
 	}
 	if requestCount < readCount/11 || requestCount > readCount/10+2*requestsPerHedge {
 		t.Fatalf("%d reads caused %d requests of hedges", readCount, requestCount)
-	}
-}
-
-func TestReadIsAnOutlierOnlyWhileFewRequestsAreAsSlow(t *testing.T) {
-	hedger := newTestPolicy().NewHedger()
-	for _, phase := range []struct {
-		requestsPerSlowRequest int
-		expected               bool
-	}{{20, true}, {3, false}, {20, true}} {
-		for index := range 1000 {
-			latency := 200 * time.Millisecond
-			if index%phase.requestsPerSlowRequest == 0 {
-				latency = hedger.config.MaxDelay
-			}
-			hedger.RecordLatency(0, latency)
-		}
-		if actual := hedger.IsOutlier(hedger.config.MaxDelay); actual != phase.expected {
-			t.Errorf("one in %d requests is slow: IsOutlier is %t, expected %t", phase.requestsPerSlowRequest, actual, phase.expected)
-		}
 	}
 }
