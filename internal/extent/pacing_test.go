@@ -159,3 +159,12 @@ func TestStripeIntervalUsesOnlyTheLatencyThatCommitsLeave(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeRecordDoesNotWaitToJoinAfterSmallUploadsHaveStopped(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		writer := f.startWriter(writerConfig{})
+		f.writeRecords(writer, slices.Repeat([]int{100}, 10)...)
+		time.Sleep(flow.DefaultConfig().Stripes.MaxBulkDelay)
+		f.writeRecordWithin(writer, minBulkRecordSize, flow.DefaultConfig().Stripes.MaxJoinDelay/2)
+	})
+}

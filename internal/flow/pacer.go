@@ -43,6 +43,9 @@ func (p *Pacer) ComputeDelay(now time.Time, queuedBytes int) time.Duration {
 // RecordSmallAppend starts or prolongs the pacing of large uploads.
 func (p *Pacer) RecordSmallAppend(now time.Time) { p.smallAppendTime = now }
 
+// SmallAppendTime returns the time of the last RecordSmallAppend.
+func (p *Pacer) SmallAppendTime() time.Time { return p.smallAppendTime }
+
 // ScheduleSmallStripe returns the time over which to send a small stripe whose first record was appended at
 // appendTime. A stripe that has collected records for a long interval would otherwise occupy the link in one
 // burst, behind which reads wait.

@@ -43,7 +43,8 @@ func (s *stream) computeLimitsLocked(now time.Time) (windowBytes, stripeBytes in
 		windowBytes = max(windowBytes, policy.Stripes.BulkWindowBytes/3)
 	}
 	if !isOverloaded {
-		return windowBytes, format.MaxStripePayload
+		// Smaller stripes would add units to the queues, and with one in flight the drives would be idle between two.
+		return max(windowBytes, 2*format.MaxRecordSize), format.MaxStripePayload
 	}
 	return windowBytes, min(windowBytes/2, format.MaxStripePayload)
 }
@@ -108,6 +109,10 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	}
 	w.bulk.limiter.RecordCompletion(joinedBytes)
 	s.limiter.RecordCompletion(acknowledged.objectBytes - joinedBytes)
+	if w.small.limiter.IsOverloaded(now) {
+		// Links or drives have no spare capacity then, so the estimate needs no confirmation.
+		latency = max(latency, delay)
+	}
 	s.limiter.RecordLatency(latency)
 	s.limiter.RecordDelay(now, delay)
 }

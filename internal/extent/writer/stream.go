@@ -80,13 +80,14 @@ func (s *stream) dispatchLocked() {
 // computeDelayLocked returns how much longer the queued records wait for their stripe.
 func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 	if s.queuedBytes < format.MaxRecordSize && !s.queue[0].isRequeued {
+		expectsSmallStripe := s.isBulk && s.writer.expectsSmallStripeLocked(now)
 		queue := flow.StripeQueue{
 			RecordCount:      len(s.queue),
 			OldestAppendTime: s.queue[0].appendTime,
 			ByteCount:        s.queuedBytes,
 			IsAwaited:        s.isBulk && slices.ContainsFunc(s.queue, func(pending *PendingRecord) bool { return pending.upload.isAwaited }),
-			CanJoin:          s.isBulk && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
-			IsCongested:      s.isBulk && s.writer.small.batcher.IsCongested(now),
+			CanJoin:          expectsSmallStripe && s.queue[0].payloadShare <= s.writer.small.batcher.ComputeJoinLimit(now),
+			IsCongested:      expectsSmallStripe && s.writer.small.batcher.IsCongested(now),
 		}
 		delay = s.batcher.ComputeDelay(now, queue, s.writer.uploads.Peak())
 	}
@@ -94,6 +95,11 @@ func (s *stream) computeDelayLocked(now time.Time) (delay time.Duration) {
 		delay = max(delay, s.writer.pacer.ComputeDelay(now, s.queuedBytes))
 	}
 	return delay
+}
+
+// expectsSmallStripeLocked reports whether small records are queued or still arriving.
+func (w *Writer) expectsSmallStripeLocked(now time.Time) bool {
+	return len(w.small.queue) > 0 || now.Sub(w.pacer.SmallAppendTime()) < w.config.Flow.Stripes.MaxBulkDelay
 }
 
 // takeBatchLocked removes the records of the next stripe from the queues.
