@@ -44,6 +44,9 @@ Alternating runs; p99 in ms without / with repacking, from about 1,500 PUTs and 
 | Unpaced | 199 / 340, 203 / 549, 199 / 422 | 77 / 332, 79 / 332, 79 / 315 | 43, 35, 47 |
 | Reads, writes and verification are paced | 190 / 207, 203 / 211, 199 / 215 | 83 / 114, 128 / 77, 79 / 81 | 19, 27, 21 |
 
+With `-window 60s`, and so about 2,400 GETs, three simultaneous runs of the paced version gave PUT 203 / 207, 199 / 207 and 203 / 215, and GET 87 / 103, 79 / 145 and 83 / 130.
+The short windows had understated the effect on GETs. Whether the links or the drives cause it was not isolated.
+
 Repair's pacer needed four changes, which were derived and not measured one by one:
 
 - Only reads within the site are samples. A round trip of 20 ms would limit units of 500 KB to 3 MB/s on any link. The only storage node of a site has no samples, and is not paced.
@@ -119,3 +122,4 @@ Two more runs gave 6.6, 8.5 and 6.4, 8.1 MB/s. The second also sampled the bytes
 The start and the tail lose about 5 s, which should not grow with the rebuild, so I changed nothing. The limit is the middle, at 63 to 70%.
 I guessed that some drives are in more groups than others. With 36 drives per site, of which each group has 32, the middle was still 68% and the whole 56%, so that is not the main cause.
 Shards of about 2 MB end in a short window that costs a full seek, which the roofline ignores. That was not isolated; shards of full extents are ten times as long.
+[shared-source-reads.md](shared-source-reads.md) continues with traces of the drives.
