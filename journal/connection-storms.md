@@ -53,3 +53,8 @@ That version began the transition once its best spare lacked a site, and each wr
 It now takes the worst spare. That step has a test, but no measurement of its own.
 
 Not tried: a cheaper key exchange, which would weaken the encryption; and sealing the empty extents of a restarted writer without fencing 36 drives each.
+
+## Result
+
+With all three changes, 1,002 processes [pass](../docs/scaling.md#1002-processes-on-one-machine). One further run formed its cluster in 61 s, and was then stopped for lack of memory.
+Its logs show what remains: while all writers opened their first connections, stores handed off their leaderships seven times for slowness, and most nodes lost contact with the control leader.

@@ -70,3 +70,24 @@ and 265 s of CPU before, and 17.5 s and 160 s after; one run each, at different 
   ten cores that other jobs also used.
 - A GET of an idle range costs 330 to 390 µs over the nine stores, against 50 µs in a busy one, because it
   has a ReadIndex round to itself.
+
+## The runs of release 0.2.0
+
+Recorded in commit `c718beb`, on 22 cores, with `-entries 200000000 -puts 2000000`.
+
+| Three alternating runs | Empty cell | Large cell, current date |
+| --- | --- | --- |
+| PUT/s | 126,700; 84,400; 85,100 | 125,300; 78,600; 74,100 |
+| CPU µs per PUT, whole process | 124; 161; 161 | 147; 211; 219 |
+| Table bytes written per PUT and replica | 650; 640; 610 | 904; 837; 888 |
+| Live heap per store, with caches, MiB | 114 to 119 | 270 to 302; 151 to 154 when idle |
+
+Single runs gave 43,000 GETs of old keys and 11,700 pages per second. Moving a range of 632 MB took 17.5 s, and its slowest PUT meanwhile 37 ms.
+
+## Release 0.3.0
+
+The machine had memory for only 100 million entries, and 12 cores. CPU then limits both cells, and the large one keeps 76%. The CPU times above predict 74 to 84% for that case.
+
+The benchmark's stores have no change log, so I also split a development cluster into 10,000 ranges. Run side by side, an index node of 0.2.0 took 3.3 to 4.1% of a core
+in periods of 10 s, and one of 0.3.0 took 3.6 to 4.5%. Each had two higher periods out of twelve: 8.0 and 8.3%, against 17.1 and 5.8%. The first coincides with the first audit.
+The change log's passes over all replicas are a ninth of the samples.

@@ -17,7 +17,7 @@
 | DeleteBucket | 126 | 113 | 36,167 | 33,778 |
 | DeleteObjects | 132 | 86 | 54,167 | 95,167 |
 
-The first four were not slower. In the profiles of the next three, page faults exceed the whole difference: 834, 493 and 745 samples against 13, 35 and 23.
+The first four were not slower in this run. In the profiles of the next three, page faults exceed the whole difference: 834, 493 and 745 samples against 13, 35 and 23.
 The heap of a node grows about 80 MB larger, which fits the changes that every replica buffers for the change log, at `GOGC` 300. A process pays for those pages once, but a short benchmark on a new cluster includes them.
 
 ## Changes
@@ -40,7 +40,24 @@ Three alternating runs on an otherwise idle 32-core machine; the later commit ha
 
 The ranges of the last row overlap.
 
+## Against 0.2.0 afterwards
+
+Three alternating runs on the same kind of idle machine, with `-scale 0.5`. The PUTs have 8,192 connections, for 2 s after 1 s of warm-up.
+
+| Per second | 0.2.0 | `8717330` | Medians |
+| --- | --- | --- | --- |
+| PUT 4 KiB | 115,682; 139,374; 143,770 | 119,482; 131,995; 128,393 | −8% |
+| CopyObject | 7,596; 7,912; 8,199 | 7,536; 7,787; 8,169 | −2% |
+| CompleteMultipartUpload | 15,975; 16,023; 15,738 | 15,704; 15,711; 16,051 | −2% |
+| DeleteObjects | 207; 184; 180 | 164; 179; 172 | −7% |
+| DeleteBucket | 155; 153; 152 | 143; 140; 142 | −7% |
+
+**The two deletions are still slower, and small PUTs in two of three pairs.** DeleteBucket now reads the bucket's emptiness in two sites. The PUTs grow the nodes to 4.8 GB in all
+where 0.2.0 reaches 3.5 GB, within those 3 s; I did not measure a longer run on this machine.
+
 ## Left as it is
 
 - DeleteObjects writes one log line per key, which 0.2.0 did not, and that is a tenth of its CPU time. A buffer would lose lines in a crash.
 - The replicas' check of each row's encoding takes 2% of the CPU time of small PUTs, and collecting the change log 1%.
+- On 12 cores, the hot prefix at 40,000 PUT/s saturates both versions, and this one drained its backlog more slowly in three of four pairs: PUT p99 in seconds 2 to 6 was
+  1,040, 696, 463 and 283 ms, against 240, 512, 256 and 631. At 30,000 PUT/s it was 227, 186 and 236, against 170, 178 and 158. [32 cores](../docs/performance.md#a-hot-prefix) are not saturated.
