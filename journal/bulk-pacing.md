@@ -79,3 +79,16 @@ objective covers only objects up to 1 MiB. `journal/performance-0.2.0.md` has th
 
 Not built: a controller that learns the link's bandwidth from bulk stripes. Isolated stripes of 1 MiB cause too little
 delay to limit its estimate, so the next video would leave as a burst. Large downloads are not paced.
+
+## Pacing that caused pacing
+
+Once small stripes were [paced too](stripe-sharing.md), that alone added about 10 ms to their latency. Every loaded gateway therefore counted as congested, and [paced the bodies](put-tail.md) of large uploads.
+Half of the small stripes' send duration is now subtracted. Single runs on tmpfs, beside the main job at 2,000 PUT/s, in ms:
+
+| | Before | After |
+| --- | --- | --- |
+| Twelve uploads of 36 MB: median and range | 1,410 (1,262–2,327) | 647 (455–729) |
+| Small PUT p99; GET p99 in those runs | 203; 69 | 199; 67 |
+| Links of 150 MB/s, without those uploads: large PUT p99; small PUT p99; GET p99 | 1,327; 215; 91 | 1,262; 219; 91 |
+
+On links that really queue, the price stays. A video shares 40 MB/s with the other large uploads, and I had no separate machines to try a higher rate.

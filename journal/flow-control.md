@@ -116,6 +116,12 @@ Only the hedging pair alternated. That change also deletes two constants.
 
 With 32 MiB, goodput was 88% in one of six processor runs, and 83% in a link run whose measured peak rate was half the usual one.
 
+## An oscillation with slow bodies
+
+With bodies of up to 4 s, the model's delay oscillated up to 2.1 s at 1.5 and 1.8 times the capacity, which the test had not tried. Each undershoot triggered the fast increase that is meant
+for a returning capacity. That increase now also needs a throughput that has risen by 5%. The delay then stays below 0.6 s at nine loads from 1.2 to 8.
+[photo-put-regression.md](photo-put-regression.md#false-overloads) has the cause of the refusals at 4,096 connections.
+
 ## Open
 
 - Large uploads exceeded 5 s in two of the twelve final runs.

@@ -49,7 +49,7 @@ Both versions store 2.04 bytes per byte, and peak at 844 to 890 MiB per process.
 | 4,000 | 0.2.0 | 170; 252; 614 | 2,654; 4,162; 3,506 | 479; 1,622; 1,040 | 14.4; 13.3; 13.6 | 30; 1,051; 1,088 | 0 of 3 |
 | 4,000 | 0.3.0 | 479; 8,061; 223 | 1,589; 9,306; 9,830 | 215; 762; 2,130 | 11.3; 16.6; 17.5 | 1,026; 268; 4,910 | 0 of 3 |
 
-The cause of the PUTs of 9 s was not isolated. Both occurred on the busy host.
+Both runs with PUTs of 9 s were on the busy host. [slow-drives.md](slow-drives.md) reproduces such a run.
 
 ## Other operations
 
