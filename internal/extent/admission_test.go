@@ -97,6 +97,34 @@ func TestLargeUploadsAloneAreNotRefused(t *testing.T) {
 	})
 }
 
+func TestLargeUploadsStayLimitedWhileSmallOnesAreRefused(t *testing.T) {
+	runWithCluster(t, 12, 2, func(t *testing.T, f *fixture) {
+		const partCount, partSize = 6, 8 << 20
+		writer := f.startWriter(writerConfig{})
+		f.setDriveSpeed(drivefs.Speed{BytesPerSecond: 1e6})
+		record := f.makeRecord(minBulkRecordSize)
+		lastError := make(chan error, 1)
+		time.AfterFunc(4*time.Second, func() {
+			upload := writer.NewUpload()
+			defer upload.Release()
+			for range partSize / minBulkRecordSize {
+				upload.Append(record)
+			}
+			time.Sleep(9 * time.Second)
+			var err error
+			for range partCount {
+				err = writer.Admit(0, partSize)
+			}
+			lastError <- err
+		})
+		f.offerUploads(t, writer, 60, 14*time.Second)
+		err := <-lastError
+		if !errors.Is(err, flow.ErrStorageOverloaded) {
+			t.Fatalf("admission of part %d returned %v, expected %v", partCount, err, flow.ErrStorageOverloaded)
+		}
+	})
+}
+
 func TestDrivesThatBecomeSlowDoNotReceiveFullWindows(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
 		const recordCount, maxSentBytes = 20, 10 << 20

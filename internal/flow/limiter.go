@@ -191,10 +191,34 @@ func (l *Limiter) RecordDelay(now time.Time, delay time.Duration) {
 		l.highDelayStart = now
 		l.firstHighDelay = 0
 	} else if l.detectOverloadLocked(now, meanDelay) && !now.Before(l.overloadEnd) {
-		l.overloads.Inc()
-		l.bucket.reset(now)
-		l.extendOverloadLocked(now)
+		l.beginOverloadLocked(now)
 	}
+}
+
+// InheritOverload reports that another limiter of the same links and drives is overloaded until endTime. A delay
+// above the target then begins an overload at once, and an overload lasts until endTime even without a refusal.
+func (l *Limiter) InheritOverload(now, endTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isOverloaded := now.Before(l.overloadEnd)
+	if isOverloaded && endTime.After(l.overloadEnd) {
+		l.overloadEnd = endTime
+	} else if !isOverloaded && now.Before(endTime) && !l.highDelayStart.IsZero() {
+		l.beginOverloadLocked(now)
+	}
+}
+
+// OverloadEndTime returns when the overload ends without a further refusal. It is in the past if there is no overload.
+func (l *Limiter) OverloadEndTime() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.overloadEnd
+}
+
+func (l *Limiter) beginOverloadLocked(now time.Time) {
+	l.overloads.Inc()
+	l.bucket.reset(now)
+	l.extendOverloadLocked(now)
 }
 
 func (l *Limiter) extendOverloadLocked(now time.Time) {

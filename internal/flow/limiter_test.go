@@ -191,3 +191,34 @@ func TestBacklogOnALowThroughputIsNoOverloadWhileLatencyIsNearTheTarget(t *testi
 		}
 	}
 }
+
+func TestInheritedOverloadNeedsAHighDelayAndEndsWithItsSource(t *testing.T) {
+	policy := newTestPolicy()
+	limiter := policy.NewLimiter(policy.BulkWrites)
+	highDelay := policy.BulkWrites.TargetDelay + time.Millisecond
+	now := time.Unix(1, 0)
+	for _, phase := range []struct {
+		name                                string
+		duration, delay                     time.Duration
+		isSourceOverloaded, expectsOverload bool
+	}{
+		{"a low delay", time.Second, 0, true, false},
+		{"a high delay alone", time.Second, highDelay, false, false},
+		{"a high delay beside an overload", policy.Admission.Interval, highDelay, true, true},
+		{"a low delay without refusals", 10 * time.Second, 0, true, true},
+		{"the end of the source's overload", time.Second, 0, false, false},
+	} {
+		for range phase.duration / policy.Admission.Interval {
+			now = now.Add(policy.Admission.Interval)
+			var endTime time.Time
+			if phase.isSourceOverloaded {
+				endTime = now.Add(time.Second)
+			}
+			limiter.RecordDelay(now, phase.delay)
+			limiter.InheritOverload(now, endTime)
+		}
+		if isOverloaded := limiter.IsOverloaded(now); isOverloaded != phase.expectsOverload {
+			t.Errorf("%s: IsOverloaded is %v, expected %v", phase.name, isOverloaded, phase.expectsOverload)
+		}
+	}
+}

@@ -109,12 +109,10 @@ func (s *stream) recordAcknowledgmentLocked(acknowledged *stripe, now time.Time)
 	}
 	w.bulk.limiter.RecordCompletion(joinedBytes)
 	s.limiter.RecordCompletion(acknowledged.objectBytes - joinedBytes)
-	if w.small.limiter.IsOverloaded(now) {
-		// Links or drives have no spare capacity then, so the estimate needs no confirmation.
-		latency = max(latency, delay)
-	}
 	s.limiter.RecordLatency(latency)
 	s.limiter.RecordDelay(now, delay)
+	// Large uploads are too rare to show an overload soon or without gaps, and a gap would admit all parts of a video.
+	w.bulk.limiter.InheritOverload(now, w.small.limiter.OverloadEndTime())
 }
 
 func (s *stream) estimateQueueDelayLocked(latency time.Duration) time.Duration {
