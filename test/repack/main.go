@@ -12,6 +12,7 @@ import (
 	"flag"
 	"log"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -33,6 +34,7 @@ type scenario struct {
 	sizes                         string
 	putRatePerGateway, clientRate float64
 	writeDuration, window         time.Duration
+	hasMultipartUploads           bool
 
 	nodes       []devcluster.NodeDescription
 	objectSizes map[string]int64
@@ -47,8 +49,11 @@ func main() {
 	flag.DurationVar(&s.writeDuration, "duration", 2*time.Minute, "duration of the PUTs")
 	flag.Float64Var(&s.clientRate, "client-rate", 0, "if positive, measure only the latency of the main workload at this many PUT/s, without and with repacking, at hard-disk speed")
 	flag.DurationVar(&s.window, "window", 20*time.Second, "duration of each period of that workload")
+	flag.BoolVar(&s.hasMultipartUploads, "multipart", true, "include that workload's objects of 15 to 50 MB; their random count in a period determines its GET p99")
+	repackWidth := flag.Int("repack-width", 0, "the setting repack_group_width")
 	s.options.Settings = map[string]string{"extent_max_age": "10s", "epoch_interval": "1s", "collection_interval": "2s", "quarantine_period": "2s"}
 	harness.RunMain(&s.options, func(ctx context.Context) error {
+		s.options.Settings["repack_group_width"] = strconv.Itoa(*repackWidth)
 		return harness.RunCluster(ctx, s.options, func(c *harness.Cluster) error {
 			s.Cluster = c
 			s.nodes = c.Describe().Nodes
@@ -129,9 +134,15 @@ func (s *scenario) waitUntilSettled(ctx context.Context) error {
 }
 
 func (s *scenario) measureClients(ctx context.Context) error {
+	sizes := workload.PhotoSizes()
+	if !s.hasMultipartUploads {
+		lastIndex := len(sizes) - 1
+		sizes[0].Share += sizes[lastIndex].Share
+		sizes = sizes[:lastIndex]
+	}
 	runWindow := func(name string) error {
 		used, duration, err := harness.MeasureMetrics(ctx, s.nodes, func() error {
-			measured, err := s.RunLoad(ctx, harness.Load{Nodes: s.nodes, Workload: "main", SizeScale: 1, Step: bench.Step{Rate: s.clientRate, Duration: s.window}})
+			measured, err := s.RunLoad(ctx, harness.Load{Nodes: s.nodes, Workload: "main", Sizes: sizes, SizeScale: 1, Step: bench.Step{Rate: s.clientRate, Duration: s.window}})
 			if err == nil {
 				harness.LogLatencies(name, measured, 0, s.window)
 			}
