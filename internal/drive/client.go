@@ -43,9 +43,25 @@ func (c *Client) WithLatencyPreference() *Client {
 // WaitForPacer returns when a transfer of blockCount blocks may start, or ctx has ended. Callers wait
 // before they start a call, so that the delay does not count toward its timeout.
 func (c *Client) WaitForPacer(ctx context.Context, class Class, blockCount uint32) {
-	if c.pacer != nil && c.pacer.IsEnabled() {
+	if c.isPaced() {
 		timing.Sleep(ctx, c.pacer.ReserveTransfer(time.Now(), class, int(blockCount)*BlockSize))
 	}
+}
+
+func (c *Client) isPaced() bool { return c.pacer != nil && c.pacer.IsEnabled() }
+
+// SplitTransfer returns the block counts of the requests that transfer blockCount consecutive blocks.
+// There is one request unless the pacer is enabled.
+func (c *Client) SplitTransfer(blockCount uint32) []uint32 {
+	if !c.isPaced() || blockCount <= maxPacedRequestBlocks {
+		return []uint32{blockCount}
+	}
+	blockCounts := make([]uint32, (blockCount+maxPacedRequestBlocks-1)/maxPacedRequestBlocks)
+	for index := range blockCounts {
+		blockCounts[index] = blockCount / uint32(len(blockCounts)-index)
+		blockCount -= blockCounts[index]
+	}
+	return blockCounts
 }
 
 // IsReachable is a cheap hint that the node answers calls.

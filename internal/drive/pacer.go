@@ -22,6 +22,9 @@ const (
 	maxEstimateAge = 5 * time.Second
 	// initialTransferBytes may be transferred in each MaxTransferInterval without a valid estimate.
 	initialTransferBytes = 1 << 20
+	// maxPacedRequestBlocks bounds the time for which client traffic waits behind one request of a split transfer.
+	// It exceeds the units of the wide codes, because each further request costs a seek.
+	maxPacedRequestBlocks = 160
 )
 
 // LinkPacer spaces the transfers of one background job, repair or repacking, on a node that also serves clients.

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -46,6 +47,25 @@ func TestRepackRateFollowsLinkAboveItsMinimum(t *testing.T) {
 		}
 		if actual, expected := now.Sub(startTime), totalBytes*time.Second/expectedRate; (actual - expected).Abs() > time.Millisecond {
 			t.Errorf("%d bytes take %v on a link of %d bytes/s, expected %v", totalBytes, actual, linkRate, expected)
+		}
+	}
+}
+
+func TestOnlyLargePacedTransfersAreSplit(t *testing.T) {
+	for _, test := range []struct {
+		isPaced    bool
+		blockCount uint32
+		expected   []uint32
+	}{
+		{false, 343, []uint32{343}},
+		{true, 1, []uint32{1}},
+		{true, 160, []uint32{160}},
+		{true, 161, []uint32{80, 81}},
+		{true, 343, []uint32{114, 114, 115}},
+	} {
+		client := new(Client).WithPacer(&LinkPacer{IsEnabled: func() bool { return test.isPaced }})
+		if actual := client.SplitTransfer(test.blockCount); !slices.Equal(actual, test.expected) {
+			t.Errorf("SplitTransfer(%d) with isPaced %v = %v, expected %v", test.blockCount, test.isPaced, actual, test.expected)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/buffer"
@@ -31,8 +32,7 @@ type Appender struct {
 func (a *Appender) AppendStripe(ctx context.Context, stripeBlock uint32, units []*buffer.Buffer, targets erasure.SlotSet) (synced erasure.SlotSet, err error) {
 	results := make(chan appendResult, targets.Count())
 	for slot := range targets.All() {
-		a.Drives.WaitForPacer(ctx, a.Class, uint32(len(units[slot].Bytes)/drive.BlockSize))
-		a.sendUnit(slot, stripeBlock, units[slot], results)
+		a.sendUnit(ctx, slot, stripeBlock, units[slot], results)
 	}
 	for _, unit := range units {
 		unit.Release()
@@ -63,16 +63,40 @@ type appendResult struct {
 	err  error
 }
 
-func (a *Appender) sendUnit(slot int, stripeBlock uint32, unit *buffer.Buffer, results chan<- appendResult) {
-	shard := a.Shards[slot]
+// sendUnit waits for the pacer before each request of unit, but not for the responses. The last response
+// sends the slot's one result, which has the errors of all requests.
+func (a *Appender) sendUnit(ctx context.Context, slot int, stripeBlock uint32, unit *buffer.Buffer, results chan<- appendResult) {
+	blockCounts := a.Drives.SplitTransfer(uint32(len(unit.Bytes) / drive.BlockSize))
+	var mutex sync.Mutex
+	pendingCount := len(blockCounts)
+	result := appendResult{slot: slot}
+	recordResponse := func(err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.err = errors.Join(result.err, err)
+		pendingCount--
+		if pendingCount == 0 {
+			results <- result
+		}
+	}
+	var blockOffset uint32
+	for _, blockCount := range blockCounts {
+		a.Drives.WaitForPacer(ctx, a.Class, blockCount)
+		blocks := unit.Bytes[blockOffset*drive.BlockSize:][:blockCount*drive.BlockSize]
+		a.sendBlocks(a.Shards[slot], stripeBlock+blockOffset, rpc.Payload{Buffer: unit, Bytes: blocks}, recordResponse)
+		blockOffset += blockCount
+	}
+}
+
+func (a *Appender) sendBlocks(shard drive.Shard, firstBlock uint32, blocks rpc.Payload, done func(error)) {
 	var startTime time.Time
 	if a.Health != nil {
 		startTime = a.Health.StartRequest(shard.DriveID)
 	}
-	a.Drives.Append(a.Class, shard, a.GroupGeneration, stripeBlock, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, a.Timeout, func(err error) {
+	a.Drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, blocks, a.Timeout, func(err error) {
 		if a.Health != nil {
 			a.Health.FinishRequest(shard.DriveID, startTime, err)
 		}
-		results <- appendResult{slot, err}
+		done(err)
 	})
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,6 +87,36 @@ func TestRepackingDoesNotDelayReadsOnSharedLink(t *testing.T) {
 			if (maxLatency <= maxPacedLatency) != isPaced {
 				t.Errorf("isPaced is %v and the slowest read takes %v, expected at most %v only with pacing", isPaced, maxLatency, maxPacedLatency)
 			}
+		})
+	}
+}
+
+func TestSplitUnitIsSyncedOnlyIfEveryRequestSucceeds(t *testing.T) {
+	const operationCount = 5 // A sixth of 8 MB takes three writes, and two of them first allocate space.
+	// Operations are numbered from 1, so none fails in the first iteration.
+	for failedOperation := range int64(operationCount + 1) {
+		runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+			var writeCount atomic.Int64
+			f.Nodes[0].Memory.InjectErrors(func(operation drivefs.Operation, name string) error {
+				if operation == drivefs.OperationWrite && strings.HasPrefix(name, "shards/") && writeCount.Add(1) == failedOperation {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			ctx, dependencies := t.Context(), f.dependencies
+			dependencies.Drives = f.Client.WithPacer(&drive.LinkPacer{IsEnabled: func() bool { return true }})
+			output, err := packer.New(dependencies, 1).Open(ctx, cluster.AllocationRequest{RepackWidth: 12})
+			extenttest.RequireNoError(t, err)
+			defer output.Close(ctx)
+			err = output.AppendStripe(ctx, []format.Record{f.makeRecord(4_000_000), f.makeRecord(4_000_000)})
+			if failedOperation > 0 {
+				extenttest.RequireEqual(t, "the append fails with ErrNoSpace", errors.Is(err, drive.ErrNoSpace), true)
+				return
+			}
+			extenttest.RequireNoError(t, err)
+			extenttest.RequireEqual(t, "write operations of one unit", writeCount.Load(), operationCount)
+			extenttest.RequireNoError(t, output.Seal(ctx))
+			extenttest.RequireNoError(t, output.Verify(ctx, func(format.RecordEntry, []byte) error { return nil }))
 		})
 	}
 }

@@ -42,14 +42,12 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 	}()
 	extent.RunForSlots(e.geometry.Slots(), func(slot int) {
 		if dataSlots.Contains(slot) {
-			e.Drives.WaitForPacer(ctx, drive.ClassRepack, header.BlockCount)
+			units[slot] = buffer.Get(int(header.BlockCount) * drive.BlockSize)
+			failures[slot] = e.readUnit(ctx, slot, header, units[slot].Bytes)
+			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, driveTimeout)
 		defer cancel()
-		if dataSlots.Contains(slot) {
-			units[slot], failures[slot] = e.Drives.Read(ctx, drive.ClassRepack, e.shards[slot], header.StripeBlock, header.BlockCount)
-			return
-		}
 		states, fold, err := e.Drives.VerifyAndFold(ctx, drive.ClassRepack, e.shards[slot], header.StripeBlock, header.BlockCount)
 		folds[slot] = fold
 		failures[slot] = errors.Join(err, states.Err(header.StripeBlock))
@@ -69,6 +67,24 @@ func (e *Extent) verifyStripe(ctx context.Context, header format.UnitHeader, vis
 		return fmt.Errorf("%w: the parity does not match the data", format.ErrCorrupt)
 	}
 	return visitRecords(header, windows, visit)
+}
+
+// readUnit fills unit from the drive of slot, and waits for the pacer before each request.
+func (e *Extent) readUnit(ctx context.Context, slot int, header format.UnitHeader, unit []byte) error {
+	var blockOffset uint32
+	for _, blockCount := range e.Drives.SplitTransfer(header.BlockCount) {
+		e.Drives.WaitForPacer(ctx, drive.ClassRepack, blockCount)
+		readCtx, cancel := context.WithTimeout(ctx, driveTimeout)
+		blocks, err := e.Drives.Read(readCtx, drive.ClassRepack, e.shards[slot], header.StripeBlock+blockOffset, blockCount)
+		cancel()
+		if err != nil {
+			return err
+		}
+		copy(unit[blockOffset*drive.BlockSize:], blocks.Bytes)
+		blocks.Release()
+		blockOffset += blockCount
+	}
+	return nil
 }
 
 func visitRecords(header format.UnitHeader, windows []format.BlockWindow, visit func(format.RecordEntry, []byte) error) error {
