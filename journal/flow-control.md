@@ -124,7 +124,7 @@ for a returning capacity. That increase now also needs a throughput that has ris
 
 ## Open
 
-- Large uploads exceeded 5 s in two of the twelve final runs.
+- Large uploads exceeded 5 s in two of the twelve final runs. [videos-in-an-overload.md](videos-in-an-overload.md) has the cause.
 - On a slow link, GET p50 is 647 ms with either larger window, against 283 ms in the tuning runs. The cause was not isolated.
 - Reads alone at twice the drives' capacity: no error, but p99 was 8 to 9 s and large GETs took 24 s. My guess is that the gateway's one backlog hides the few hottest drives.
 - A closed loop whose delay exceeds the target is refused and retries at once: 320 connections to a gateway on one shared core lost up to 42% of their PUTs in some runs.

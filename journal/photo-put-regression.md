@@ -146,8 +146,8 @@ Idle time no longer counts, and a measured latency must confirm the estimate. Re
 
 My first version lowered the estimate itself. That broke the rule that a falling delay is no overload, and two tests failed.
 
-The confirmation probably has a price in a real overload. With limited links or drives, a large object took over 5 s in three of six runs of 40 s, and in none of four without the limiter's and the
-[windows'](slow-drives.md) changes, on another machine. Those changes were not separated.
+I guessed that the confirmation has a price in a real overload. With limited links or drives, a large object took over 5 s in three of six runs of 40 s, and in none of four without the limiter's and the
+[windows'](slow-drives.md) changes, on another machine. On one machine, [both versions missed as often](videos-in-an-overload.md).
 
 ## The end of a step
 
