@@ -10,7 +10,9 @@
 | The upgrade alone | `df2fdda` and the next two fixes below | It stopped at the first storage machine. |
 | All phases, with 13 machines of one drive per site | `99dc196` | 237,769 acknowledged PUTs, 1.32 million operations, 31,324 model requests, 221,988 keys read back, 191,725 operations in nine P4 intervals, 4 GB repacked; no violation. The recovery took 21 s and lost 162 PUTs at 100 PUT/s. |
 | 5,040 simulation schedules | `99dc196` | Nine failed, none with a wrong answer or a lost object: six undecided searches of the model, two failed drives that were never removed, and one wrong oracle. [simulation.md](simulation.md#release-030) has the fixes. |
-| All phases, and pauses and partitions under contended keys for quorum reads | `a151c7a` | The current results |
+| All phases, and pauses and partitions under contended keys for quorum reads | `a151c7a` | On 39 machines: 330,802 acknowledged PUTs, 1.44 million operations, 45,188 model requests, 255,939 keys read back, 544,010 operations in 14 P4 intervals; no violation. The recovery took 14 s and lost 30 PUTs at 100 PUT/s. |
+| Two rehearsals of the next run, with 66 processes on one machine, a third of its load, and SIGKILL for a power loss | `3abf507`, `3dea0c8` | No violation. The first logged a false disagreement of replicas during a split; see [code-review.md](code-review.md#third-review-before-030). |
+| All phases, with seals after a site's restore and gateway faults, on 9 machines | `449ab5f` | The current results |
 
 A process on each server appended to a file without syncing. The file was shorter after 298 of 302 restarts at `99dc196`, and after all 223 at `a151c7a`.
 All clients ran on one machine, so the checker compared their timestamps exactly.
@@ -23,6 +25,20 @@ All clients ran on one machine, so the checker compared their timestamps exactly
 | Random schedules 1002 and 1006 at `bcf135e`: `ERASURE_OVERDUE` for 3 minutes, with an `erasure_period` of 90 s. Seeds 1001 and 1003 to 1005 passed. | My first guess, a clock jump of 400 days, was wrong. In 1002, an output of 90 MB was two thirds relocated after 140 s: batches in key order go to one range at a time, whose limit was 150 writes per second. | A batch takes eight runs of keys from distant parts of the output. Both seeds pass at `99dc196`, which also has the erasure fixes of [simulation.md](simulation.md#release-030); the changes were not timed separately. |
 | Random schedule 2005 at `99dc196`: 101 stale shard files on one node outlasted the 3 minutes | Inferred: all clocks had jumped 10 minutes ahead, so the files' quarantines began in the future. The sweeper restarted those only at every 15th sweep, after 5 minutes. | The next sweep restarts them. |
 | Random schedule 2005 at `b2b2f82`: 85 recovery extents outlasted the 3 minutes | All were last written within 20 s of the same jump, and their retention waited for seal times in the future. | `628b7c0` resets such times. At `5f6d012` the seed passed, and the files were gone after 59 s. |
+
+### The run at `449ab5f`
+
+It upgraded from `eb0c86b`, and had 20 cores in all, so the load was a quarter of the previous run's. The busiest machines still used over 90% of their processors in both samples. The unsynced file was shorter after all 42 restarts.
+
+| Fix | Evidence that the run reached it |
+| --- | --- |
+| A seal waits for a site that alone could decode a stripe (`3fafb32`) | With one site restored and the other without power, health showed `DATA_UNREADABLE`, and 29 provisional seals were logged. |
+| A seal waits for former drives (`63e9c9c`) | With one site restored and slots of the other replaced, health showed `DATA_UNREADABLE` and `SEAL_WAITING`, and one provisional seal was logged. Health was `ok` 35 s after those nodes returned. |
+| The same without a header (`e91f863`) | None: the logs do not distinguish that case. |
+| A paused collector ends no later quarantine (`240f5e0`) | At least 1,274 extents were deleted with the conditional command, and collectors were paused for longer than a quarantine. No extent was restored, so the race itself did not occur. |
+
+Both seal scenarios exceed a site plus a drive while they last, so P4 was not checked in them. The only errors in the logs concern the restored and damaged index directories.
+The node whose WALs were deleted had just become a spare, so that fault tested nothing. Unlike the previous run, this one had no directory of another cluster.
 
 ### Two failed schedules at `a151c7a`
 
