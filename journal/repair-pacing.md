@@ -45,7 +45,7 @@ Alternating runs; p99 in ms without / with repacking, from about 1,500 PUTs and 
 | Reads, writes and verification are paced | 190 / 207, 203 / 211, 199 / 215 | 83 / 114, 128 / 77, 79 / 81 | 19, 27, 21 |
 
 With `-window 60s`, and so about 2,400 GETs, three simultaneous runs of the paced version gave PUT 203 / 207, 199 / 207 and 203 / 215, and GET 87 / 103, 79 / 145 and 83 / 130.
-The short windows had understated the effect on GETs. Whether the links or the drives cause it was not isolated.
+Windows without repacking [vary almost as much](repacking-latency.md), because of the workload's multipart uploads.
 
 Repair's pacer needed four changes, which were derived and not measured one by one:
 
