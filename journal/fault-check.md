@@ -13,6 +13,7 @@
 | All phases, and pauses and partitions under contended keys for quorum reads | `a151c7a` | On 39 machines: 330,802 acknowledged PUTs, 1.44 million operations, 45,188 model requests, 255,939 keys read back, 544,010 operations in 14 P4 intervals; no violation. The recovery took 14 s and lost 30 PUTs at 100 PUT/s. |
 | Two rehearsals of the next run, with 66 processes on one machine, a third of its load, and SIGKILL for a power loss | `3abf507`, `3dea0c8` | No violation. The first logged a false disagreement of replicas during a split; see [code-review.md](code-review.md#third-review-before-030). |
 | All phases, with seals after a site's restore and gateway faults, on 9 machines | `449ab5f` | The current results |
+| That schedule on one machine, as in the rehearsals, after two later changes to pacing and admission | `43f19b6` | 150,880 operations and 21,181 model requests; no violation. The recovery lost 38 PUTs at 33 PUT/s. |
 
 A process on each server appended to a file without syncing. The file was shorter after 298 of 302 restarts at `99dc196`, and after all 223 at `a151c7a`.
 All clients ran on one machine, so the checker compared their timestamps exactly.
