@@ -149,3 +149,16 @@ within 306 ms. Its followers kept abandoning responsive leaders for more than th
 Until a peer notices a restart, its heartbeats echo the uptime of the earlier run. The new run took that for a round trip of minus 15 s, and made it the base, which rises by at most 78 ms
 per second. The ping timeout stayed at its minimum of 100 ms, for 13 times as long as the earlier run had lasted. That defect was older, but 100 ms had covered the 70 ms between sites, and
 the 60 ms for a silent site did not. Such an echo is now ignored. The seed passed four repeats without the fix; `TestRestartedSiteDoesNotSuspectADistantLeader` failed 10 of 10 runs without it, and none of 40 with it.
+
+## Pings between two ticks
+
+`TestRequestsPassThroughTheThirdSite` began to fail in 7 of 1,118 runs, against none of 1,346 before these changes: with one link cut, a PUT was late, and in three runs the leader had changed.
+A candidate's doubt sends a ping between two ticks, and the next tick counted as a whole 20 ms. All three pings to the leader's site could then be overdue within one round trip.
+
+| Variant | Failures |
+| --- | --- |
+| No shorter timeout for a silent site | 6 of 845 |
+| A doubt pings only the leader | 0 of 876 |
+| **A ping's age is at most the time since it was sent** | 0 of 854 |
+
+The last can delay a suspicion by one tick. The failover times above were measured without it.

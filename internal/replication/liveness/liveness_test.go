@@ -83,20 +83,23 @@ func TestPingActionsFollowTheRoundTrip(t *testing.T) {
 		70:  {SendPing: 60, ShareSuspicion: 160, FailOver: 260},
 		900: {SendPing: 60, ShareSuspicion: 580, FailOver: 1120},
 	} {
-		p := newLivePeer(roundTripMs*time.Millisecond, 0)
-		p.Monitor()
-		actualMs := map[PingAction]int64{}
-		for elapsed := PingTickInterval; elapsed < 2*time.Second; elapsed += PingTickInterval {
-			p.TickPing()
-			action := p.CheckPing()
-			if action == SendPing && !p.StartPing() || action == NoAction {
-				continue
+		synctest.Test(t, func(t *testing.T) {
+			p := newLivePeer(roundTripMs*time.Millisecond, 0)
+			p.Monitor()
+			actualMs := map[PingAction]int64{}
+			for elapsed := PingTickInterval; elapsed < 2*time.Second; elapsed += PingTickInterval {
+				time.Sleep(PingTickInterval)
+				p.TickPing()
+				action := p.CheckPing()
+				if action == SendPing && !p.StartPing() || action == NoAction {
+					continue
+				}
+				actualMs[action] = elapsed.Milliseconds()
 			}
-			actualMs[action] = elapsed.Milliseconds()
-		}
-		if !maps.Equal(actualMs, expectedMs) {
-			t.Errorf("round trip %d ms: the actions were last due at %v ms, expected %v", roundTripMs, actualMs, expectedMs)
-		}
+			if !maps.Equal(actualMs, expectedMs) {
+				t.Errorf("round trip %d ms: the actions were last due at %v ms, expected %v", roundTripMs, actualMs, expectedMs)
+			}
+		})
 	}
 }
 
@@ -164,4 +167,18 @@ func TestEchoOfAnEarlierRunIsNoMeasurement(t *testing.T) {
 	if actual := p.computePingTimeout(); actual != expected {
 		t.Errorf("the ping timeout is %v, expected %v", actual, expected)
 	}
+}
+
+func TestPingJustBeforeATickIsNotOverdueWithinItsRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newLivePeer(22*time.Millisecond, 0)
+		p.StartPing()
+		for _, delay := range []time.Duration{time.Millisecond, PingTickInterval} {
+			time.Sleep(delay)
+			p.TickPing()
+		}
+		if p.IsSilent(0) {
+			t.Error("the peer is suspected 21 ms after a ping, with a round trip of 22 ms")
+		}
+	})
 }

@@ -32,7 +32,7 @@ const (
 // pingState is reset by every envelope of the peer.
 type pingState struct {
 	silentPingTicks int
-	// pingTime is zero unless a ping is unanswered. It has been so for pingAge, in whole ticks.
+	// pingTime is zero unless a ping is unanswered. It has been so for pingAge, which only ticks advance.
 	pingTime           time.Time
 	pingAge            time.Duration
 	isSuspected        bool
@@ -67,7 +67,8 @@ func (p *Peer) TickPing() bool {
 	}
 	p.silentPingTicks++
 	if p.hasPendingPing() {
-		p.pingAge += PingTickInterval
+		// The first tick can follow the ping at once.
+		p.pingAge = min(p.pingAge+PingTickInterval, time.Since(p.pingTime))
 		p.isSuspected = p.hasUsedHalfOf(p.computePingTimeout())
 	}
 	return true
