@@ -6,9 +6,14 @@ linters:
     depguard:
       # One rule for each layer of docs/architecture.md: the layers below it may not import it.
       rules:
+        logstore:
+          list-mode: lax
+          files: ["!$test", "**/internal/replication/**", "!**/{logstore,replicationtest}/**"]
+          deny:
+            - {pkg: github.com/cockroachdb/pebble, desc: replication uses it through logstore}
         processes:
           list-mode: lax
-          files: ["!$test", "**/internal/{s3,recovery,http1,bench,history,object,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{s3,metadatarecovery,http1,bench,history,object,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,peerhealth,drive,placement,rpc,pki,encryption,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/node, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/devcluster, desc: it is in a higher layer}
@@ -19,34 +24,36 @@ linters:
             - {pkg: github.com/tristore/tristore/internal/dashboard, desc: it is in a higher layer}
         interfaces:
           list-mode: lax
-          files: ["!$test", "**/internal/{object,lifecycle,maintenance,control,index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{object,lifecycle,maintenance,metadatarecovery/backup,control,index,extent,identity,replication,pebblestore,peerhealth,drive,placement,rpc,pki,encryption,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/s3, desc: it is in a higher layer}
-            - {pkg: github.com/tristore/tristore/internal/recovery, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/metadatarecovery/restore, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/http1, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/bench, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/history, desc: it is in a higher layer}
         objects:
           list-mode: lax
-          files: ["!$test", "**/internal/{index,extent,identity,replication,pebblestore,drive,placement,rpc,pki,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{index,extent,identity,replication,pebblestore,peerhealth,drive,placement,rpc,pki,encryption,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/object, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/lifecycle, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/maintenance, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/metadatarecovery, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/control, desc: it is in a higher layer}
         tiers:
           list-mode: lax
-          files: ["!$test", "**/internal/{replication,pebblestore,drive,placement,rpc,pki,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{replication,pebblestore,peerhealth,drive,placement,rpc,pki,encryption,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/index, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/extent, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/identity, desc: it is in a higher layer}
         mechanisms:
           list-mode: lax
-          files: ["!$test", "**/internal/{rpc,pki,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
+          files: ["!$test", "**/internal/{rpc,pki,encryption,release,cluster,erasure,keyspan,buffer,checksum,fault,flow,tcp,timing,worker,trace}/**"]
           deny:
             - {pkg: github.com/tristore/tristore/internal/replication, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/pebblestore, desc: it is in a higher layer}
+            - {pkg: github.com/tristore/tristore/internal/peerhealth, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/drive, desc: it is in a higher layer}
             - {pkg: github.com/tristore/tristore/internal/placement, desc: it is in a higher layer}
   exclusions:

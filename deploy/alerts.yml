@@ -79,7 +79,7 @@ groups:
       - alert: TristoreWarningFinding
         expr: |
           max by (id) (tristore_cluster_findings{severity="warning",
-            id!~"SITE_DARK|NODE_DOWN|NODE_IN_MAINTENANCE|VOTER_DOWN|DRIVE_FAILED|DRIVE_FULL|SPACE_LOW|REPAIR_PENDING|RANGE_CANNOT_SPLIT"}) > 0
+            id!~"SITE_DARK|NODE_DOWN|NODE_IN_MAINTENANCE|VOTER_DOWN|DRIVE_FAILED|DRIVE_FULL|SPACE_LOW|REPAIR_PENDING|WORK_OVERDUE|RANGE_CANNOT_SPLIT"}) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: Shards are missing, and repair writes nothing.
           remedy: Run "tristore admin health"; a site may be dark or lack a spare drive.
+      - alert: TristoreWorkOverdue
+        expr: max by (work) (tristore_cluster_overdue_extents{work!="erasure"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The {{ $labels.work }} of {{ $value }} extents is overdue.
+          remedy: Run "tristore admin health", and read the log of the node that it names.
       - alert: TristoreShardsDamaged
         expr: sum(increase(tristore_drive_corrupt_reads_total[1h])) by (instance) > 0
         labels: { severity: warning }

@@ -1,5 +1,7 @@
 # Admission under overload
 
+**Superseded:** one [limiter for every resource](flow-control.md) has replaced this backlog limit.
+
 ## Problem
 
 A gateway refused uploads only when its buffer memory was full. That bounds bytes and not time. On 1,000 machines, a gateway on a starved host

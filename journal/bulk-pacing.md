@@ -1,5 +1,7 @@
 # Pacing large objects
 
+**Superseded:** the [link scheduler](link-scheduler.md) has replaced these mechanisms.
+
 ## Problem
 
 On separate machines the main job missed its objective by its tail, with half of the cores idle: PUT p50 was

@@ -79,3 +79,37 @@ The first rule required a quorum of holders for every key. A store that had miss
 parent was still a voter of the child, but refused the child's snapshot while it kept the parent. With two such stores
 and a site down, the child had six running voters and four holders, and never elected a leader. For such a child, one
 verified holder now suffices. A snapshot that skips a split discards the same rows on the same evidence.
+
+## Foreign and unmounted directories in 0.4.0
+
+Every drive, index directory and store records its cluster and its node. Mount the right drive, or a new one. Keep the contents of a refused directory: they may be the only copy of some data.
+
+| Situation | What happens |
+| --- | --- |
+| Some directories of a node belong to another cluster | The node asks the other nodes which cluster it is in, and refuses only those directories, without changing them: `STORE_FAILED` or `DRIVE_REJECTED`. While no node has a map and no cluster has a majority, it waits, and logs the cluster of each directory. |
+| All its formatted directories do | The node serves nothing, and its stores and drives are reported as failed. Restart it after the correction. |
+| Directories are swapped between nodes, or `index/` with `control/` | They are refused until they are swapped back. |
+| A known mount point is not mounted | It is not formatted, also after its drive was removed. To use a plain directory instead, configure a path outside that mount point. |
+| No index drive is mounted | Requests get 503. Mount the drives in any order. |
+| A second process starts on a node's directories | It exits before it listens, and names the locked directory. |
+
+A new cluster is created only when its nine control voters and more than half of its storage nodes answer, and no answering node has a directory of an existing cluster. If every index drive and every data drive is unmounted, nothing shows that a cluster exists; set `RequiresMountsFor` in the systemd unit.
+
+Mount points and shared devices are recognized by device number. A bind mount within one filesystem is no mount point, and two partitions of one disk count as two devices.
+
+## Data drives in 0.4.0
+
+A node examines each drive directory at startup and every 2 s. It modifies only the first two kinds.
+
+| Directory | Result |
+| --- | --- |
+| A superblock of this cluster and this node | It is opened, whichever of the node's paths it is at. |
+| Empty, apart from `lost+found` | It becomes a new drive with a new ID. |
+| Empty, and formerly a mount point | Failed, until a filesystem is mounted there. |
+| Missing or unreadable | Failed. The drive is opened again if it returns. |
+| A drive of another cluster or node, or a copy of an open drive | Failed. |
+| Another format version, or other files and no valid superblock | Failed. |
+| A write or sync failed, or no I/O completed for 2 minutes | Failed, until the node restarts or the drive is replaced. |
+
+A full drive is not failed. Client writes leave 5% of the capacity available, at most 2 GiB. Repair and
+compaction may use seven eighths of that reserve.

@@ -38,3 +38,19 @@ a busy AMD EPYC). The leader runs it a second time, and encodes the mutation onc
 
 The rolling test runs one binary that reports different ranges, because no second release exists yet. It proves the
 gate, the hold and the refusals, and not that a future change remembers to use the gate.
+
+## The archives of earlier releases in 0.4.0
+
+Each archive in `test/compatibility/testdata` holds the index directories and drives of a 12-node cluster, as one
+release wrote them. It has empty, small, multipart, overwritten and deleted objects, an object written during a site
+outage in an unsealed extent, an incomplete multipart upload, and two index ranges. Its only access key is a placeholder.
+From 0.3.0 on, it also has recovery extents, and a versioned bucket with tags, a lifecycle rule and repacked objects.
+
+`go test ./test/compatibility` starts a cluster on each archive, reads every object with and
+without one site, completes the multipart upload, and recovers the metadata from any recovery extents.
+An archive is never rewritten. A release that changes a disk format adds one:
+
+```sh
+go test ./test/compatibility -run TestCurrentVersion -write-archive testdata/VERSION.tar.zst
+scripts/write-release-archive BINARY test/compatibility/testdata/VERSION-processes.tar.zst   # from real processes
+```

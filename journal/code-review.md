@@ -131,3 +131,33 @@ the drives' system calls, and the changes after `eaf4f5f`. Each defect has a tes
 
 Reading `drivefs` against the semantics of `io_submit`, `O_DIRECT`, `O_DSYNC` and `fallocate` found no defect. Short writes continue at the remaining offset, `EINTR` is
 repeated, `EAGAIN` is not attributed to the drive, the vectors keep the buffers alive until the event arrives, and no write extends a file.
+
+## Fourth review, before 0.4.0
+
+It covered `peerhealth` and the writer's choice of slots, name tables and repacking, rebuilds from triples, the link scheduler, hedged index reads, the check of archived keys,
+shared checkpoint stripes, the concurrent search of the index, and the reads of an apply batch. It was a reading, and found no defect in those. It confirmed one suspicion:
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| Control on nodes of its own, all restored from copies, deleted the extents that it had allocated later. | 4 to 8 of 26 acknowledged objects were unreadable. | [The data drives contradict it](rollback-evidence.md#a-restored-control-without-a-witness). |
+
+| Subject | Assumption that holds |
+| --- | --- |
+| raft 3.7.0 | `stableTo` ignores an index that is already stable, so a leader may step a `MsgStorageAppendResp` before its sync and again after it. |
+| Pebble 2.1.7 | `rotateWAL` syncs the old WAL before it creates the next, so one sync makes all earlier commits durable. |
+| `marginTimeout` | Fences, seals, commits and the guards' worst stripe rest on `IsDurable`, and none on the limit of two skipped slots per site. |
+| Name tables | The packer never renews an output's epoch, so a key that a table's measurement proves unreferenced stays so. |
+
+`TestOnlyRepeatedStallsOfAllInputMakeAStoreSlow` had raised its peers' jitter from 10 to 30 ms when stalls got a higher weight. It now uses 11 ms, the lowest value that passes.
+
+A client sent uploads, copies and range reads with lengths and offsets near every chunk and record boundary, at uneven speeds, with one site paused for a third of the time.
+Of 21,793 requests, none failed or had a wrong byte or ETag.
+
+## The largest packages in 0.4.0
+
+| Package | Its own job | Main subpackages |
+| --- | --- | --- |
+| `control` | the protocol between nodes and the control group | `client` (on every node), `server` (replica and leader), `state` (state machine), `schedule` (the leader's decisions) |
+| `index` | the client, which routes and retries | `indexserver` (one store), `rangestate` (state machine of one range), `splitpolicy` |
+| `extent` | drive health and the choice of a geometry | `format`, `writer`, `reader`, `seal`, `packer` (repacked extents), `archive` (recovery extents) |
+| `replication` | the multi-Raft host; `state.go` has the states and permissions of a replica | `election`, `liveness` (failure detection) and `integrity` (rollbacks and divergence), all without I/O; `logstore` (Pebble), `snapshot` |

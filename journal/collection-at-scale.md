@@ -24,4 +24,4 @@ The audit read each extent's row with a call of its own. Keys are ordered by use
 
 The keys of an undecodable stripe are unknown, so only a scan of the whole index proves that nothing refers to it. Each such extent made its own scan, with every row sent to the collector, under the timeout of 30 minutes for one extent. At full size no scan could finish, and each would start again in the next round. One lost group has 2,000 such extents.
 
-Now one node scans for all of them, the stores filter by extent, only a page has a timeout, and a pause of four times its duration follows each scan. It holds no list of the records: each is moved and judged as it is found. The scan itself remains. A second index from extent to key would remove it, at the cost of a further row in every PUT.
+Now one node scans for all of them, the stores filter by extent, only a page has a timeout, and a pause of four times its duration follows each scan. It holds no list of the records: each is moved and judged as it is found. The scan itself remains. A second index from extent to key would remove it, at the cost of a further row in every PUT. It reads [small ranges concurrently](erasure-period.md#hundreds-of-ranges).

@@ -70,3 +70,31 @@ A static binary ran as an unprivileged user: 12 nodes on loopback, each drive a 
 - `aws s3 mb` without a configured region sends the location `aws-global`, which the gateway refused.
 - `cp` cannot replace a running binary.
 - The maintenance runbook ended the period before the node was known to be up.
+
+## Sessions, sampling and the trace in 0.4.0
+
+### Dashboard
+
+Open `https://ADMIN_ADDRESS` of any node in a browser that trusts the cluster's `ca.crt`, and sign in with the key of an administrator or of a read-only administrator. The page shows the whole cluster, and loads nothing from elsewhere. It needs a browser from 2024 or later.
+
+A session can only read, and belongs to one tab and one node. Closing the tab discards it. It ends at sign-out, after 12 hours, when the node restarts, or when the node learns that its key is revoked. A node keeps its newest 1,000 sessions.
+
+![The dashboard under load, with a failed drive](../docs/images/dashboard.png)
+
+- **Sites and drives.** A square is a drive, filled by its usage. Click a node for its drives' paths, IDs and failures. Above 48 nodes the squares shrink; the filter and *Problems only* bring the names back.
+- **Index load.** A row is a range, in key order. A band that divides is a split. Point at a row, tap it, or use the arrow keys for its whole keys.
+- **Hot prefixes** are estimated from 64 written and 64 read keys of each range.
+- **History.** The charts and the heat map begin at sign-in, survive a reload, and keep 15 minutes. Use Prometheus for longer periods.
+- **Rates and latencies** cover every request of about the last 5 s. Quantiles are within 5% of the time that requests spent in the gateway.
+- **Capacity** takes the size of the objects from [bucket usage](../docs/operations.md#bucket-usage).
+- **Stale data.** If the serving node stops responding, the page turns gray within 4 s, names the node, and links to others.
+
+### Request trace
+
+```sh
+tristore admin trace                                        # until Ctrl-C
+tristore admin trace --errors --bucket photos --prefix 2027/
+tristore admin trace --operation PutObject --slower-than 250ms --for 1m --json
+```
+
+Each line is a completed S3 request: time (UTC), request ID, gateway, client, operation, status, duration, bytes, key and error. The gateways apply the filters. Every half second they return up to 1,000 requests each and 10,000 in all; the rest are counted on standard error. Eight traces can run at once. Without a trace, a request costs one atomic load.

@@ -73,3 +73,38 @@ then emptied the drives in 8 s. Throughput on large extents was not measured.
 The command that deletes a row checked only that the row was quarantined. A collector that paused after its second proof could therefore end a later
 quarantine of the same extent at once; `TestPausedCollectorDoesNotEndALaterQuarantine` reproduced that. The command now carries the quarantine's start.
 It does not carry the revision, because a change of the row during a 20-hour search of the index would then void the search.
+
+## The collector in 0.4.0
+
+A record without an index row may be garbage, or may belong to a PUT whose gateway is paused before its commit. Epochs
+exclude the second case without a timeout. Control advances the **epoch** every 30 seconds, and an extent has the epoch of its allocation.
+Each commit carries the lowest epoch of its extents, and a range rejects commits below its replicated **epoch floor**.
+
+One storage node maintains each placement group, and yields it while it cannot reach a storage node that is up. It measures an extent after the seal, again when overwrites
+and deletes have released 30% of it, and once per `audit_period`:
+
+1. It reads the record tables of the extent's stripes, and looks up each key.
+2. Before it accepts a record as unreferenced, it raises the floor of that key's range above the extent's epoch, so no gateway can still commit it.
+3. It records whether the extent should be [repacked](../docs/architecture.md#repacking). An extent without referenced records is quarantined for `quarantine_period`.
+4. After the quarantine it repeats the lookups, and deletes the extent or, if it finds a reference, restores it.
+
+The keys of an undecodable extent are unknown, so one node scans the whole index for all such extents together.
+
+Control renews the epoch of the sealed extents of an upload that lasts ten epochs, unless they are quarantined, so a slow upload
+holds back only its own extents. A renewal voids a measurement in progress.
+
+No deletion rests on one replica. For each such read of the index or of control, and for the emptiness of a
+bucket, the leader has a replica in another site repeat the read at the same or a later log index. If they
+disagree, the read fails, all replicas of the group are compared, and the minority is replaced.
+
+Shard files without an extent, and those of a slot that has moved, also stay for `quarantine_period` and are
+then checked again. Quarantines and upload ages use the
+cluster time. Nothing is deleted while that is unknown, or while deletions are suspended.
+
+Every extent and index store records a time before which it holds no deleted object. Before that time is `erasure_period` old, the
+extent is measured and, with any garbage, rewritten, and the store is purged. A repacked extent holds its encrypted records without their keys.
+Those are in a **name table**, a small extent of its own, and only that is rewritten. Without its table, an extent counts as undecodable. See [Erasing deleted objects](../docs/erasing.md).
+
+The auditor compares every range with the extent table once per audit period, reports dangling entries
+by key, and restores the quarantined extents that they refer to. It also aborts multipart uploads older
+than `abandoned_upload_age` that no rule covers. Storage nodes apply [lifecycle rules](../docs/versioning.md#rules).

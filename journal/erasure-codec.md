@@ -1,6 +1,6 @@
 # Erasure codec
 
-This entry is about Reed-Solomon. [local-parity.md](local-parity.md) adds the present codes, and replaces the Lagrange formula.
+**Partly superseded:** this entry is about Reed-Solomon. [local-parity.md](local-parity.md) adds the present codes, and replaces the Lagrange formula.
 
 ## Problem
 

@@ -119,3 +119,14 @@ A recovery within the first second is probably an election after a long first pa
 
 The first version averaged the excess of every round trip. Under 1% packet loss it changed the leader three times in 20 s, because a leader's connections carry the most packets.
 A delay now counts only as far as no peer at all was heard meanwhile.
+
+## Timeouts in 0.4.0
+
+A follower pings an index leader that has had requests and is then silent for 60 ms, or that a gateway asks about.
+The timeout is 50 ms plus the lowest and the highest recent round trip to that store, and at least 100 ms. The survivor with the
+longest log then campaigns, and wins only if a majority finds the leader silent too, so a lost packet causes no election.
+Gateways send their requests to a candidate once it has won its pre-vote. A store that stalls raises its own timeout, by up to 0.5 s for about a minute; if most stores stall, all timeouts rise.
+If the other stores of its site are silent too, the timeout is 60 ms, or about 120 ms for sites that are 70 ms apart. No safety rule depends on a timeout.
+
+A gateway finds a site silent when its drives lag at least 100 ms behind those of both other sites. It then reads and writes without that site,
+and looks for new index and control leaders without a further timeout. It writes to the site again 2 s after its return at the earliest, on connections that have left TCP's slow start.

@@ -1,5 +1,7 @@
 # One design for flow control
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacers of stripes and bodies. The limiter holds.
+
 ## Problem
 
 Eleven controllers acted on a request, and none noticed an overloaded index range or processor. At 6,000 PUT/s of increasing keys against a
@@ -116,6 +118,17 @@ Only the hedging pair alternated. That change also deletes two constants.
 
 With 32 MiB, goodput was 88% in one of six processor runs, and 83% in a link run whose measured peak rate was half the usual one.
 
+## Refusals by a nearly idle gateway
+
+A test of `test/s3` once got `gateway_overloaded` on two busy cores. Requests trigger the samples of the run queue's delay, so on an idle gateway two samples
+began an overload if other processes had delayed both. One part of 5 MiB then used the minimum rate for 1.6 s. A unit test shows that sequence; the original failure was not reproduced.
+
+Refusals cannot shorten a delay that the gateway's own requests do not cause. With fewer than 16 requests of its class in progress, a processor limiter now
+records no delay and refuses nothing. Slow clients count as requests in progress, so a starved gateway with many of them still refuses.
+
+On a busy machine, `overload -resource cpu -duration 25s` missed its goodput of 90% before this change (81%), and after it (79%, and 86 and 77% on later builds).
+It was not repeated on an idle machine.
+
 ## An oscillation with slow bodies
 
 With bodies of up to 4 s, the model's delay oscillated up to 2.1 s at 1.5 and 1.8 times the capacity, which the test had not tried. Each undershoot triggered the fast increase that is meant
@@ -129,3 +142,44 @@ for a returning capacity. That increase now also needs a throughput that has ris
 - Reads alone at twice the drives' capacity: no error, but p99 was 8 to 9 s and large GETs took 24 s. My guess is that the gateway's one backlog hides the few hottest drives.
 - A closed loop whose delay exceeds the target is refused and retries at once: 320 connections to a gateway on one shared core lost up to 42% of their PUTs in some runs.
 - Gateways share a resource only by each holding its own delay. Nothing equalizes their rates.
+
+## Targets and their check in 0.4.0
+
+### Overload
+
+A resource is overloaded when its queue delay has stayed well above its target for 0.5 s without falling. A burst or a failover is
+no overload, because its backlog shrinks. The gateway then admits about the measured throughput, until 2 s pass without a refusal.
+
+| Resource | Queue | Target | Refuses |
+| --- | --- | --- | --- |
+| `write_cpu` | Runnable goroutines | 50 ms | Other requests than GET and HEAD |
+| `read_cpu` | The same | 250 ms | GET and HEAD |
+| `small_writes` | Unacknowledged bytes | 500 ms | Uploads below 1 MiB |
+| `bulk_writes` | The same, beside small uploads | 1 s | Other uploads |
+| `reads` | Awaited bytes | 1 s | GETs of object bytes |
+| `index_range`, one for each range | Commits | 40 ms | Uploads and deletes in that range, unless a [split](../docs/index.md#when-ranges-split) helps within 3 s |
+
+- **Fairness.** Active access keys are guaranteed equal shares, and may use what others leave. A range is shared between top-level prefixes, or
+  between keys if one takes nearly all writes. One name in 64 shares the refusals of a hot one.
+- **Admitted work** fails only at the onset, if it waits 1 s longer than the target.
+- **Buffer memory.** New requests are refused while others wait 250 ms for it. Large objects leave half of the small buffers to small ones.
+
+### Limits
+
+- Under an overload of processors, links or drives, admitted PUTs take about a second and GETs up to 2 s, which is outside the latency objective.
+  A video can take more than 5 s to download, or to upload if it arrives before the overload is detected.
+- The scheduler does not see the traffic between a gateway and its clients. On a link of 15 MB/s, the guaranteed share of large objects delays small ones by 0.2 s.
+- In an overload, nearly every multipart upload has a part refused, and succeeds only if the client retries.
+- A client that retries `SlowDown` without a backoff spends the gateway's processors on refusals.
+- If reads alone overload the drives, the excess is refused, but admitted GETs can take more than 5 s.
+
+### Checking it
+
+```sh
+go build -o /tmp/tristore ./cmd/tristore
+go run ./test/measure overload -executable /tmp/tristore -data-dir /dev/shm/overload -resource link   # or cpu, drives, range, reads
+```
+
+The command limits one resource, measures its peak, and offers twice that for 60 s, with each node's memory capped at 1 GiB. It fails unless
+goodput is 90% of the peak, 99% of small GETs succeed, no request fails other than with `SlowDown`, and none that succeeds takes over 5 s.
+It needs `taskset`, `prlimit` and up to 25 GB of space.

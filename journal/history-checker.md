@@ -35,3 +35,18 @@ Each page becomes one read of every known key in the span that it covers, presen
 ## Evidence that it finds real faults
 
 On its first run against another store (MinIO 2025-01-20, three processes, no faults, 3 s of contended load), it reported a LIST that omitted a key which was being overwritten and had never been deleted. It also found a bug in this project's own test double, which mixed the parts of two concurrent uploads of one key.
+
+## The checks in 0.4.0, and their cost
+
+During every run: each byte of each GET; size and ETag of each GET and HEAD of a key that is written once; 404 after a delete and not before; the order of each LIST page; and that the ETag is the MD5 for one in 64 PUTs up to 1 MiB.
+
+With `--history`, `tristore check` also finds:
+
+| Promise | Violations |
+| --- | --- |
+| P1 | Wrong or partial bytes, a version that was never written, a lost object, an object that is unreadable at read-back |
+| P2 | Any history of a key that is not linearizable. A write without an answer may take effect at any later time, or never. |
+| P3 | An omitted, repeated, misordered, stale or invented entry, within and across pages. Each page counts as a read of every key in the span that it covers. |
+| P4 | In each `--outage START,END,ENDPOINT...`: a failed read, or a write that fails other than with 503, on any endpoint not named |
+
+`tristore bench read-back` reads and lists every key of a history, appends that to the file, and checks it. A history takes about 45 bytes per operation. Reading and checking 10 million operations takes 10 s on 4 cores of an AMD EPYC virtual machine (`go test ./internal/history -run '^$' -bench Check -cpu 4`).

@@ -21,7 +21,7 @@ batch. A batch that began just after a DELETE therefore paid for all versions on
 | A flush after 2^20 skipped entries, at most once a second | Chosen. A lookup under 50,000 versions, and a scan over 50,000 tombstones of a bulk delete, fall to at most 64 steps. In the second case the flush lets Pebble compact the tombstones away. |
 
 A lookup of a deleted hot key thus still steps over the versions since the last flush. The step counts of each mechanism are in
-`internal/replication/iterator_test.go`; the latencies below are for all three together.
+`internal/replication/logstore/iterator_test.go`; the latencies below are for all three together.
 
 ## Measurement
 

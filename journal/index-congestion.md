@@ -72,3 +72,48 @@ within 2.1 s; the first control took 1.6 s. That is the price of waiting for a s
 That was not enough, which only a test of whole nodes showed. A control leader in one of the two sites
 marked the other down, and that site's gateways could not write at all. Control is one group, so there the
 leader moves: to a voter that has heard more voters for 3 s.
+
+## Thresholds in 0.4.0
+
+Gateways share each store. With G gateways in the map, each keeps at most 1000/G batches of writes, and as many of reads, in flight to a store, and never fewer than 2.
+
+One slow answer (over 250 ms) changes nothing. If a batch sent after it fares no better, the gateway paces its batches to that store:
+
+| Answers | Interval between batches |
+| --- | --- |
+| Slow | G/2000 s, then twice that |
+| Good | A quarter of the previous interval |
+
+If a store has answered nothing for 100 ms, or for twice its usual latency, the gateway asks other replicas who leads its ranges. It sends waiting requests again only to a new leader.
+
+A gateway that has not reached a leader for 1 s sends its requests through a store of the third site.
+
+## Each rule disabled
+
+One run each of the [scaled model](many-gateways.md#the-limit-on-quorum-reads-is-deleted), with 27 gateways and three leaders, and with 156 gateways, a third of them and of the stores starved. The cold step ran once or twice.
+
+| Rule | Without it | Kept |
+| --- | --- | --- |
+| A store gets no reads for 2 s after a failure | No change in the model, so I deleted it. In `test/measure cost -pause-site`, GET p99 was then 283 and 299 ms in the second of the return, against 69 and 81. | Yes |
+| It is the last choice for 30 s | No change | No: it counts as slow. |
+| Congestion suspends the prefetch | No change | No |
+| A pause after a successful lookup | Cold step of 1.4 s, against 1.4 and 1.5 | No |
+| A split doubles its estimate of the load | Cold step of 1.3 s | No |
+| A limit on a store's quorum reads | A third fewer packets | No |
+| A hedge budget per gateway, beside the shared rate | The same cold step | No |
+| The pause between lookups of a missing leader | **93% of the cold step's PUTs fail.** | Yes |
+| Reads prefer a busy leader | 85% more envelopes with three leaders | Yes |
+| A leader holds its output for its round | 43 and 69% more envelopes; commits gain 0 and 4 ms | Yes |
+| Rounds of 12 ms, not 8 | 39 and 44% more envelopes; commits gain 2 and 3 ms | Yes |
+| Secondary followers | 19% more envelopes with three leaders | Yes |
+| A poll's response waits for the acknowledgment | 3 and 6% more envelopes | Yes |
+| The sync ends before the round | Commits lose 5 ms with many leaders. | Yes |
+| Batches are 8 ms apart | 34% more packets from 27 gateways; reads gain 3 ms | Yes |
+| Commits always wait for their burst | 4 and 16% more packets | Yes |
+| An imbalance must last three ticks | 65 elections, against 27 and 35 | Yes |
+| The shared hedge rate | 282 hedges, against 146 and 192 | Yes |
+| A late read marks its store; the short timeout of a quorum read | No change | Yes: they serve a store that has stopped, which this model lacks. |
+| A quorum prefers followers that lead nothing | No change | Yes: it gains 3 ms without reads. |
+| Rounds grow with the commit latency; a wait after a burst | Without distance between sites, less than the noise of three real runs, which was 30% | Yes |
+
+The thresholds of failover, splits and moves were not tested.

@@ -91,3 +91,7 @@ The machine had memory for only 100 million entries, and 12 cores. CPU then limi
 The benchmark's stores have no change log, so I also split a development cluster into 10,000 ranges. Run side by side, an index node of 0.2.0 took 3.3 to 4.1% of a core
 in periods of 10 s, and one of 0.3.0 took 3.6 to 4.5%. Each had two higher periods out of twelve: 8.0 and 8.3%, against 17.1 and 5.8%. The first coincides with the first audit.
 The change log's passes over all replicas are a ninth of the samples.
+
+## Memory in 0.4.0
+
+Each PUT looks up the key's previous row on the leader. That reads nothing from the drive while the block cache holds the bloom filters of the keys being written: 1.25 bytes per entry of the busy ranges that the store leads. Otherwise the store stops using the lowest level's filters, and reads about 6 KB per PUT. The block cache is an eighth of `memory_limit`, less the memtables. An idle range takes about 6 KB on each store.

@@ -56,3 +56,41 @@ Each read also scanned the unapplied log, up to 1 MiB. A poll now scans it once 
 
 The model's busiest store receives 4,300 packets a second at 20,000 PUT/s, so 80,000 need at least four cells. With 200 gateways, each has the rate at which those of the
 [reference cluster](put-tail.md#what-limits-it) begin to miss the objective. Gateways and the slowest storage machines should therefore be the first limit. That is a prediction.
+
+## The limit on quorum reads is deleted
+
+A second model, in virtual time, has one cell at a tenth of the full size. The map has 156 gateways, 72 in each of two sites, and 15 of them run at their real rates, with a burst of commits every 35 ms.
+The write limit, the target load and a capacity of 16,000 packets a second are divided by ten. It stands for 20,000 PUT/s, and costs about a second per virtual second; without the division, 30 s did not end in 5 minutes.
+
+Each gateway estimated a store's read rate from about 20 of its own reads, and also counted those that it refused. A read above the limit went to a remote leader, with up to two peeks, so the limit added packets.
+A third of the stores are starved, and another third after 8 s. Each row is one run, and includes those above it. Times are in ms.
+
+| Change | Gateways' packets per PUT | Read mean / p99 | Commit mean / p99 | Commits over 150 | Hedges |
+| --- | --- | --- | --- | --- | --- |
+| None | 1.71 | 46 / 125 | 53 / 186 | 1.94% | 1,077 |
+| **No limit** | 1.12 | 31 / 44 | 47 / 115 | 0.55% | 83 |
+| No suppression of hand-offs | 1.15 | 31 / 44 | 45 / 109 | 0.34% | 105 |
+| Hedges after twice the average, not 1.5 times | 1.13 | 32 / 48 | 46 / 110 | 0.39% | 86 |
+
+With 30,000 reads and 2,000 PUTs a second, gateways sent a third of the packets, but the busiest store served 12,000 reads a second in place of 5,000. Only lateness now moves reads off a store.
+
+**The backlog after a stall looked like an overload,** which suppresses a hand-off for 5 s. That is the probable reason why, in a run at half of that capacity, a starved store led for another 6 s.
+`TestColdStepFromManyGateways` needs the suppression:
+
+| During an overload | Cold step |
+| --- | --- |
+| No suppression | 4 s, and seven leaders of nine |
+| Suppression from the second window on | 1.8 and 1.9 s, and eight leaders |
+| It applies only to the latency | 1.8 s, and eight leaders |
+| **That, and three times the jitter margin** | 1.5 and 1.6 s, and nine leaders |
+
+Single runs of the final code:
+
+| Case | Result |
+| --- | --- |
+| Four cells at a 24th of 40,000 PUT/s, from one range, with a site down and a third starved | Every cell led 19 to 31% of the writes from second 9 on. In the second of the date change, 1.0% of the commits took over 150 ms, and 2.8% of the reads over 100. |
+| One cell at 10,000 PUT/s, with a third of stores and gateways starved, and a site down for 16 s | 4% of the commits took over 150 ms in the second of the failure, and 0.01% from 2 s later, the return included. |
+| `TestManyGatewaysSpreadOverAllCells` | The date change missed nothing, with a p99 of 113 ms. |
+
+`BenchmarkHotPrefix`, with real sockets on 14 cores and tmpfs, three times: the step to 40,000 PUT/s recovered after 0.3 s each time. The date change took 0.3, 0.2 and 0.4 s without pre-splitting.
+With it nothing was missed, and p99 was 126, 105 and 97 ms, because gateways learn the new routes only then.

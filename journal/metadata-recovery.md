@@ -1,5 +1,7 @@
 # Recovering the metadata from the data drives
 
+**Partly superseded:** the change buffers are [on disk](change-log.md), and access keys are encrypted under the [master key](master-key.md).
+
 ## Problem
 
 Five lost index drives made every shard useless. Record directories name keys, but have no metadata, no order and no deletions.
@@ -70,7 +72,7 @@ That figure suggested a bottleneck in the recovery, and a profile found none. Ro
 scans for snapshots 12%, the new checkpoints 8%, and page faults 20%. The nine replicas had simply shared their cores.
 
 Committing 200 million entries at that rate takes 78 minutes, so the benchmark writes checkpoints and a log directly: about 11 s on 39 machines. The first run
-recovered those. The next two recovered the checkpoints that the recovered cluster had written. [The manual](../docs/recovery.md#duration) has the hardware.
+recovered those. The next two recovered the checkpoints that the recovered cluster had written. [A later section](#duration) has the hardware.
 
 | Run | Ranges per restoring node | Control and catalog | Until the cluster serves | Entries/s | Entries compared |
 | --- | --- | --- | --- | --- | --- |
@@ -93,8 +95,70 @@ In run 1, one sampled node was about 80% busy: two cores in tristore, and one mo
 
 ## Limits
 
-- The buffers are in memory. A restart of all nine replicas leaves a gap until the next checkpoint, and costs a checkpoint of every range that had an entry in its last 2 s.
-- The loss of the last messages of a log cannot be told from an idle range.
+- The buffers were in memory at first; [change-log.md](change-log.md) describes what replaced them.
 - Recovery extents that were written without a site are not re-encoded. They satisfy the durability rule until they expire.
 - Without more drives than a site and one, the last stripes of a log can be undecodable, which looks like its end.
 - A survivor's rows are one replica's word.
+
+## Duration at 0.3.0, and the procedure in 0.4.0
+
+1. Keep the old index drives. Give each node that has lost its own an empty `index_directory`.
+2. Start the nodes of at least two sites. Control and every cell need six running voters.
+3. Run the recovery. It returns when the cluster serves again and has new checkpoints, and can be repeated after an interruption.
+   It refuses while nodes that do not answer could hold a quorum. Start them or, if they will not return, add `--lost NODE,...`.
+   If those could form a quorum, also stop and name every gateway that is unreachable, because it may still use them.
+
+   ```sh
+   tristore admin recover --confirm
+   ```
+
+4. Note the recovery point that it prints. Repeat the object locks, the revocations of access keys, and the removals of nodes that came after it.
+5. Read `unindexed-TIME.json`. It lists the key and the records of each recent upload that has no index entry: the lost ones, and those
+   that were overwritten or deleted. Their data keys were in the lost entries, so upload the lost ones again.
+6. Check the result, and let garbage collection resume. Health shows `DELETIONS_SUSPENDED` until then.
+
+   ```sh
+   tristore admin audit
+   tristore admin recover --release
+   ```
+
+It restores only the groups that cannot have a quorum. If some replicas survive, it adds the entries that they have applied, and writes those to the log for `undelete`.
+An old replica stops when it learns of the recovery, and gateways no longer use it, so a site that was down can simply be started.
+Its store keeps the replaced rows in `replaced.N/` until the release, which can double its size.
+
+A bucket that only some stores have deleted is deleted again, unless objects have returned. If the index has objects of a bucket that control lacks,
+the bucket returns with versioning enabled. It is named `recovered-ID-N` if its name is lost or taken, and belongs to `root` if its owner is lost.
+
+Never mount the lost drives again. Their index replicas stop, and a node whose data drives have seen the recovery refuses the old control group.
+
+The control nodes need the [master key](../docs/operations.md#master-key) or, if none was active, the `root-key.json` with which they last ran. Otherwise the recovery
+fails, and can be repeated with the right file. If no copy exists, `--discard-unreadable-keys` drops the access keys and prints a new administrator's key;
+the encrypted objects are then unreadable.
+
+To rehearse it, stop `tristore dev` at least 10 s after the last write. It waits two minutes for the recovery:
+
+```sh
+rm -r /tmp/tristore/site*/index
+tristore dev --data-dir /tmp/tristore &
+tristore admin recover --confirm --config /tmp/tristore/cluster.toml
+```
+
+### Duration
+
+200 million entries in four cells took 113, 181 and 126 s in three runs, from the start of the command until the cluster served.
+At those rates, 25 billion entries take 3.9, 6.3 and 4.4 hours in four cells; that size was not measured. Cells recover in parallel, and the slowest node decides.
+Only the third run had the present assignment of ranges to nodes; in the second, one slow machine restored five ranges instead of three.
+
+| | |
+| --- | --- |
+| Hardware | 39 virtual machines with 4 AMD EPYC cores of varying speed, one virtual disk and all roles; 20 ms between sites; network tunnels use the same cores |
+| Data | Synthetic photo entries without object bytes, in 108 ranges, 23 GB per replica. In the first run, 5% were only in the change log. The recovery extents had just been written. |
+| Cost | About 3 µs of CPU per entry on each of its nine voters. Each restoring node also reads the whole retained log. |
+
+`test/measure restore` writes the checkpoints and the log, and afterwards compares every entry's name, size, ETag and time:
+
+```sh
+go run ./test/measure restore -executable bin/tristore -data-dir /tmp/restore -entries 5000000  # All steps, on one machine.
+go run ./test/measure restore -config cluster.toml -entries 200000000 -ranges 108 -load         # On an empty, disposable cluster.
+go run ./test/measure restore -config cluster.toml -entries 200000000 -ranges 108 -check        # After its recovery.
+```

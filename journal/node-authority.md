@@ -30,3 +30,22 @@ received secrets that were created later, and could create an administrator's ke
 SigV4 is symmetric, so a gateway holds every secret, including administrators'. A storage node can delete shards and
 relocate records, which is its job. Replicas trust each other. A node without a control replica knows no withdrawal
 between its start and its first map.
+
+## Certificates in 0.4.0
+
+A node's certificate names its roles and does not expire. Peers check every request against those roles.
+
+| Role | May | Receives secret keys |
+| --- | --- | --- |
+| gateway | Read and write objects and buckets, allocate extents, and append to shard files | yes |
+| storage | Read the index, relocate records, abort uploads, and change extents and shard files | no |
+| index | Replicate and change the index | no |
+| control | Replicate control, change the cluster map, read the index and shard files, and serve `tristore admin` | yes |
+
+To add a role, or to replace a stolen certificate, delete the node's `NAME.crt`, run `tristore init`, copy both new files
+and restart the node. Its first heartbeat withdraws the previous certificate. `tristore admin remove` also withdraws it.
+A node keeps the secrets that it has received, administrators' included, so rotate the master key and then the access keys after losing a gateway or
+a control node; its master key still decrypts the earlier objects, given their drives. A certificate of 0.2.0 names no roles, and keeps those with which its node is registered.
+
+The `admin` certificate has every right. To withdraw it, or after losing `ca.key`, stop the cluster, delete every `.crt` and
+`.key` file, run `init` again and distribute the new files.

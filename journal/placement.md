@@ -94,3 +94,44 @@ The costs: the largest slot takes 25% longer to rebuild (51 minutes in place of 
 - The first search checked the spread constraints of every slot before it compared weights, and creating 2,000 groups took 20 s. Checking only exchanges that would gain, with a tolerance of 2% in place of 1%, takes 4 s.
 - A new group attracts the writers, and its slots are then the cheapest to move. One run moved at least 12 slots of such a group one after another. They are small, and nothing prevents it.
 - On real processes, the drain of one large node ended at +11.2%. I blamed a stale file, made the scenario wait until each drive is clean, and got +11.1%. The cause was the site: with 7% less capacity than the others and the same bytes, it was 5% fuller than the cluster. The scenario now drains a node in every site, with the same limit.
+
+## Groups, codes and rebuilds in 0.4.0
+
+A gateway appends its stripes to an **extent**, which is one shard file on each drive of a **placement group**. Each position
+in a group is a **slot**, and each site has a third of the slots. A drive is in about 8 groups for ingest and 8 [wide](../docs/architecture.md#repacking) ones.
+Group sizes range from 75% to 125% of the mean, which lets the rebalancer even out the drives.
+
+The **geometry** of a new extent, data units + parity units, follows the size of the cluster:
+
+| Drives per site | Geometry | Drive losses tolerated | The same, with a site down | Writes with a site down |
+| --- | --- | --- | --- | --- |
+| under 48 | 6+6 | 4 | 2 | 2+2 in both other sites |
+| under 120 | 12+12 | 7 | 4 | 6+2 in both |
+| 120 or more | 18+18 | 10 | 6 | 10+2 in both, or 9+3 if a site has two slow or missing slots |
+
+The codes have **local parity**. Slots form triples, one slot per site, and any two shards of a triple give the third, so a
+degraded read costs two units at any width. Any `k` slots without a complete triple are *independent*, and decode the stripe.
+Failures in all three sites at once therefore weigh more than with Reed-Solomon: these codes survive the loss of one rack in
+every site if each site has four equal racks.
+
+The code is narrower if a site has fewer machines than slots. A writer also omits a site in which a drive is full, if every group has one.
+Extents written without a site are re-encoded after it returns or has space, and so are extents in which the scrubber finds wrong parity.
+
+Repair replaces one slot of one group and never changes the index. Until the slot is rebuilt, the group
+lists its **former drive**, and reads and repair use that drive for a stripe that the others cannot decode.
+A rebuild reads the other two slots of the triple. If one is missing or an inter-site link is congested, it reads the `k` sources that have answered fastest,
+and each site sends their sum. Those reads yield up to six missing shards in the destination's site. The slots of a lost drive go to the machines with the fewest rebuilds.
+
+## The limits of growth in 0.4.0
+
+1. Add them to the cluster file, in all three sites: the smallest site limits the capacity.
+2. `tristore init --config FILE` issues the new certificates. `tristore admin growth` previews the data movement.
+3. Start the new nodes; restart a node that got new drives. Other nodes need no restart, but need the new file before their next one.
+4. Follow `tristore admin progress`. `max_concurrent_moves` and `repair_bytes_per_second` limit the load.
+
+Slots move until every drive's fill is within about 7% of its site's mean, in proportion to its capacity. That copies 1.0 to 1.5 times the minimum; [scaling.md](scale-0.3.0.md#growth) has runs on real processes. The limits, from a model of 16 nodes per site (`go test ./internal/control/schedule -run GrowthEvens -v`):
+
+- A slot moves whole. Up to 2.5 times the capacity in one step stays within 7%; larger steps end up to 20% from the mean, until new writes fill the new groups.
+- Groups that release 0.1.0 created have equal sizes. Growth of such a cluster can end up to 17% from the mean.
+- A machine holds at most its share of each group's slots, so one with more than an eighth of its site's capacity (12+12) stays emptier than the rest.
+- Below 10% fill, the drives are balanced partly by the data that their groups will receive.

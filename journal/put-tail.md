@@ -1,5 +1,7 @@
 # The tail of small PUTs
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacing of stripes and bodies.
+
 ## Problem
 
 On [204 cores](reference-cluster.md), 98.4% of 11,000 PUT/s were in time while 44% of the cores were idle. No measurement showed where the late ones had waited.

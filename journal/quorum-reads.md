@@ -1,5 +1,7 @@
 # Reads without the leader
 
+**Partly superseded:** the limits on reads and gateways are [deleted](many-gateways.md#the-limit-on-quorum-reads-is-deleted).
+
 ## Problem
 
 A read went to its range's leader, which confirmed it with a Raft round. From two of three sites that is two round trips: on separate machines
@@ -46,6 +48,29 @@ In `TestFailureAndReturnDelayNoRequestForLong`, the longest GET during the loss 
 
 ## Limits
 
-- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second or 48 gateways, all reads therefore used the leaders, and waited for elections. [A limit for each store](many-gateways.md#reads) has replaced both.
+- A leader splits and moves a range by the reads that it serves itself. Above 10,000 reads a second or 48 gateways, all reads therefore used the leaders, and waited for elections. [A limit for each store](many-gateways.md#reads) replaced both for a while.
 - When a leader fails, the commit of its last entries is unknown. Reads of those keys, which are the newest and most popular, wait for the election.
 - With a site down, five of six voters must not be ahead of the reader, so only the replicas with the longest logs can serve before the election.
+
+## The protocol and the routing in 0.4.0
+
+A leader confirms a read with a Raft round, without the followers whose committed entries differ from its own. Any other confirmed and verified replica can serve a get or a listing by a *quorum read*:
+
+1. After the read has arrived, the replica asks the voters for the last positions of their logs. Only [confirmed](../docs/replication.md#elections) voters respond.
+2. It waits until the logs of a majority, of both halves of a joint configuration, are prefixes of its own, by their [hash chains](../docs/replication.md#verification).
+3. While its log has an unapplied split, membership change or other host command, it waits, and repeats step 2 under the new descriptor.
+4. It waits until the last unapplied entry that affects the read's keys, if any, is applied or overwritten. Then it reads its rows.
+
+This is linearizable, and uses no clock. A write that completed before the read is on a majority, which shares a voter with the majority of step 2.
+That voter is confirmed, so it has not lost the write. The replica's log therefore holds the write too, and step 4 finds it there.
+If a later configuration or the child of a split committed the write, then the first change of the descriptor was committed under the replica's own
+configuration, and step 3 finds that change. The rows hold only committed entries, so no read returns a write that can be lost.
+
+| Case | A gateway reads from | Round trips between sites |
+| --- | --- | --- |
+| Sites are at least 5 ms apart | One store in its site for each range, preferably a busy leader | 1 |
+| Otherwise | The range's leader | 1 or 2 |
+| The leader is unknown | A replica in its site | 1 |
+| A read has taken twice the average, and at least 15 ms more | Also another replica in its site, then one in another site. A store is the last choice while it is late or slow. | 1, then 2 |
+
+During an election, a read still waits if its key is in the failed leader's last entries, or if its replica lacks entries that most survivors have.

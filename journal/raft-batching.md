@@ -121,3 +121,12 @@ stores that lead nothing poll in rounds of their own.
 At 80,000 commands a second, memtable insertion is 23% of the CPU, flushes and compactions are 22%, and system
 calls 24%. Nine stores must each insert every row; a further gain needs cheaper applies, not fewer messages.
 Not tried: aligning the stores' rounds by the clock, and keeping the log outside Pebble.
+
+## Rounds in 0.4.0
+
+A *round* is one batch of log entries that a leader sends to its followers. A busy leader starts one every third of its commit latency or 60% of the round trip between sites, whichever is longer, and at least every 12 ms.
+With 10 ms or more between sites,
+only its fastest quorum and the followers with quorum reads get each round at once. The other followers get theirs every 28 ms, which is also about what a failure in that
+quorum adds to a commit. A commit needs the syncs of any five voters, not the leader's own. A busy leader syncs once per round, just before it, and that round acknowledges the entries of other leaders.
+Followers without reads apply their entries every 100 ms or 32 KiB. A busy store reads about 50 MB of log
+a second for followers that have returned.

@@ -1,5 +1,7 @@
 # Finding a key's range
 
+**Partly superseded:** a store now [relays requests](index-congestion.md#a-failed-link-between-two-sites) around a failed link.
+
 ## Problem
 
 Every gateway must find the leader of a key's range, through splits that create 20 ranges at once,

@@ -1,5 +1,7 @@
 # Splitting and spreading index ranges
 
+**Partly superseded:** [index-congestion.md](index-congestion.md) has the present congestion control.
+
 ## Problem
 
 A range that admits 4,000 writes/s gets a step to 40,000, and the latency objective must hold again
@@ -186,3 +188,70 @@ per second. Background jobs sent 7 to 27, to different ranges in each second. Th
 
 The moves then ended, and three schedules failed in the final audit. They had 136 to 153 ranges, each of which takes up to two round trips of 70 ms,
 and one attempt has 20 s. That check and the comparison of replicas now resume where they stopped, within the same limits.
+
+## Moves during a site outage
+
+At full size, one cell of four led 84% of the writes of an outage, because no range moved to a cell with a node down. I expected to need a new kind of membership change. But a leader already swaps
+only the learners that are live, and continues whenever another appears. Only the balancer and the pre-split had to ignore a site in which their own cell has no live node. A moved range has six live
+voters in the new cell and three down in the old one, so it tolerates what it did before. Moves by size still wait.
+
+`TestHotPrefixSpreadsOverCellsDuringASiteOutage` adds failures of the source and the target, a power loss, and the loss of another site just as the first returns. With a power loss as well,
+that last case needs `tristore admin attest`. It does so without any move or split too.
+
+In 2 of 40 runs with a failed source store, a range stayed without a leader. Its new voters were caught up but not yet confirmed, so one half of the joint configuration had five live voters,
+of which only two could elect. Any replacement of a voter had that window. A leader now promotes only learners that have answered a position request, which only confirmed replicas do, also in release 0.3.0.
+
+## Thresholds in 0.4.0
+
+### Load
+
+A store's **load** is the largest of its request messages per second divided by 2,500, its writes per second divided by 8,000, and its reads per second divided by 62,500. A load of 1 is what one store should lead. A gateway counts for at most 200 messages per second, because its batches grow instead.
+
+A range has a **capacity** for writes, the lower of `range_write_limit` and 40,000 per second, and one for reads, 80,000 per second. Either is lower if the range would receive 3,200 messages per second before it reaches that rate.
+
+### When ranges split
+
+| Reason | Trigger | Result |
+| --- | --- | --- |
+| Load | Offered writes, or GETs and listings, above 80% of capacity for 0.5 s, or above twice the capacity for 0.3 s | Up to 64 ranges, each planned at half of capacity; more of them if few keys were sampled, or to give every store the same number |
+| Size | A range that takes writes exceeds `range_max_bytes` | Ranges of about half that size |
+| Pre-split | A busy range is one of several that share a date | The same boundary in the next day's prefix, with the same cell and leader |
+| Manual | An operator's request | A range at each given key |
+
+A split moves no data, and gateways hold and retry their commits meanwhile. Ranges never merge.
+
+Pre-splitting takes the date from the keys, not from a clock. `disable_presplit` turns it off. The first date in the key counts:
+
+| Spelling | Examples |
+| --- | --- |
+| Year first, with `/`, `-` or `.`, padded or not | `2027/01/08`, `2027-1-8` |
+| Year first, with `_` or nothing | `2027_01_08`, `20270108` |
+| Year last, with `/`, `-` or `.` | `08.01.2027`, `01-08-2027`; an ambiguous date is split under both readings |
+| Hive partitions | `year=2027/month=01/day=08` |
+
+### Leaders and cells
+
+| Decision | Rule |
+| --- | --- |
+| Number of leading stores in a cell | The cell's load, rounded up; at least 3 |
+| Leader transfer | From a store that has been 20% above the mean for 3 s, to one below it that is caught up and has been live for 10 s |
+| Move by load | From a busy cell to one with less than 91% of its load: within 2 s if that has half of the load, and after 8 s if it has 80%. The target has no node down, except in a site that is down; the voters there move when it returns. |
+| Move by size | Every 6 s, about `range_max_bytes` per leader of ranges that are not busy, to a cell that has less than 91% of its size and at least `range_max_bytes` less |
+| Replica comparison | Each range once per `audit_period`; a replica that differs from the majority is replaced |
+
+In a simulation of release 0.2.0, with 48 busy and 96 idle ranges under load, the cells are within 7% of their mean load and 6% of their mean size from 30 s after a second or a third cell is added (averages over 30 s, worst of three runs). Ranges are not divided for balance, so cells with few busy ranges can differ by one range's load.
+
+### Limits
+
+- A store flushes its memtable early when reads have skipped about a million old versions and tombstones, so a hot key or a bulk delete does not slow its range.
+- A store that is low on space transfers its active ranges to leaders that have space. A range with such a voter refuses new objects, uploads and parts unless five live voters have space. It accepts deletes, rewrites, epoch floors, and retries of writes whose outcome is unknown.
+- A bucket's deletion holds its PUTs. If the deleting gateway crashes, the first PUT that has waited 1.5 s cancels the deletion, unless it was already decided.
+
+### Benchmarks
+
+```sh
+go test ./internal/index -run '^$' -bench . -benchtime 1x   # one cell and 12 clients in one process
+go test ./internal/index -long -v -timeout 30m              # in virtual time
+```
+
+The benchmarks use real sockets, mutual TLS and syncs, and take `-rate`, `-gateways` and `-site-rtt`. [Scaling](scale-0.3.0.md#a-cell-with-100-million-entries) has the figures of a large cell, and [Performance](../docs/performance.md) those of the whole system.

@@ -129,3 +129,26 @@ One run each at `e0cb4f1`, on the disk with a warm page cache, in percent of the
 
 With many ranges each read needs a Raft round of its own: 10% of a HEAD profile with about 55 busy ranges. One confirmation
 for all groups of a store would remove that, and was not built.
+
+## PUT and GET in 0.4.0
+
+1. The gateway reads the body in records of at most 4 MiB, [encrypts](../docs/architecture.md#encryption) them, and computes a CRC32C per 64 KiB.
+2. It packs the records of concurrent PUTs into a **stripe**, cuts that into `k` units, computes
+   parity, and sends one unit to each of `n` drives. It computes the MD5 meanwhile or, under load and with
+   AVX-512, for all uploads of the stripe together, once it is sent.
+3. It waits until the stripe satisfies the **durability rule**: the synced units decode it without any one site and any one more drive.
+4. The gateway commits the object's row, with the **locators** of its records, to the range that
+   owns the key. This is the linearization point.
+5. It acknowledges the PUT.
+
+A stripe costs a message and a sync on each drive, so a busy gateway collects uploads for 25 to 80 ms, depending on the load. Records of 1 MiB and more
+go into separate stripes, which [yield the link](../docs/flow-control.md#scheduling) to photos.
+
+A crash before step 4 leaves only unreferenced bytes, which the collector reclaims. A GET reads the
+row [linearizably](../docs/replication.md#reads), then the blocks that hold its records, and decodes from other drives if
+one is slow, absent or corrupt. No byte leaves before its checksum is verified.
+
+The row takes one round trip between sites, or two if a leader in another site serves it. The gateway meanwhile reads the
+first record at the locator of an unconfirmed row, and uses those bytes only if the confirmed row has
+the same locator. It also caches objects of one record and at most 1 MiB by locator; a full cache admits
+an object at its second recent read.

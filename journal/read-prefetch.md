@@ -1,5 +1,7 @@
 # Overlapping a GET's index read with its shard read
 
+**Partly superseded:** [quorum reads](quorum-reads.md) now confirm a row in one round trip. The prefetch holds.
+
 ## Problem
 
 On separate machines 20 ms apart, GET p50 was 75 ms, and GET p99 reached its limit of 150 ms before

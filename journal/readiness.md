@@ -47,3 +47,42 @@ The compatibility test of an archive from real processes sometimes failed with `
 ready before their drives opened. They were, but the test still failed once readiness waited for the drives. The archive's map has other
 addresses than the test cluster, and nodes were ready before control had recorded the new ones. Readiness now waits for that too.
 Other nodes get an address with their next heartbeat, so the test refreshes their maps. It then passed 40 of 40 runs.
+
+## Readiness and shutdown in 0.4.0
+
+### Load balancers
+
+Any gateway serves any request. [`deploy/haproxy.cfg`](../deploy/haproxy.cfg) balances over the gateways of one site, and fails over to
+the other sites when none is ready. `go test -tags haproxy ./test/loadbalancer` checks with that file that a rolling restart
+fails no request, and that a site that is cut off leaves the rotation within 5 s.
+
+With another load balancer, check `/readyz` on the `admin_address` every second, with a timeout of at least 2 s.
+
+| Condition | `/readyz` of a gateway |
+| --- | --- |
+| It is starting or stopping, or was removed | 503 |
+| It or its site is cut off: fewer than five index or storage nodes answer, counting at most three per site | 503 within 3 s |
+| Control is up, but this gateway cannot reach it | 503 after `node_down_timeout` |
+| Control is down, a range is lost, the cluster is overloaded, or the gateway's clock is wrong | 200 |
+
+A proxy must forward the path and every signed header, including `Host`, unchanged. It must not repeat a PUT or DELETE that may
+have reached a gateway. A response with `X-Tristore-Body-Unread` precedes the request's body; a proxy that then closes the
+client's connection must send `Connection: close`. nginx needs three settings in its `server` block:
+
+```nginx
+proxy_set_header Host $http_host;   # otherwise every signature is wrong
+client_max_body_size 0;             # otherwise bodies above 1 MiB get 413
+ignore_invalid_headers off;         # otherwise metadata names with "_" or "." are dropped
+```
+
+### Stopping and restarting
+
+On SIGTERM a node fails `/readyz`, and a gateway keeps serving for `--drain-delay` (5 s), which must exceed the time that your load
+balancers need to notice. SIGINT skips that delay. The node then stops accepting S3 requests, waits up to `--drain-timeout` (30 s) for those in
+progress, seals its extents and transfers its leaderships. Requests on other gateways do not fail.
+If a slow or hung disk keeps the node from closing within 10 s after the drain, it exits with status 1
+without waiting for that disk. The kernel can still delay the exit of a thread in uninterruptible I/O.
+SIGKILL or a power loss loses nothing that was acknowledged.
+
+Operations has the runbooks for a [rolling restart](../docs/operations.md#upgrade), and for [adding](../docs/operations.md#add-machines-or-drives)
+and [retiring](../docs/operations.md#retire-a-machine) machines.

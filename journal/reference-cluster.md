@@ -70,3 +70,73 @@ the others were cancelled, so the read-back is incomplete. Over that whole run, 
 ## Mistakes
 
 Two attempts measured nothing: first the clients did not wait for the servers, and then the common start time had passed.
+
+## Release 0.4.0 against 0.3.0
+
+**On these machines 0.4.0 has a lower median and no higher limit, and takes 13 to 24% more processor time.** The targets were 14,000 PUT/s, a median of 85 ms and 2,500 µs.
+Its gains under starved machines ([starved-index-stores](starved-index-stores.md), [peer-health](peer-health.md)) did not show, although the hosts withheld 6 to 13 cores.
+
+A first pair had 14 storage machines and 10 gateways per site. The new build then hedged 16 to 33% of its reads, which loaded the storage machines that were already slow.
+
+| PUT/s | In time, %: 0.3.0; new | GET p99, ms | Shard reads per second |
+| --- | --- | --- | --- |
+| 9,000 | 99.05; 99.54 | 122; 120 | |
+| 12,000 | 92.9; 85.3 | 178; 223 | 9,400; 17,000 |
+| 14,000 | 61.2; 9.9, with 1,400 refusals per second | 414; 348 | not read; 26,500 |
+
+A file transfer overlapped the last two steps of 0.3.0, and the new side may have mixed two builds. All 42 storage machines were at 1.4 of 2 cores, and the sync stage rose equally
+on all gateways. So hedges got a hard budget, the stripe interval now follows the queue delay, and the layout has 16 storage machines and 9 gateways per site.
+These are the alternating runs of `f194536` and `a174ea6` on another set of machines, in their order:
+
+| PUT/s | Release | In time, % | PUT p50, ms | GET p99, ms | µs per PUT |
+| --- | --- | --- | --- | --- | --- |
+| 9,000 | 0.3.0 | 98.38; 99.71; 99.64 | 145; 145; 145 | 141; 97; 101 | 3,619; 3,643; 3,673 |
+| | 0.4.0 | 99.12; 98.76; 99.42 | 122; 116; 116 | 137; 128; 130 | 4,549; 4,455; 4,495 |
+| 12,000 | 0.3.0 | 96.57; 99.39; 98.70 | 154; 150; 150 | 203; 114; 137 | 3,221; 3,178; 3,162 |
+| | 0.4.0 | 95.01; 98.71; 98.78 | 150; 137; 137 | 215; 145; 145 | 3,876; 3,751; 3,764 |
+| 14,000 | 0.3.0 | 92.91; 93.21; 94.03 | 166; 166; 166 | 236; 203; 219 | 3,042; 3,049; 3,002 |
+| | 0.4.0 | 81.95; 91.92; 92.96 | 190; 174; 170 | 307; 199; 207 | 3,506; 3,458; 3,370 |
+| 6,000, a site paused | 0.3.0; 0.4.0 | 99.39; 99.35 | 141; 118 | 101; 120 | 3,583; 4,265 |
+| 8,000, a site paused | 0.3.0; 0.4.0 | 98.41; 93.79 | 154; 158 | 133; 266 | 3,229; 3,735 |
+
+With all sites up, 0.4.0 rebuilt 0.95 GB in 18 s, and read 2.5 bytes per byte in its first 10 s; 0.3.0 wrote 18 to 27 MB/s, and had not finished after 35 s. With the site paused, 0.4.0 raised the lowest margin
+from 2 to 5 within 10 s, and its backlog rose once, at the step to 8,000 PUT/s. That of 0.3.0 stayed at margin 2.
+
+Three later changes are not in these runs: the [admission to the page cache](shard-file-io.md#reads), a limit on index hedges, and a shorter wait of large records.
+
+What the stages suggest, untested:
+
+- Batch and send fell from 59 to 21 ms, but sync rose from 26 to 36. Shorter intervals mean more units, and the tunnel's cost follows packets. A minimum of 45 ms, as in the prototype, was not tried.
+- The commit stayed at 55 to 60 ms, and the index takes 25% more processor time.
+- In the outage, stripes of 9+15 sent 7% more bytes at 8,000 PUT/s, where the storage machines are the limit.
+
+## After fewer units and a fixed interval
+
+[units-per-put](units-per-put.md) has the cause of that regression. These are alternating runs of `08446b4` and `f194536` on a third set of machines, in their order.
+
+| PUT/s | Release | In time, % | GET p99, ms | µs per PUT | Cores withheld |
+| --- | --- | --- | --- | --- | --- |
+| 9,000 | 0.4.0 | 99.47; 97.03; 99.86 | 130; 227; 116 | 3,748; 3,818; 3,634 | 15; 23; 12 |
+| | 0.3.0 | 98.93; 99.17; 99.61 | 133; 137; 122 | 3,412; 3,427; 3,432 | 16; 17; 13 |
+| 14,000 | 0.4.0 | 99.28; 94.78; 99.48 | 128; 291; 137 | 2,922; 2,997; 2,886 | 12; 21; 13 |
+| | 0.3.0 | 96.63; 97.67; 90.71 | 174; 199; 260 | 2,991; 3,020; 2,965 | 13; 14; 18 |
+| 9,000, a site paused | 0.4.0 | 99.61; 96.49; 99.18 | 133; 203; 141 | 3,281; 3,340; 3,334 | 10; 15; 11 |
+| | 0.3.0 | 81.15; 92.59; 73.10 | 315; 158; 299 | 3,155; 3,076; 3,050 | 13; 7; 11 |
+
+**Both rates were met in two of three runs; the median of 85 ms, the 2,500 µs and a fifth of the late requests were not.** In the second run the clients' own send delay rose from 3 to 9 ms.
+The median is 116 ms: half of the interval, 10 ms of bursts, a round trip for the stripe, and 53 ms of commit. An interval of 25 ms had the same median, because it doubled the units.
+
+## Full size
+
+One run of `08446b4`; [the manual](../docs/scaling.md#full-size) has its table. Its windows were fixed beforehand. On other hosts with the same layout, and with another client, 0.3.0 had
+94.8% in time at 80,000 PUT/s, 96.0% in the outage and 94.6% at the return.
+
+- The whole step of 35 s at 80,000 PUT/s had 99.01% of the PUTs and 98.99% of the GETs in time. Its third second had 95.8%, and that of the date change 98.5%. 100,000 was not tried.
+- At that rate the mean stages were batch 22 ms, send 16, sync 25 and commit 61. The commit had 51% of the slow uploads' time, and receiving the body 24%. 46% of the cores were busy.
+- In the second of the pause, 82% were in time. Every second of the return had at least 99.5%.
+- Sampled every 8 s, the backlog that could be rebuilt was 22.4, 15.6, 8.2, 4.9, 2.2, 0.60, 0.37, 0.56, 0.01 and 0 GB, so it rose once.
+  The rebuild was thus nearly over halfway through the measured 60 s; the seconds before that were no slower. Another 10.5 GB awaited the site, and took under 16 s after its return.
+- The lowest margin was 4, and 5 after the rebuild. The scrubber read 2 GB/s on average in those 60 s.
+
+One earlier run on the reference cluster, at 5,000 PUT/s on noisy hosts, paused and killed single index and storage machines. No second had a PUT p99 above 332 ms.
+A site's pause gave 778 ms, from one starved gateway whose timeout has since been [limited](site-outage.md), and three of the 12 seconds after its return missed the objective.

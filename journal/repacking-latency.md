@@ -1,5 +1,7 @@
 # Client latency during repacking
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacer of repacking.
+
 ## The problem
 
 Three runs of `test/repack -rate 30 -duration 15s -client-rate 100 -window 60s -node-bandwidth 60MB` raised GET p99 by 18, 84 and 57%.

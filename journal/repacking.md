@@ -125,3 +125,37 @@ Single runs of `go run ./test/rebuild -repack-width 96`. Every object was readab
 | --- | --- |
 | `-preload-bytes 600000000 -extent-bytes 1000000 -rate 300 -timing deferred`: 9,000 drives, 535 extents for 750 wide groups, 150 drives deleted | Lowest margin 3; 0.98 inter-site bytes per byte. With repair, PUT p99 went from 199 to 324 ms and GET p99 from 71 to 203, which misses 1.5 times. The machine was overloaded, and the cause was not isolated. |
 | `-drives-per-node 4 -width 24 -failed-drives 3 -preload-bytes 1500000000 -extent-bytes 100000000 -size-scale 1 -rate 0 -disk-slowdown 4` | 17.1 of the 26.1 MB/s that the drives allow, over only 51 MB; 1.00 inter-site bytes per byte. |
+
+## The repacker in 0.4.0
+
+At low load a stripe holds one photo, which is padded and lies on up to 18 drives. The repacker moves such records into
+extents of about 1 GiB with units of 390 KB or more, where most photos lie on one drive. It uses **wide groups**, to which
+gateways never write, if the topology supports them:
+
+| Storage machines per site | Geometry | Bytes per byte | Drive losses tolerated | The same, with a site down |
+| --- | --- | --- | --- | --- |
+| under 23 | that of ingest | 2.00 | | |
+| 23 or more | 34+29 | 1.85 | 13 | 8 |
+| 34 or more | 54+42 | 1.78 | 16 | 10 |
+| 50 or more | 84+60 | 1.71 | 19 | 12 |
+
+| Reason | The extent | Due | Space that it may use |
+| --- | --- | --- | --- |
+| compact | has `compaction_garbage_percent` of garbage | at once | the reserve |
+| re-encode | lacks a site, or has wrong parity | at once | that of clients |
+| pack | would take 3% less space, or far fewer reads | at `repack_age` | all but 7% of each drive, or all but 128 GiB |
+| merge | is under half of `extent_max_bytes`, and would grow by half | at `repack_age` | the same |
+| erase | holds the name or the clear text of a deleted object, and is due for [erasure](../docs/erasing.md#cost) | at once | the same |
+
+A node repacks the extents of the groups that it maintains, one output at a time. It writes a partly filled output only if
+that is due at once, or if an input is twice `repack_age` old.
+
+1. It plans the output from the inputs' referenced records, and merges those that are consecutive in an object.
+2. It reads each input once and sequentially, orders each stripe by key, and writes every slot.
+3. It seals the output and reads every block back from the drives. The records must match the checksums of their inputs,
+   and the parity must match the data. Control replicas in two sites must agree that no slot is missing.
+4. It replaces the locators by compare-and-swap under the output's epoch, at most 1,000 per second.
+5. The collector proves the inputs unreferenced and quarantines them. After a failure, it reclaims the output instead.
+
+Repacking [yields to other work](../docs/architecture.md#order-of-background-work). It writes only to groups
+whose drives are all online and not rebuilding, so it pauses in a site outage. It also pauses while deletions are suspended.

@@ -1,5 +1,7 @@
 # Repair beside clients
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the pacers of repair and repacking.
+
 ## Problem
 
 On the [reference cluster](reference-cluster.md), a site outage kept the objective at 4,000 PUT/s, and six rebuilding drives made half of the PUTs late.
@@ -123,3 +125,18 @@ The start and the tail lose about 5 s, which should not grow with the rebuild, s
 I guessed that some drives are in more groups than others. With 36 drives per site, of which each group has 32, the middle was still 68% and the whole 56%, so that is not the main cause.
 Shards of about 2 MB end in a short window that costs a full seek, which the roofline ignores. That was not isolated; shards of full extents are ten times as long.
 [shared-source-reads.md](shared-source-reads.md) continues with traces of the drives.
+
+## The order of background work in 0.4.0
+
+Every drive and every machine's link serves background work in this order, after clients. Each kind keeps a minimum rate.
+
+| Order | Work | Share of a drive that clients keep busy | While slots are being rebuilt |
+| --- | --- | --- | --- |
+| 1 | Rebuilds, lowest margin first, and seals | 15 to 60%, by margin; or 80% of the time that clients leave | |
+| 2 | Compaction and re-encoding | 15% | It continues. |
+| 3 | Drains and rebalancing | 15% | No move starts for up to 6 hours. |
+| 3 | Repacking, and the rewrites of erasure | 10% | Repacking waits for up to `repack_age`. |
+| 3 | Scrubbing | 3% | It waits for up to half of `scrub_period`, unless requested. |
+
+Rebalancing starts when a drive is added or drained. It also starts, at most hourly, when the data has grown by 1% of the capacity, a drive is full,
+or a drive deviates by 35% from its site's mean. A failure starts none.

@@ -1,5 +1,7 @@
 # Repair
 
+**Partly superseded:** a rebuild now reads the other two slots of its [triple](local-parity.md), and `k` sources only if one is missing or a link is congested.
+
 ## Problem
 
 150 failed drives are 133 TB, and with 18+18 each rebuilt byte needs 18 bytes of sources. If those

@@ -91,3 +91,22 @@ the fixes for hot keys and readiness, so no share is known alone.
 | Restart of nine such stores, until every replica is confirmed (and verified), s | 12.3; 9.3; 9.2 | 13.6; 14.9; 14.7 |
 
 The main job costs about 5% more, and the restart takes 1.6 times as long. A single earlier run on a busy machine had suggested that it was faster.
+
+## Verification in 0.4.0
+
+A restarted replica is *unverified*. It votes, appends and applies, but serves no read, accepts no proposal and
+sends no snapshot, and neither do the children of its splits. Two checks verify it, and neither scans its rows:
+
+1. **The store is complete.** Every write adds to a [ledger](../docs/formats/replication.md#ledger) in the same atomic
+   batch. A store that holds a write but lacks an earlier one is corrupt, whichever files were lost. This check
+   needs no peer, so it also finds several stores that were damaged alike.
+2. **A majority has the same history.** The replica compares a hash chain over its log entries with the other
+   voters', as far as each has them. This takes one round trip and needs no leader. A leader hands off until it passes.
+   If a majority disagrees, the replica is [contradicted](../docs/operations.md#a-contradicted-replica) and keeps its rows.
+
+No ledger covers rows that release 0.1.0 or 0.2.0 wrote. After the upgrade, each group therefore runs one consistency check, which
+reads all its rows, before it serves. That needs five voters that can catch up without a snapshot. A replica that
+differs is logged, counted in `diverged_replicas_total` and refilled.
+
+Block checksums find later damage inside a table when it is read. Only the consistency check finds rows that are wrong but have valid
+checksums, such as those that another program wrote. It runs periodically, and within seconds if such a row makes a replica compute another change.

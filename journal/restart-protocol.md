@@ -30,6 +30,12 @@ themselves, so six restarted nodes recover without the third site.
 
 ## Where the first design was wrong
 
+**Not every replica from a snapshot may have forgotten something.** A voter that missed a split received the child as
+a snapshot, and was unconfirmed in it. After the loss of a site and a drive, the child then had four confirmed voters and
+served nothing, although none had restarted. Now a store remembers the spans of its confirmed replicas: a group that starts
+strictly inside one was created during this run, so its first local replica is confirmed, and holds no vote in the first
+leader's term. Confirming it on any proved store was rejected, because one such proof may be wrong.
+
 **Five confirmed votes are not enough.** This was found by reasoning through step 1, not by simulation:
 
 1. A campaigns for term T. Only R hears it, and votes, as a confirmed replica.
@@ -139,3 +145,49 @@ A three-seed random simulation of the first protocol noticed no removal of a rul
 With a site and a voter gone or unproved, a restart of a survivor stops the group. `Host.AttestStore` lets an operator
 vouch for the disk. Two rolled-back replicas of one group that both appear proved can lose writes. The search is
 exhaustive only within its bounds.
+
+## Elections and their tests in 0.4.0
+
+### Elections
+
+Raft assumes that a voter never forgets a vote or an entry, and a store that was restored from a copy has forgotten both. A restarted
+replica therefore first asks the other voters for their terms (a *term poll*), so that it does not vote twice in one term. It is *confirmed*
+once it has applied a new entry. So are the children of its later splits, also those that it receives as snapshots. It is *proved* if it is confirmed, or if [evidence](../docs/replication.md#rollback-evidence) outside its directory shows that its store is current.
+
+A term poll and an election each need **six proved voters, or five confirmed ones**. That tolerates the rollback
+of any number of unproved replicas, and of one more that appears proved. A candidate with a majority asks its voters
+again whether they still hold their votes, which adds a round trip to every election and leadership transfer.
+
+| Running voters | Result |
+| --- | --- |
+| Six that have restarted, with proved stores | They elect a leader. |
+| Five confirmed, and any others | They elect a leader, and the others rejoin. |
+| Five proved, not all confirmed, and any unproved ones | The group waits for another proved voter, or for `tristore admin attest`. |
+
+### Tests and benchmarks
+
+```sh
+go test ./internal/replication -run Simulation -simulation.seed-count 500
+go test ./internal/replication/election -v -model.large -timeout 30m
+go test ./internal/pebblestore -run CrashedStore -crash.seed-count 300
+go test ./internal/pebblestore -run DamagedFiles -damage.seed-count 200
+go test ./internal/replication -run '^$' -bench 'Propose//rate=80000$' -benchtime 320000x
+go run ./test/measure cost -executable ./tristore -data-dir /tmp/cost -pause-site   # or -pause-node, -starve-node
+```
+
+The simulation runs 18 stores through crashes, partitions, rollbacks, splits and cell moves, and checks
+that the history, with quorum reads at random replicas, is linearizable and that all replicas converge. A seed fixes the random choices but not
+the goroutine schedule.
+
+The election's model checker visits every state of its Go code around an abstract Raft log, with crashes, rollbacks,
+and lost, repeated and delayed messages. It checks for two leaders in a term, a lost commit and a stale read. Its
+largest groups have nine voters with one restart, and seven with two. `scripts/check-mutations` removes each rule
+and requires a counterexample.
+
+The crash test copies a store's disk before random file operations, as a power loss or a killed process
+would leave it. Each seed runs on a healthy disk, and on disks whose syncs, reads or all operations begin
+to fail with `EIO`. A failed store must close, and its disk and every copy must open with the store's
+identity and all acknowledged rows.
+
+The damage test removes, truncates, corrupts and rolls back random subsets of a store's files, 100 for each seed.
+The store must open without a gap in its rows, or start empty.

@@ -68,6 +68,22 @@ recovered. The node needs only its cluster ID and its mount point from the map, 
 by the 90th, and 110 new ones, then recovered.
 Opening the store without them was rejected, because an unmounted drive would then count as replaced.
 
+## A restored control without a witness
+
+Control voters without data drives are each other's only witnesses. With all nine restored from copies that were 15 s old, and the index intact, 4 to 8 of 26 acknowledged objects
+became unreadable: their extents had no row, so the collector deleted the files as strays. Control also issued their IDs again.
+
+| Option | Verdict |
+| --- | --- |
+| Search the index before a stray file is deleted | Not built. It keeps the bytes, but nothing repairs them, and a writer with the same ID overwrites them. |
+| Let the sweep compare the file's ID with control's sequence | Not built. The sweep comes up to 30 minutes later, when the sequence may have passed the ID. |
+| Compare the map versions in heartbeats | Not built. A restarted node has none. |
+| Drives report their highest extent sequence, and each leader compares it once | Chosen. A drive lists its files when it opens anyway. |
+
+If two drives are ahead, control suspends deletions and issues no ID. Its sequence then stays below the lost extents, which is how `attest --accept-data-loss` finds them.
+The first version required two nodes, but with three machines per site, the two drives that the reports share with a stripe can be on one.
+Only a leader whose process has known no other delays its allocations for the reports, so an ordinary election costs nothing. A restore that loses no extent with a file remains undetected.
+
 ## Cost
 
 `BenchmarkPropose` at 80,000 commands/s, with and without the counter, the witnessed counters and the check of appends.
@@ -90,3 +106,38 @@ the release of a witnessed counter, and the absence of a peer that sends but rec
 - The cluster cannot continue with a history that fewer than five voters hold. The intact stores are kept only as files.
 - A snapshot hides a fork that is more than 64 terms old, or that lies inside a repeated term.
 - The evidence protocol is tested, not model-checked.
+
+## The rules in 0.4.0
+
+### Rollback evidence
+
+Every log sync advances the store's *sync counter*, and an idle store syncs once a second. Its peers record the counter
+with their own syncs, and the node writes it to one data drive a second. Those peers and drives are the store's *witnesses*.
+The commit path gains no sync, and idle ranges
+stay idle. Each start counts separately, so a restored store cannot catch up with a recorded counter.
+
+| At a restart | The store is |
+| --- | --- |
+| A peer or a data drive has a counter that the store lacks | *Rolled back.* It is moved to `corrupt/` once each of its groups has six other current voters. With fewer it stays, unproved, and a leader refills it. |
+| Of the voters that it had not recorded as absent, a majority agree, or all whose stores were not replaced; and they are in two sites | *Proved* |
+| Three of those voters agree, and one of the others is itself proved or confirmed, and was never rolled back | *Proved* |
+| None of these | *Unproved*, also after further restarts, until more witnesses return, its replicas are confirmed, or an operator attests it |
+
+The store counts as one of the voters that agree. It records a peer as absent after 1 s of silence, but only while it has a quorum. A power loss therefore records nothing.
+After a site outage and then a power loss, the site that was down is no witness for either of the others. If one of those
+then loses its index drives, the other needs `tristore admin attest`: it looks exactly like a restored site.
+Stores of 0.1.0 and 0.2.0 have no counters, and prove each other at their first start.
+
+Witnesses lag by about 2 s. A restore has no witness if whole machines are restored from copies that were taken less than that
+before all the other running voters failed, or if voters in two sites are restored from simultaneous copies, and were most of
+the running voters or all that still have their stores. The group then serves
+without the later writes until an intact replica returns.
+
+### Contradicted replicas
+
+A replica compares every append, heartbeat, snapshot and removal with its committed entries, by term and proposal ID.
+A snapshot lists the last 64 changes of the term for that purpose. Once two voters report that they have served after an
+undetected rollback, the replica also keeps the entries whose commit it has not learned.
+
+On a conflict the replica stops, also across restarts, and keeps its rows and log. Its node tells control, which suspends
+all deletions until [an operator has chosen a history](../docs/operations.md#a-contradicted-replica).

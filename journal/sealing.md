@@ -160,6 +160,18 @@ each report, and fails if a row refers to the stripe or to a later one. Deleting
 Seed 500015 showed a second source of such reports: five recovery extents were deleted with a `quarantine_period` of zero, apparently in the 2 s
 that a recovery of control then lost. No index row refers to a recovery extent, so the search proves nothing about those.
 
+### The other stripes of such an extent
+
+Seed 1907 left such an extent degraded for over 2 minutes, in 9 of 22 runs. Every rebuild failed on the lost stripe, so the first guess was that the other stripes were never
+repaired. They were, but two delays added up:
+
+| Delay | Now |
+| --- | --- |
+| A rebuild writes the decodable units of one slot, and counted as a failure. The retry delay doubled to 2 minutes, so the 12 slots of a site at 18+18 needed 10 minutes. | The delay begins only when every missing slot has the decodable stripes. |
+| The search of the index, which ends the extent, was followed by a pause of four times its duration. With 130 ranges and 70 ms between sites it took about 25 s, and an extent that was marked just after its start waited for all of that. At 25 billion keys, the pause is 80 hours. | The pause grows with the number of searches for the same extent. The first search and one retry have none, before the quarantine and after it. |
+
+The seed then converged in 23 of 23 runs. Cutting the seal before the lost stripe needs the same search as its proof, so it would gain nothing.
+
 ## Provisional seals
 
 Waiting for a site or for former drives protects stripes after a site's restore. Simulated long outages, on 6+6, showed its price:
@@ -204,6 +216,9 @@ Three drafts were wrong:
 
 A retry still surveys all blocks if only a stripe inside the provisional seal waits. Health is then critical.
 
+The retry stored the states of the later blocks from index 0, and read them by block number. That went unnoticed because any new seal rests on a full survey, and most retries find no block at all.
+In seed 1337, a drive lacked the block after the provisional seal and held the next. Every retry tried to read a header there and failed, so the extent stayed open.
+
 `findSeal` and the search for a header each added failed and former drives to the evidence. One step now does so wherever the seal could end. Adding them
 for every undecodable block would be simpler, but costs a call to the former drives per block, and a shard has up to 44,000.
 
@@ -218,3 +233,39 @@ for every undecodable block would be simpler, but costs a call to the former dri
 - `TestAcknowledgedRecordsSurviveRandomFaultsAndSeals` runs a writer against concurrent recovery seals, partitions, power
   losses and a slot change, and then finds every acknowledged record inside a seal.
 - `TestRecoverySealDecisions` has one case for each row above.
+
+## The procedure in 0.4.0
+
+Sealing records an extent's final length in control. Garbage collection needs that length. The writer seals
+its extent at 1 GiB, after 10 minutes, or after a failed write.
+
+If the writer has crashed or is cut off, a storage node seals the extent. It must keep every stripe that the writer may have
+acknowledged, and can learn that only from the drives:
+
+1. It **fences** the extent on so many drives that no further stripe can satisfy the durability rule, even if the writer still runs.
+2. It asks the drives which blocks they hold. Only the answer "absent" from a fenced drive shows that a slot never synced a block.
+   Every other slot, including an unreachable, replaced or corrupt one, is a *possible holder*.
+3. It ends the extent before the first stripe that is proved unacknowledged. Writers acknowledge in order, so no later one was acknowledged.
+
+The first row that matches a block decides:
+
+| Evidence | The block's stripe |
+| --- | --- |
+| The drives that hold the block can decode it. | Is kept |
+| The possible holders could not decode it. | Is unacknowledged |
+| Unreachable drives, former ones included, could make it decodable. | Waits for those drives |
+| The possible holders do not satisfy the durability rule, even with one more slot for a drive that was rolled back. | Is unacknowledged |
+| None of these | Is lost, and is kept because later stripes may have been acknowledged |
+
+If no answering drive has a stripe's header, the seal also waits for failed drives that were not replaced, and for former drives that have
+the stripe or are unreachable. If there are none, the stripe is lost, and the seal continues at the next header.
+
+One site can decode a two-site stripe, and with 6+6 two drives can. A failed writer's empty and two-site extents therefore wait
+until such drives return or are removed. Meanwhile the extent stays open, with a **provisional seal** of the stripes that are known:
+
+| With a provisional seal | |
+| --- | --- |
+| Repair, scrubbing, moves, health and the guards | Treat those stripes as sealed. |
+| Trimming, collection and repacking | Wait for the final seal. |
+| A slot that is replaced, moved or damaged | Stays a possible holder after its rebuild. Its former drive keeps the file, so a drain of it waits. |
+| Retries | Survey only the later blocks, once a minute and after a change of the group's drives or nodes. The final seal surveys all. |

@@ -1,5 +1,7 @@
 # Shard file I/O
 
+**Partly superseded:** an append is now [one asynchronous write](wake-ups.md), in place of `pwritev` and `fdatasync`.
+
 ## Problem
 
 A stripe is acknowledged after up to 36 drives have synced, so the cost of one synced append limits the
@@ -41,6 +43,17 @@ need invalidation to keep a reader from validating the blocks of a deleted file.
 cache first, without readahead. Any block that is not valid is read again with `O_DIRECT`, and scrubbing,
 sealing and repair always use it, so only the medium can condemn or vouch for a block.
 
+On separate machines near their limit, `pread` was 31% of a storage node's profile: each first read allocated and filled cache pages
+that were seldom read again. A range now enters the cache at its second read. One pair of runs on 204 cores, without and with that:
+
+| PUT/s | Storage µs per PUT | PUTs in time, % | GET p99, ms |
+| --- | --- | --- | --- |
+| 9,000 | 1,853; 1,764 | 99.12; 99.42 | 137; 130 |
+| 12,000 | 1,521; 1,375 | 95.01; 97.02 | 215; 170 |
+| 14,000 | 1,333; 1,220 | 81.95; 91.31 | 307; 223 |
+
+The run without it was the first on those machines, so part of the difference may be their warm-up. An object that is read twice now costs one more drive read.
+
 ## Fences
 
 An append-only fence log needs compaction and new space on a full disk. The superblock instead holds all
@@ -74,3 +87,12 @@ would delay the appends behind it.
 
 For 10 s after a client operation, a background class runs one operation at a time even on an otherwise
 idle drive, so that the next client does not wait behind four. [repair.md](repair.md) has the figures.
+
+## Requirements of the drives in 0.4.0
+
+| Topic | Advice |
+| --- | --- |
+| Filesystem | XFS or ext4 with `noatime`, one per drive, used by nothing else. Keep write barriers on. Do not use a network filesystem. |
+| Inodes | Each shard file takes one. A drive counts as full when 4,096 inodes remain, or an eighth of them if that is fewer. |
+| Encryption | Object bytes, user metadata and secret keys are [encrypted](../docs/operations.md#master-key). To hide object keys too, put LUKS beneath each filesystem. Keep the security directory off the data and index drives. |
+| Retiring a machine | [Remove it from the cluster](../docs/operations.md#retire-a-machine). Then erase its drives, including the one with `/etc/tristore`, with `cryptsetup erase` or their sanitize command. If a control node's index drive leaves unerased, rotate every access key. |

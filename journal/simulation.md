@@ -183,3 +183,93 @@ A long search can also mean a history that is not linearizable, so the six could
 an unacknowledged version can take any later position. The model now rejects a position at once if a listing contradicts it, and
 ignores an unacknowledged version that no listing shows. Its verdicts equal those of the plain model on 5,000 random histories. Seed 202074
 searched for over 6 minutes again without that pruning. With it, all six seeds pass. The original histories were not kept.
+
+## Recovery points, operator commands and prolonged faults
+
+Every schedule ends with the loss of all metadata, and is checked against the recovery points that `status` and `recover` reported.
+The earlier schedules had missed gaps in the change log and scrubs that skipped drives: only 3 in 11 recovered, they always allowed 10 s of
+lost writes, no fault outlasted a scrub period, and an unrecoverable stripe was only looked up in the index, which never refers to a recovery extent.
+
+| Choice | Reason |
+| --- | --- |
+| The point of the last `status` bounds the loss too. | `recover` reports the minimum over all ranges, and an idle range makes that up to a minute early. |
+| Restarts, splits and moves precede the loss by seconds. | A checkpoint every 20 s hides older gaps. |
+| Undelete has its own bucket, whose keys are deleted once. | The main workload rewrites its 12 deleted keys at once, so undelete would skip them. |
+| Bit flips begin from a converged cluster, and each is allowed by the bytes on the drives. | Damage can then exceed a site plus a drive over time without a legitimate loss. |
+| A margin may ignore a flipped bit only until a reported scrub has passed it. | No other report can be expected of undetected damage. |
+
+At `76358b7`, before the fixes, 63 of seeds 1 to 80 fail: 36 with a wrong key after undelete, 18 with lost writes from before a reported point,
+6 with a scrub that missed a flipped bit, and 3 with a bucket that undelete did not find after 210 revocations.
+
+The new checks then found two more defects. `status` reported a recovery point of 0 s while 2 to 4 s of writes were unarchived: only replicas that had been verified
+leaders at the last log interval counted their changes. All replicas count them now. And undelete silently missed the deletions before a cluster's first checkpoint; it reports that interval.
+
+Seeds 64 and 175 failed with too few fenced drives. The first guess was a missing retry. In fact the restarted nodes had a map from a control leader
+that had not yet noticed the loss of its quorum. They open no drive without a committed map, and the fence had exempted only nodes without any map.
+
+In seed 270, four ranges split between the survey of `attest --accept-data-loss` and its requests, which named groups. The children kept running on some nodes,
+and the restoration met a replica of one. The requests now name keys. Seed 362 was the harness's error: the recovery point preceded its change of `quarantine_period`.
+
+Two in 13 schedules have change buffers of 16 KiB, which overflow. Every other schedule fails if `recover` or `undelete` reports a gap.
+
+## Cost of a schedule
+
+The profile is flat: apart from Pebble's compactions, no function of the product or the harness takes over 2% by itself. The cost follows virtual time,
+nodes and ranges. These are single runs with `GOMAXPROCS=1 GOGC=400`, on a machine with a load average above 70; a seed does not repeat exactly.
+
+| Change | Seed | Virtual seconds | CPU seconds |
+| --- | --- | --- | --- |
+| The consistency checks and audits of 32 ranges run concurrently. | 270 | 380 → 248 | 228 → 190 |
+| | 151 | 288 → 278 | 246 → 275 |
+| | 1 | 417 → 267 | not comparable |
+| Pebble's levels shrink with a memtable of 32 KiB. | 1 | | 321 → 278 |
+| | 151 | | 275 → 237 |
+| | 4 | | 155 → 135 |
+| | 2 | | 63 → 66 |
+
+A limit on the number of ranges would save more, but schedules with 300 ranges are the ones that test background work at its limits.
+`GOGC=400` takes up to 5 GB per schedule, so only `TestLongRun` sets it. The default seeds begin at 2, because seed 1 has two cells and ranges of 4 KiB, and costs as much as the next three together.
+
+## Failures at `8d59046`
+
+Of seeds 1 to 2,000, 1,249 had finished when the run was stopped, and 14 of them failed. The slowest schedules are underrepresented. No failure is a lost live object.
+
+| Seeds | Failure | What is known |
+| --- | --- | --- |
+| 703, 1087, 1953 | `undelete` misses a deletion from the last 0.4 s before the reported recovery point | Fixed: [a checkpoint could be newer than the log](undelete-log.md#no-checkpoint-is-newer-than-the-log). |
+| 327, 507, 511, 1227, 1335, 1655 | Health is not ok | Fixed: [each checkpoint took its own stripes](erasure-period.md#hundreds-of-ranges), so erasure was late with ranges of 4 KiB. |
+| 206 | A recovery fails: the recovered group overlaps a replica | Fixed: the range had moved to the lost cell, and the builder kept a retiring replica, which no survey lists. The seed passed when it was repeated; the log of seed 922 shows that cause. |
+| 1907 | An extent stays degraded | Fixed: it [waited for the pause after a search of the index](sealing.md#the-other-stripes-of-such-an-extent). |
+| 1337 | An extent stays open | Fixed: the retry of a [provisional seal](sealing.md#provisional-seals) read the states of the wrong blocks. |
+| 1027 | Shard files remain after every object is deleted | It passed when it was repeated. Seed 1655 then failed with that message, because [a search of the index read one range at a time](erasure-period.md#hundreds-of-ranges). That is fixed. |
+| 1981 | A bit flip is not detected within 4 minutes of a partition | The oracle was wrong. The partition separated the drive's node from the control leader, so the drive was offline, and `NODE_DOWN` named the node. Such a block must now be repaired after the partition ends. |
+
+Of 334 mutations, 329 were detected. One did not compile and is corrected, and the test of one could not bind its ports. No test detected these three:
+`undelete: deletions that precede the checkpoint`, `extent table read in two sites` and `shortest quarantine of an extent`. Each has a test that detects it now.
+
+## Two errors in the loss windows
+
+| Seed | Failure | Cause | Change |
+| --- | --- | --- | --- |
+| 922 | Eight acknowledged PUTs were lost. | The harness wiped all nine voters of a cell that it took for unused. The balancer had just moved ranges there, and the PUTs were from the last 0.9 s. | It waits 10 s for the log, and still allows no loss. |
+| 239 | A deletion from 13 s before the loss was undone. | Buffers of 16 KiB had overflowed. `status` showed a point of at most 10 s, all nodes crashed, and the loss followed 3 s later. `recover` reported a point before the deletion, and the gap. | After a reported gap, the points of `status` and `recover` bound the loss, and not also 10 s. |
+
+In seed 239 the range split twice while it needed a checkpoint, which may have [repeated that checkpoint](undelete-log.md#no-checkpoint-is-newer-than-the-log).
+
+## Their causes, and three further runs
+
+All of those failures and undetected mutations are resolved: see [change-log](change-log.md), [erasure-period](erasure-period.md) and [sealing](sealing.md).
+
+| Build | Seeds | Finished | Failed | Causes |
+| --- | --- | --- | --- | --- |
+| `4b64a3e`, before those fixes | From 2,000 down, and 40 repeats of five failed seeds | 1,028 | 32 | The same kinds |
+| With the fixes | Mostly below 1,000 | 826 | 3 | Slow moves (242), and two errors of the harness (239, 922) |
+| `a3cfa14` | 1 to 2,000 | 1,998 | 1 | Two leaders in one term (1913) |
+
+Repeating a failed seed eight times with debug logs reproduced three of five failures, and was worth more than new seeds.
+
+**Seed 1913 broke Raft's election safety.** The first leader of a new group counts every vote of term 2 without asking, because a split writes those votes into each replica.
+The other members of a bootstrapped or recovered group instead get a snapshot of entry 1, and took its term, 1. Their term polls can be answered by each other alone,
+and they then elected another leader for term 2. The first leader saw the conflicting proposal ID and stopped; it had committed nothing, and no answer was wrong.
+A snapshot now raises the term to at least 2, with the vote spent. Six repeats of the seed did not reproduce the race, so the test checks the term itself.
+The 2,000 schedules have not run again since that fix.

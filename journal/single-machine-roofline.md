@@ -90,12 +90,12 @@ At 10,000 offered PUT/s the median latency rose to 4.3 s and p99 to 11 s, becaus
 5 s for memory. A shorter timeout would turn every failover into errors, and a limit on the queue's length
 would refuse a fast gateway's many clients. The queue now distinguishes the cases: if the last request that
 obtained memory had waited 250 ms, new requests that find none are refused at once. During a failover none
-obtains memory, so all keep waiting. `docs/performance.md` has the result: goodput mostly holds, and
+obtains memory, so all keep waiting. [performance-0.2.0.md](performance-0.2.0.md) has the result: goodput mostly holds, and
 latency is still seconds, because the full buffers alone take over a second to drain. The gain of this change by
 itself was not measured: the first comparison relied on the disk's slow regime, which ended during most runs.
 
 Counting successful requests overstates goodput while the buffers still fill: one run showed 825 MB/s on drives that can take 720.
-`docs/performance.md` therefore uses the writers' payload counter. The buffers are sized in bytes, so a slower gateway has a longer
+[performance-0.2.0.md](performance-0.2.0.md) therefore uses the writers' payload counter. The buffers are sized in bytes, so a slower gateway has a longer
 queue. With drives of 10 MB/s and twice their capacity offered for 30 s, the median latency was 7.4 s, 8% of the requests
 exceeded the client's timeout of 10 s, and the successful ones carried 91% of the peak (one run). Refusing requests once the
 queue holds two seconds of work would bound that. It was not built, because it must not refuse the backlog of a failover.
@@ -119,7 +119,7 @@ reproduce the gain for small requests: those were up to 23% slower than in `v0.1
 
 At `52608be`, with a warm-up and more connections, photo PUT gave 5,529 (5,522–5,552) against 4,831 (4,658–6,085). The 6,085 came in the round
 in which plain appenders wrote 3,736 MB/s; before the runs of `52608be` they wrote 1,774 to 2,047. The disk's speed of the minute decides
-this case more than the version does. PUT 4 KiB was equal, and HEAD 44% faster. `docs/performance.md` has the table.
+this case more than the version does. PUT 4 KiB was equal, and HEAD 44% faster. [performance-0.2.0.md](performance-0.2.0.md) has the table.
 
 ## One PUT at a time
 

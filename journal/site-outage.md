@@ -1,5 +1,7 @@
 # The second in which a site fails
 
+**Partly superseded:** the [link scheduler](link-scheduler.md) has replaced the rules for large records in an outage.
+
 ## Problem
 
 On 201 cores of separate machines, the worst second after the loss of a site had a PUT p99 of 631 to 844 ms, against a target of 500. The return gave 307 to 549 ms.
@@ -162,3 +164,54 @@ A candidate's doubt sends a ping between two ticks, and the next tick counted as
 | **A ping's age is at most the time since it was sent** | 0 of 854 |
 
 The last can delay a suspicion by one tick. The failover times above were measured without it.
+
+## The return under a high rate
+
+Two of three simulated returns had missed the objective in some second. That was the model, and not the return: each of its four gateways stalls twice a second, and seconds
+in the middle of the outage miss equally. With `-mean-stall 0`, no PUT was late after the return of an index leader or a storage machine, in three seeds each, nor after that of
+a site of 75 storage machines of which a third were starved.
+
+The real cost appears only with a large backlog in the index. `measure starved -rate 10000 -size-scale 0.005 -node-bandwidth 80MB -nodes-per-site 12 -outage-duration 50s` gives one cell the load that it has at full size.
+Nearly every PUT was late for two seconds after the return. The [budget of 1 MiB per 20 ms](failover-time.md) admitted a second read whenever the first was a little smaller than that,
+so a leader sent 100 MB/s. Snapshots had no limit.
+
+A busy store now sends 16 MiB/s of stored entries, in reads of 256 KiB, plus three times its new entries, and 32 MiB/s of snapshots. The limits end when a quorum needs the follower,
+and the leader keeps its log meanwhile. I did not use the link scheduler: the event loop cannot wait for it, and a stalled recipient would hold its window.
+
+| One run each; the machine had other load | Outage, s | Highest PUT p99 of a second, ms | Late requests in the 10 s after the return |
+| --- | --- | --- | --- |
+| Before | 50 | 877 | 20,400 |
+| Paced | 45 | 844 | 24,700 |
+| Paced | 40 | 236 | 142 |
+| Paced, with later changes to the data path and the index | 40 | 199 | 0 |
+| Before | 40 | 1,360 | 75,700 |
+
+In the second run, the first 4 s were within the objective, and then several stores of both the index and control found themselves slow at once. I assume that the 14 shared cores were saturated:
+in the third run, which sampled them, about one was idle while the returned stores applied their backlog. That limit does not exist on separate machines, but the gain is not shown there either.
+The uplinks of this benchmark are also FIFO queues. In virtual time, where connections share a link equally, the unpaced catch-up delayed no write.
+
+**Wrong guess:** the first three runs had another stall of 0.7 s, and I blamed the transfer of leaderships to the returned stores. It came 63 to 67 s after the start whenever the site returned, and with a peak of the
+client's processor time. The likely cause is the growth of its history in memory.
+
+## The verdict of a starved gateway
+
+On the reference cluster, the pause of a site gave a PUT p99 of 794 ms. Seventeen gateways left the site after 66 to 193 ms. The last took 700 ms, while its host withheld half of its processors.
+Two terms of its timeout can have caused that, and I could not tell which: its own stalls count as lags of a site, and one late answer from another site counted as that site's latency.
+The peak lag now counts for at most the latency limit plus 150 ms, and the other sites' fastest answers replace their first ones. A limit on the whole timeout failed `TestSuddenSlowdownOfAllSitesIsNoOutageOfTheSlowest`.
+
+With starved real processes and deleted drives, one run before this change had 520 ms, and three after it 307 to 397. Their gateways were not starved, so that may be chance.
+Needless failovers rose from 3 to 6 with `-mean-stall 60ms`, and from 1 to 5 with starved gateways and 1% loss, in about 1,000 stripes each.
+
+**Still open:** the verdict ends after 3 s, and control records the outage after about 5 s. A writer that changes its extent in between can choose three sites again. In a simulation with 75 machines per site, such a second had a p99 of 389 ms.
+
+## Two judges of a silent site
+
+Gateways judge a site by their drive requests, and index stores by their pings. I tried to delete the second. With `-starved -mean-stall 30ms -rate 100`, seeds 1 to 6:
+
+| | Highest PUT p99 of a second, ms |
+| --- | --- |
+| **With the stores' verdict** | 471, 446, 438, 372, 389, 356 |
+| Without | 565, 565, 495, 479, 413, 421 |
+
+Stalls raise the ping timeout of single stores, so the verdict gains 78 ms here, against 20 ms above. It stays. An index machine sends no drive requests, so its own view knows nothing,
+and a gateway's verdict would have to reach five stores before an election can succeed.

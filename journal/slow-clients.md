@@ -54,3 +54,33 @@ Gateway CPU per PUT of 160 KB at 400 PUT/s, in µs:
 | Phone, RSA 2048 | 4,781, 3,881, 3,800 |
 
 Resumption gains nothing measurable over ECDSA: TLS 1.3 repeats the key exchange, and the signature is cheap.
+
+## The rules in 0.4.0
+
+The minimum rate is 2 KiB/s, and a transfer may fall 30 s behind it. Only time spent waiting for the client counts.
+TCP reports a download's progress in steps of up to about 128 KB, so a downloader should read at least 8 KB/s.
+
+Slow transfers divide a fixed share of the gateway's memory equally. A slow upload that exceeds its share is stored in shorter records,
+and a slow download is read from the drives in smaller pieces. A transfer that has stored or sent a byte is never refused for lack of memory.
+While slow clients hold the memory for listings, a page can have fewer keys than `max-keys`, with `IsTruncated` set.
+
+## The shares of memory in 0.4.0
+
+`memory_limit` sizes the node's buffers and caches, and 85% of it is the Go runtime's soft limit.
+A lower limit of the process's cgroup replaces it. Socket buffers are kernel memory and come in addition: up to about 100 KB for each slow download.
+The environment variables `GOMEMLIMIT` and `GOGC` take precedence over the runtime's share.
+
+| Use | Share | Role |
+| --- | --- | --- |
+| Object bytes that wait for the cluster | 1/4 | gateway |
+| Object bytes that wait for [slow clients](../docs/s3-compatibility.md#slow-clients) | 1/4 | gateway |
+| Listings being read, listings being sent, and XML request bodies | 1/16 each | gateway |
+| Cache of repeatedly read objects of at most 1 MiB | 1/16 | gateway |
+| The repacker's stripe; its plan | 1/4, at most 128 MiB; 1/16, at most 48 MiB | storage |
+| Stripes that are read from all slots, after damage | up to 128 MiB per reader | gateway, storage |
+| Block cache | 1/8 | index |
+| Each memtable | 1/32, at most 256 MiB | index |
+| Block cache; each memtable | 64 MiB; 8 MiB | control |
+
+With wide groups, give storage nodes at least 512 MiB. With less, the repacker writes smaller stripes: at 128 MiB, a 54+42 extent of photos
+takes 1.803 bytes per byte in place of 1.785, and a GET reads 1.67 drives in place of 1.19.

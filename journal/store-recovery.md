@@ -1,5 +1,7 @@
 # Damaged stores, diverged replicas and failed syncs
 
+**Partly superseded:** a [ledger](replica-verification.md) has replaced the sync markers and the parsing of the MANIFEST.
+
 ## Missing and truncated files
 
 The known defect was a store with a missing MANIFEST, which was reopened every 2 s forever. A test that removes, empties and

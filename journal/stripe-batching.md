@@ -1,5 +1,7 @@
 # When to close a stripe
 
+**Partly superseded:** the interval of a stripe now follows its latency; see [units-per-put](units-per-put.md).
+
 ## Problem
 
 A stripe costs one message and one sync on every drive of its group, and half a block of padding in each unit. On a development
@@ -127,3 +129,8 @@ On hard disks the number of open files per drive matters more than the policy. I
 not built: sending traffic to fewer gateways gives the gain for free.
 
 [stripe-sharing.md](stripe-sharing.md) continues this with longer intervals, and with large records in small stripes.
+
+## Padding in 0.4.0
+
+A stripe wastes half a block in each of its units on average: 24 KiB on disk for 6+6 and 72 KiB for 18+18. Trailers
+add 0.1%. A lone small PUT therefore occupies one block on every drive of the group.

@@ -54,3 +54,9 @@ because one goroutine encrypts and writes.
   not delayed.
 - **Certificates never expire.** The fault model includes clock jumps, and an expiry would turn one
   into a partition. A node's key is withdrawn by replacing the authority.
+
+## Timeouts and queues in 0.4.0
+
+After 1 s of silence the dialer prefers other peers, and after 3 s it closes the connection and
+fails its calls. It redials on demand, with a backoff from 20 ms to 1 s. A connection that carries
+nothing for 10 minutes is closed. Each direction queues at most 32 MiB and 65,536 frames.

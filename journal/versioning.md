@@ -94,7 +94,7 @@ The others are 60,000 new keys from 1,024 writers into one range, with `GOMAXPRO
 
 The limits were 3% for an unversioned bucket and 10% with versioning. The baseline is the same commit without the stores' observers,
 the expiry jobs and `logDeletion`, with `HasErasurePeriod` and `isBucketVersioned` false, and without GET's lookup of a delete marker.
-The command is in [the docs](../docs/versioning.md#cost). Each round ran the columns from left to right, in µs of CPU per PUT:
+The command is [below](#cost-at-030). Each round ran the columns from left to right, in µs of CPU per PUT:
 
 | Round | Baseline: total (gateway, index, storage) | Versioned | Unversioned |
 | --- | --- | --- | --- |
@@ -111,3 +111,43 @@ differs by −2.3% to +5.5%, so the runs alone cannot resolve 3%; versioning add
 CPU profiles of all processes, for 9 s at 1,800 PUT/s, agree. The features' functions have 0.3% of the samples with an unversioned bucket,
 nearly all in `ObserveChanges`. That omits the drives' writes of the log. With versioning they have 4.5%, of which 2.9 points are memtable seeks in
 `PeekCommitted`. A filter of the memtable's keys could avoid those seeks; it was not built. The margin is small, and an index that exceeds its cache may use it up.
+
+## Rules in 0.4.0, and the cost at 0.3.0
+
+### Rules
+
+| Action | Effect |
+| --- | --- |
+| `Expiration` with `Days` or `Date` | Deletes the current object. In a versioned bucket, that adds a delete marker. |
+| `NoncurrentVersionExpiration` | Removes a version `NoncurrentDays` after the next one was written, apart from the newest `NewerNoncurrentVersions`, at most 100. |
+| `Expiration` with `ExpiredObjectDeleteMarker` | Removes a delete marker that is the only version of its key. `Days` does so too, at that age of the marker. |
+| `AbortIncompleteMultipartUpload` | Aborts a multipart upload. It overrides the cluster's `abandoned_upload_age`. |
+
+A filter selects by prefix, tags and size. An age is rounded up to the next midnight in UTC, in the
+[cluster time](../docs/s3-compatibility.md#time). Rules run once a day, and after they change. They pause while deletions are suspended,
+and no scan starts while control is unreachable. A scan uses the earlier time of two rounds of collection, so a brief jump of the time expires nothing.
+
+Every index replica checks an expiry against its own rows: the rules, the version's age, and the newer versions to retain. A version that is
+overwritten, tagged or restored after a scan has read it does not expire in that scan. A rule deletes nothing after its removal is acknowledged.
+
+Up to nine storage nodes share the index ranges. Each examines at most 50,000 versions and expires at most 1,000 per second.
+Rules for noncurrent versions and delete markers examine only the keys that have some. The node logs each expiry as
+`lifecycle deletion`, with the key, the version and the rule.
+
+### Cost at 0.3.0
+
+CPU time of all roles per PUT of the main job, at 2,400 PUT/s. Medians and ranges of five alternating runs of 57 processes on one
+32-core AMD EPYC virtual machine, with memory-backed files and an index that fits in memory:
+
+```sh
+go run ./test/measure cost -executable ./tristore -data-dir /dev/shm/cost -rate 800 -warm-up 5s -window 15s   # and with -versioning
+```
+
+| Bucket | CPU per PUT |
+| --- | --- |
+| Unversioned, in a build without the change log, checkpoints, versioning, deletion logs and erasure | 3,141 µs (3,119–4,823) |
+| Unversioned | 3,175 µs (3,141–3,311) |
+| Versioned | 3,442 µs (3,406–3,695) |
+
+With versioning, all nine index replicas look up the key's previous row, and not only the leader. The runs include no periodic
+checkpoint and no [rewrite for erasure](../docs/erasing.md#cost).

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +14,10 @@ import (
 	"github.com/tristore/tristore/internal/timing"
 )
 
-const erasurePollInterval = 2 * time.Second
+const (
+	erasurePollInterval   = 2 * time.Second
+	maxErasureRowsPerKind = 2
+)
 
 func newEraseCommand(flags *adminFlags) *cobra.Command {
 	return newCommandGroup("erase", "Remove deleted objects from all drives before erasure_period ends",
@@ -21,7 +26,8 @@ func newEraseCommand(flags *adminFlags) *cobra.Command {
 			Long: `Erase every object that was permanently deleted or overwritten until now.
 
 This rewrites every extent that has any garbage and compacts every index store, in the background. It deletes
-no object and no noncurrent version. Nothing skips quarantine_period, so the erasure takes at least that long.`,
+no object and no noncurrent version. Nothing skips quarantine_period, so the erasure takes at least that long.
+It needs the admin certificate.`,
 		}),
 		newErasureCommand(flags, false, &cobra.Command{Use: "status", Short: "List what may still hold deleted objects; exit status 2 if anything does"}),
 	)
@@ -73,8 +79,24 @@ func printErasure(output io.Writer, erasure adminapi.Erasure) {
 	if len(erasure.Remaining) == 0 {
 		fmt.Fprintf(output, "The objects deleted before %s are erased from the cluster's drives.\n", deletedBefore)
 	}
-	printErasureLocations(output, "Objects deleted before "+deletedBefore+" may remain in:", erasure.Remaining)
+	printErasureLocations(output, "Objects deleted before "+deletedBefore+" may remain in:", summarizeErasureLocations(erasure.Remaining))
 	printErasureLocations(output, "\nThe cluster cannot erase these. Wipe or destroy them:", erasure.Removed)
+}
+
+// summarizeErasureLocations replaces the locations of each kind after the first maxErasureRowsPerKind by their count.
+func summarizeErasureLocations(locations []adminapi.ErasureLocation) (summary []adminapi.ErasureLocation) {
+	byKind := map[string][]adminapi.ErasureLocation{}
+	for _, location := range locations {
+		byKind[location.Kind] = append(byKind[location.Kind], location)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		rows := byKind[kind]
+		if omittedCount := len(rows) - maxErasureRowsPerKind; omittedCount > 1 {
+			rows = append(rows[:maxErasureRowsPerKind], adminapi.ErasureLocation{Kind: kind, Name: fmt.Sprintf("%d more", omittedCount), Detail: "see --json"})
+		}
+		summary = append(summary, rows...)
+	}
+	return summary
 }
 
 func printErasureLocations(output io.Writer, heading string, locations []adminapi.ErasureLocation) {

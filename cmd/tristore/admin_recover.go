@@ -12,8 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/pki"
-	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -21,16 +20,16 @@ import (
 const maxPrintedUnindexed = 20
 
 // runWithRecoveryClient connects with the admin certificate. Progress goes to the standard error.
-func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*recovery.Client) error) error {
+func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*restore.Client) error) error {
 	cluster, err := config.Load(f.configPath)
 	if err != nil {
 		return fmt.Errorf("--config: %w", err)
 	}
-	credentials, err := pki.LoadCredentials(cluster.SecurityDirectory, pki.AdminName, pki.AdminNodeID)
+	credentials, err := cluster.LoadAdminCredentials()
 	if err != nil {
 		return err
 	}
-	client, err := recovery.NewClient(cluster.BuildMapNodes(), rpc.Config{Credentials: credentials}, command.ErrOrStderr())
+	client, err := restore.NewClient(cluster.BuildMapNodes(), rpc.Config{Credentials: credentials}, command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -41,39 +40,52 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
 	var isConfirmed, releases bool
 	var salvagePath string
+	var lostNodeNames []string
+	var discardsKeys bool
 	command := &cobra.Command{
 		Use: "recover", Short: "Restore lost metadata from the data drives", Args: cobra.NoArgs,
 		Long: `Restore lost metadata from the data drives.
 
 It restores control, and each index range, if five or more of its nine replicas are gone. It leaves
 every group alone that has a quorum, or could have one with the nodes that do not answer. Start the
-nodes of at least two sites first, with empty index directories where theirs are lost.
+nodes of at least two sites first, with empty index directories where theirs are lost. Name the
+nodes that cannot start again with --lost.
 
-The last 10 s of writes may be lost, revocations of access keys among them. Do not run it while the
-index drives are only unmounted, and never mount the old ones afterwards. Garbage collection stays
-suspended until --release. See docs/recovery.md.
+The last 10 s of writes may be lost, object locks and revocations of access keys among them. Do not run
+it while the index drives are only unmounted, and never mount the old ones afterwards. Garbage collection
+stays suspended until --release. See docs/recovery.md.
 
 It uses the admin certificate in the security directory, and works without a control quorum.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !isConfirmed && !releases {
 				return errors.New("a recovery can lose the last 10 s of writes; read 'tristore admin recover --help', then repeat it with --confirm")
 			}
-			return flags.runWithRecoveryClient(command, func(client *recovery.Client) error {
+			return flags.runWithRecoveryClient(command, func(client *restore.Client) error {
 				if releases {
 					return releaseHold(command, flags, client)
 				}
-				return recoverMetadata(command, flags, client, salvagePath)
+				if discardsKeys {
+					client.ReplacementKey = generateReplacementKey(command.ErrOrStderr())
+				}
+				result, err := client.Recover(command.Context(), lostNodeNames...)
+				if err != nil {
+					return err
+				}
+				return reportRecovery(command, flags, client, result, salvagePath)
 			})
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
+	command.Flags().BoolVar(&discardsKeys, "discard-unreadable-keys", false, "give up the access keys and objects that no key file decrypts, and print a new administrator's key")
+	addLostFlag(command, flags, &lostNodeNames)
 	command.MarkFlagsMutuallyExclusive("confirm", "release")
+	command.MarkFlagsMutuallyExclusive("lost", "release")
 	return command
 }
 
-func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Client) error {
+func releaseHold(command *cobra.Command, flags *adminFlags, client *restore.Client) error {
 	wasHeld, err := client.ReleaseHold(command.Context())
 	switch {
 	case err != nil:
@@ -89,19 +101,21 @@ func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Cli
 
 // recoveryReport is the output of `tristore admin recover --confirm`.
 type recoveryReport struct {
-	recovery.Report
+	restore.Report
 	UnindexedCount       int    `json:"unindexed_count"`
 	UnscannedExtentCount int    `json:"unscanned_extent_count"`
 	SalvagePath          string `json:"salvage_list,omitempty"`
-	unindexed            []*recovery.UnindexedObject
+	unindexed            []*restore.UnindexedObject
 }
 
-func recoverMetadata(command *cobra.Command, flags *adminFlags, client *recovery.Client, salvagePath string) (err error) {
-	var report recoveryReport
-	report.Report, err = client.Recover(command.Context())
-	if err != nil {
-		return err
-	}
+func addLostFlag(command *cobra.Command, flags *adminFlags, names *[]string) {
+	command.Flags().StringSliceVar(names, "lost", nil, "`nodes` that do not answer, and whose index directories will not return")
+	_ = command.RegisterFlagCompletionFunc("lost", flags.completeNames(listNodeNames)) // The flag exists.
+}
+
+// reportRecovery prints result, and lists the uploads that the recovered index lacks.
+func reportRecovery(command *cobra.Command, flags *adminFlags, client *restore.Client, result restore.Report, salvagePath string) (err error) {
+	report := recoveryReport{Report: result}
 	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
 		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.IndexPoint)
@@ -140,22 +154,27 @@ func printRecovery(output io.Writer, report recoveryReport) {
 		fmt.Fprintf(output, "%d recent extents could not be scanned for such uploads.\n", report.UnscannedExtentCount)
 	}
 	fmt.Fprintln(output, "A recovery of control loses the revocations of access keys and removals of nodes after its recovery point: repeat them.")
+	fmt.Fprintln(output, "Retentions, legal holds and default retentions that were set after a recovery point may be lost: set them again.")
 	fmt.Fprintln(output, "Garbage collection is suspended. Run 'tristore admin audit', and then 'tristore admin recover --release'.")
 }
 
-func printRecoveryResult(output io.Writer, name string, result *recovery.Result) {
+func printRecoveryResult(output io.Writer, name string, result *restore.Result) {
 	if result == nil {
 		fmt.Fprintf(output, "%s: had its quorum.\n", name)
 		return
 	}
-	fmt.Fprintf(output, "%s: restored %d rows in %d groups; the recovery point is %s.\n", name, result.RowCount, result.GroupCount, result.Point.Format(time.RFC3339))
+	point := "the state of the surviving replicas"
+	if !result.Point.IsZero() {
+		point = result.Point.Format(time.RFC3339)
+	}
+	fmt.Fprintf(output, "%s: restored %d rows in %d groups; the recovery point is %s.\n", name, result.RowCount, result.GroupCount, point)
 	if result.SurvivorCount > 0 {
 		fmt.Fprintf(output, "  %d key spans also have the entries of a surviving replica.\n", result.SurvivorCount)
 	}
 	for _, gap := range result.Gaps {
-		fmt.Fprintf(output, "  WARNING: the log has a gap, so earlier writes may be lost too, for the keys %s.\n", gap)
+		fmt.Fprintf(output, "  WARNING: the log lacks the changes of the keys %s.\n", gap)
 	}
 	if result.LostAccessKeyCount > 0 {
-		fmt.Fprintf(output, "  WARNING: %d access keys were saved under another root-key.json, and are lost. The control node's root key was installed.\n", result.LostAccessKeyCount)
+		fmt.Fprintf(output, "  WARNING: %d access keys could not be decrypted, and are lost. Use the administrator's key that was printed first.\n", result.LostAccessKeyCount)
 	}
 }

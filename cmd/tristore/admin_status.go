@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,11 +38,19 @@ func newStatusCommand(flags *adminFlags) *cobra.Command {
 				return err
 			})
 			err = calls.Wait()
-			return report, err
+			return report, convertQuorumError(err)
 		},
 		print:       printStatus,
 		checkResult: func(report statusReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "status", Short: "Show health, redundancy, sites, quorums, capacity and throughput"})
+}
+
+// convertQuorumError makes the lack of a quorum a critical result instead of a failed request.
+func convertQuorumError(err error) error {
+	if errors.Is(err, adminapi.ErrNoQuorum) {
+		return resultError{"health is critical: " + err.Error(), exitCritical}
+	}
+	return err
 }
 
 func checkHealth(health adminapi.Severity) error {
@@ -58,9 +67,8 @@ func printStatus(output io.Writer, report statusReport) {
 	fields.addField("Version", "%s", describeClusterVersion(report.Version))
 	if report.Control.Reachable {
 		fields.addField("Redundancy", "%s", describeMargins(redundancy))
-		if report.Recovery.Enabled {
-			fields.addField("Recovery", "the last verified recovery point is %.0f s old", report.Recovery.PointAgeSeconds)
-		}
+		fields.addField("Recovery", "%s", describeRecoveryPoint(report.Recovery))
+		fields.addField("Master key", "%s", cmp.Or(report.Recovery.MasterKeyID, "none is active; see 'tristore admin master-key --help'"))
 		fields.addField("Groups", "%d with code %s, %d writable", redundancy.GroupCount, strings.Join(redundancy.Codes, " and "), redundancy.WritableGroups)
 		fields.addField("Control", "%s, leader %s", formatVoters(report.Control.VotersUp), report.Control.Leader)
 		fields.addField("Capacity", "%s of shards, %s available of %s", formatBytes(capacity.ShardBytes), formatBytes(capacity.AvailableBytes), formatBytes(capacity.TotalBytes))
@@ -111,6 +119,9 @@ func describeProgress(progress adminapi.Progress) string {
 	if progress.ETASeconds > 0 {
 		text += ", ETA " + formatSeconds(progress.ETASeconds)
 	}
+	if progress.BlockedBytes > 0 {
+		text += fmt.Sprintf("; %s can be rebuilt now, and %s await nodes that are down", formatBytes(progress.BacklogBytes-progress.BlockedBytes), formatBytes(progress.BlockedBytes))
+	}
 	return text
 }
 
@@ -134,7 +145,7 @@ func newHealthCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[healthReport]{
 		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (healthReport, error) {
 			status, err := adminapi.GetStatus.Call(ctx, client, adminapi.Empty{})
-			return healthReport{status.Health, status.Findings}, err
+			return healthReport{status.Health, status.Findings}, convertQuorumError(err)
 		},
 		print: func(output io.Writer, report healthReport) {
 			fmt.Fprintln(output, report.Health)
@@ -190,15 +201,18 @@ func newCapacityCommand(flags *adminFlags) *cobra.Command {
 }
 
 type progressReport struct {
-	Repair     adminapi.Progress    `json:"repair"`
-	Moves      adminapi.Progress    `json:"moves"`
-	Scrub      adminapi.ScrubStatus `json:"scrub"`
-	Redundancy adminapi.Redundancy  `json:"redundancy"`
+	Repair             adminapi.Progress       `json:"repair"`
+	Moves              adminapi.Progress       `json:"moves"`
+	Scrub              adminapi.ScrubStatus    `json:"scrub"`
+	Redundancy         adminapi.Redundancy     `json:"redundancy"`
+	RepackBacklogBytes uint64                  `json:"repack_backlog_bytes"`
+	Recovery           adminapi.RecoveryStatus `json:"recovery"`
+	Erasure            adminapi.ErasureStatus  `json:"erasure"`
 }
 
 func fetchProgress(ctx context.Context, client *adminapi.Client, _ []string) (progressReport, error) {
 	status, err := fetchCompleteStatus(ctx, client)
-	return progressReport{status.Repair, status.Moves, status.Scrub, status.Redundancy}, err
+	return progressReport{status.Repair, status.Moves, status.Scrub, status.Redundancy, status.Capacity.RepackBacklogBytes, status.Recovery, status.Erasure}, err
 }
 
 func printProgress(output io.Writer, report progressReport) {
@@ -207,6 +221,9 @@ func printProgress(output io.Writer, report progressReport) {
 	fields.addField("Repair", "%s; %s rebuilt in total", describeProgress(report.Repair), formatBytes(report.Repair.CompletedBytes))
 	fields.addField("Moves", "%s; %s copied in total", describeProgress(report.Moves), formatBytes(report.Moves.CompletedBytes))
 	fields.addField("Recovery", "%d extents await a seal, %d two-site extents await re-encoding", report.Redundancy.AbandonedExtents, report.Redundancy.TwoSiteExtents)
+	fields.addField("Repacking", "%s await repacking or compaction", formatBytes(report.RepackBacklogBytes))
+	fields.addField("Erasure", "%s; erasure_period is %s", describeErasureAge(report.Erasure), formatSeconds(report.Erasure.PeriodSeconds))
+	fields.addField("Change log", "%s", describeRecoveryPoint(report.Recovery))
 	fields.addField("Scrub", "%s every %s; longest unverified time %s", formatBytes(scrub.TotalBytes), formatSeconds(scrub.PeriodSeconds), formatSeconds(scrub.OldestSeconds))
 	if scrub.PassSeconds > 0 {
 		fields.addField("", "%s/s, which is one pass in %s", formatBytes(scrub.BytesPerSecond), formatSeconds(scrub.PassSeconds))
@@ -223,9 +240,23 @@ func printProgress(output io.Writer, report progressReport) {
 	histogram.flush()
 }
 
+func describeRecoveryPoint(recovery adminapi.RecoveryStatus) string {
+	if recovery.IsPointUnknown {
+		return "the recovery point is unknown, because some keys have no leader"
+	}
+	return fmt.Sprintf("the last verified recovery point is %.0f s old", recovery.PointAgeSeconds)
+}
+
+func describeErasureAge(erasure adminapi.ErasureStatus) string {
+	if erasure.OldestSeconds == nil {
+		return "some drives or stores have not reported"
+	}
+	return "deletions older than " + formatSeconds(*erasure.OldestSeconds) + " are erased"
+}
+
 func newProgressCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[progressReport]{fetch: fetchProgress, print: printProgress}.attach(flags, &cobra.Command{
-		Use: "progress", Aliases: []string{"repair"}, Short: "Show the backlog, rate and ETA of repair, moves and scrubbing",
+		Use: "progress", Aliases: []string{"repair"}, Short: "Show the progress of repair, moves, repacking, erasure and scrubbing",
 	})
 }
 

@@ -108,12 +108,12 @@ func newActivateCommand(flags *adminFlags) *cobra.Command {
 		print: newChangePrinter("activated"),
 	}.attach(flags, newTargetCommand(flags, "activate", "Cancel a drain, or put removed hardware back in use",
 		"Rebalancing gives it slots again. A removed node also needs a new certificate, or --restore-certificate."))
-	command.Flags().BoolVar(&restoreCertificate, "restore-certificate", false, "accept again the certificate that a node had at its removal")
+	command.Flags().BoolVar(&restoreCertificate, "restore-certificate", false, "accept again the certificate that a node had at its removal; needs the admin certificate")
 	return command
 }
 
 func registerDataLossFlag(command *cobra.Command, acceptDataLoss *bool) {
-	command.Flags().BoolVar(acceptDataLoss, "accept-data-loss", false, "proceed even if objects cannot be read without this hardware")
+	command.Flags().BoolVar(acceptDataLoss, "accept-data-loss", false, "proceed even if objects cannot be read without this hardware; needs the admin certificate")
 }
 
 func newRemoveCommand(flags *adminFlags) *cobra.Command {

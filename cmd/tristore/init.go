@@ -14,8 +14,8 @@ func newInitCommand() *cobra.Command {
 	var configPath string
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Validate a cluster file and generate its certificates and root access key",
-		Long: `Validate a cluster file and generate its certificates and root access key.
+		Short: "Validate a cluster file and generate its certificates and keys",
+		Long: `Validate a cluster file and generate its certificates and keys.
 
 Nothing that exists is replaced. Run it again after adding nodes to the file, to issue their
 certificates.`,
@@ -34,7 +34,8 @@ Issued %[4]d certificates in %[5]s.
 The root access key is in %[6]s.
 
 Copy to each node: the cluster file, ca.crt, NAME.crt and NAME.key; to nodes with the control role,
-root-key.json too. Keep ca.key and admin.key private. Then run on each node:
+root-key.json too; to gateway and control nodes, master-key.json. Back up master-key.json.
+Keep ca.key and admin.key private. Then run on each node:
 
   tristore server --config %[1]s --node NAME
 `, configPath, len(cluster.Nodes), cluster.SiteNames(), len(issuedNames), cluster.SecurityDirectory, cluster.RootKeyPath())

@@ -27,9 +27,11 @@ const (
 )
 
 type planFlags struct {
+	indexNodesPerSite                         uint
 	configPath                                string
 	nodesPerSite, drivesPerNode, racksPerSite int
 	putRate                                   float64
+	linkRate, interSiteRate                   config.Size
 	settings                                  *clusterpb.Settings
 	driveSize, repairRate, objectSize         config.Size
 	scenario                                  placement.Scenario
@@ -38,25 +40,32 @@ type planFlags struct {
 }
 
 type planReport struct {
-	Code                   string  `json:"code"`
-	GroupCount             int     `json:"group_count"`
-	CellCount              int     `json:"index_cell_count"`
-	RawBytes               uint64  `json:"raw_bytes"`
-	UsableBytes            uint64  `json:"usable_bytes"`
-	Margin                 int     `json:"drive_losses"`
-	OutageMargin           int     `json:"drive_losses_after_a_site"`
-	FailedDriveCount       int     `json:"failed_drive_count"`
-	TrialCount             int     `json:"trial_count"`
-	SimulatedProbability   float64 `json:"simulated_probability"`
-	FormulaProbability     float64 `json:"formula_probability"`
-	UnreadableFraction     float64 `json:"formula_unreadable_fraction"`
-	DriveRebuildSeconds    float64 `json:"drive_rebuild_seconds"`
-	ScenarioRebuildSeconds float64 `json:"scenario_rebuild_seconds"`
-	PaddingBytes           uint64  `json:"padding_bytes"`
-	ParityBytes            uint64  `json:"parity_bytes"`
-	IngestCode             string  `json:"ingest_code"`
-	IngestGroupCount       int     `json:"ingest_group_count"`
-	IngestProbability      float64 `json:"ingest_formula_probability"`
+	Code                       string  `json:"code"`
+	GroupCount                 int     `json:"group_count"`
+	CellCount                  int     `json:"index_cell_count"`
+	RawBytes                   uint64  `json:"raw_bytes"`
+	UsableBytes                uint64  `json:"usable_bytes"`
+	Margin                     int     `json:"drive_losses"`
+	OutageMargin               int     `json:"drive_losses_after_a_site"`
+	FailedDriveCount           int     `json:"failed_drive_count"`
+	TrialCount                 int     `json:"trial_count"`
+	SimulatedProbability       float64 `json:"simulated_probability"`
+	FormulaProbability         float64 `json:"formula_probability"`
+	UnreadableFraction         float64 `json:"formula_unreadable_fraction"`
+	DriveRebuildSeconds        float64 `json:"drive_rebuild_seconds"`
+	ScenarioRebuildSeconds     float64 `json:"scenario_rebuild_seconds"`
+	FailedDrivesRebuildSeconds float64 `json:"failed_drives_rebuild_seconds"`
+	SiteRebuildSeconds         float64 `json:"site_rebuild_seconds"`
+	// The rate that each rebuild puts on its busiest direction between two sites.
+	DriveInterSiteRate        float64 `json:"drive_inter_site_bytes_per_second"`
+	ScenarioInterSiteRate     float64 `json:"scenario_inter_site_bytes_per_second"`
+	FailedDrivesInterSiteRate float64 `json:"failed_drives_inter_site_bytes_per_second"`
+	SiteInterSiteRate         float64 `json:"site_inter_site_bytes_per_second"`
+	PaddingBytes              uint64  `json:"padding_bytes"`
+	ParityBytes               uint64  `json:"parity_bytes"`
+	IngestCode                string  `json:"ingest_code"`
+	IngestGroupCount          int     `json:"ingest_group_count"`
+	IngestProbability         float64 `json:"ingest_formula_probability"`
 	// The object bytes that are not yet repacked, and the drive bytes that ingest extents occupy until their quarantine ends.
 	RepackBacklogBytes uint64 `json:"repack_backlog_bytes"`
 	IngestShardBytes   uint64 `json:"ingest_shard_bytes"`
@@ -86,11 +95,14 @@ Rebuild times are lower bounds for full drives.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&values.configPath, "config", "", "cluster `file` that describes the topology")
-	flags.IntVar(&values.nodesPerSite, "nodes-per-site", 4, "machines per site, each with all roles")
+	flags.IntVar(&values.nodesPerSite, "nodes-per-site", 4, "machines per site")
+	flags.UintVar(&values.indexNodesPerSite, "index-nodes-per-site", 13, "at most this many of them have the index role")
 	flags.IntVar(&values.drivesPerNode, "drives-per-node", 3, "data drives per machine")
 	flags.IntVar(&values.racksPerSite, "racks-per-site", 1, "racks per site")
 	flags.TextVar(&values.driveSize, "drive-size", config.Size(1<<40), "`size` of each drive")
 	flags.TextVar(&values.repairRate, "repair-rate", config.Size(48<<20), "`bytes` per second that one drive can spare for repair")
+	flags.TextVar(&values.linkRate, "repair-link-rate", config.Size(0), "`bytes` per second that one machine's link can spare for repair; 0 is unlimited")
+	flags.TextVar(&values.interSiteRate, "repair-inter-site-rate", config.Size(0), "`bytes` per second that each direction between two sites can spare for repair; 0 is unlimited")
 	flags.IntVar(&values.scenario.GroupWidth, "group-width", 0, "12, 24 or 36; 0 selects the default")
 	flags.IntVar(&values.scenario.RepackGroupWidth, "repack-group-width", 0, "63, 96 or 144, or the group width for no wide groups; 0 selects the default")
 	flags.TextVar(&values.objectSize, "object-size", config.Size(160_000), "mean `size` of an object")
@@ -99,7 +111,7 @@ Rebuild times are lower bounds for full drives.`,
 	flags.IntVar(&values.scenario.TrialCount, "trials", 100_000, "Monte Carlo trials")
 	flags.Uint64Var(&values.seed, "seed", 1, "seed of the placement and of the trials")
 	flags.BoolVar(&values.printJSON, "json", false, "print JSON")
-	for _, name := range []string{"nodes-per-site", "drives-per-node", "racks-per-site"} {
+	for _, name := range []string{"nodes-per-site", "index-nodes-per-site", "drives-per-node", "racks-per-site"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command
@@ -112,6 +124,8 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 	}
 	scenario := f.scenario
 	scenario.DriveBytes, scenario.RepairBytesPerSecond = uint64(f.driveSize), float64(f.repairRate)
+	scenario.LinkBytesPerSecond = float64(f.linkRate)
+	scenario.InterSiteBytesPerSecond = float64(f.interSiteRate)
 	if !hasFailedDriveCount {
 		driveCount := 0
 		for _, node := range topology.Nodes {
@@ -145,7 +159,10 @@ func (f *planFlags) computeReport(hasFailedDriveCount bool) (planReport, error) 
 		RawBytes: estimate.RawBytes, UsableBytes: objectBytes, OutageMargin: geometry.OutageMargin(),
 		FailedDriveCount: scenario.FailedDriveCount, TrialCount: scenario.TrialCount, SimulatedProbability: estimate.SimulatedRisk.AnyUnreadable,
 		FormulaProbability: estimate.FormulaRisk.AnyUnreadable, UnreadableFraction: estimate.FormulaRisk.UnreadableFraction,
-		DriveRebuildSeconds: estimate.DriveRebuildTime.Seconds(), ScenarioRebuildSeconds: estimate.ScenarioRebuildTime.Seconds(),
+		DriveRebuildSeconds: estimate.DriveRebuild.Seconds, DriveInterSiteRate: estimate.DriveRebuild.InterSiteBytesPerSecond,
+		ScenarioRebuildSeconds: estimate.OutageRebuild.Seconds, ScenarioInterSiteRate: estimate.OutageRebuild.InterSiteBytesPerSecond,
+		FailedDrivesRebuildSeconds: estimate.FailedDrivesRebuild.Seconds, FailedDrivesInterSiteRate: estimate.FailedDrivesRebuild.InterSiteBytesPerSecond,
+		SiteRebuildSeconds: estimate.SiteRebuild.Seconds, SiteInterSiteRate: estimate.SiteRebuild.InterSiteBytesPerSecond,
 	}, nil
 }
 
@@ -168,7 +185,7 @@ func (f *planFlags) buildTopology() (placement.Topology, error) {
 	for index := range f.nodesPerSite * placement.SiteCount {
 		topology.Nodes = append(topology.Nodes, placement.Node{
 			ID: uint32(index + 1), Name: fmt.Sprint(index), Site: index % placement.SiteCount, Rack: fmt.Sprint(index / placement.SiteCount % f.racksPerSite),
-			Gateway: true, Index: true, Control: true, DriveCount: f.drivesPerNode,
+			Gateway: true, Index: uint(index/placement.SiteCount) < f.indexNodesPerSite, Control: true, DriveCount: f.drivesPerNode,
 		})
 	}
 	return topology, nil
@@ -193,7 +210,12 @@ func printPlan(output io.Writer, report planReport) {
 		fields.addField("  Any not yet repacked", "%.3g%% by formula", 100*report.IngestProbability)
 	}
 	fields.addField("  Expected share of objects", "%.2g", report.UnreadableFraction)
-	fields.addField("  Rebuild", "%s", formatSeconds(report.ScenarioRebuildSeconds))
-	fields.addField("Rebuild of one drive", "%s", formatSeconds(report.DriveRebuildSeconds))
+	addRebuild := func(name string, seconds, interSiteRate float64) {
+		fields.addField(name, "%s, with %.3g Gbit/s in each direction that it uses between sites", formatSeconds(seconds), interSiteRate*8/1e9)
+	}
+	addRebuild("  Rebuild", report.ScenarioRebuildSeconds, report.ScenarioInterSiteRate)
+	addRebuild("  The same with all sites up", report.FailedDrivesRebuildSeconds, report.FailedDrivesInterSiteRate)
+	addRebuild("Rebuild of one drive", report.DriveRebuildSeconds, report.DriveInterSiteRate)
+	addRebuild("Rebuild of a site", report.SiteRebuildSeconds, report.SiteInterSiteRate)
 	fields.flush()
 }

@@ -173,7 +173,13 @@ func TestDrainKeepsFullRedundancyUntilRemoval(t *testing.T) {
 			}
 			return call(f, adminapi.CheckRemove, adminapi.TargetRequest{Targets: targets}).Safe
 		})
-		call(f, adminapi.Remove, adminapi.RemoveRequest{Targets: targets})
+		_, err := adminapi.Remove.Call(f.t.Context(), f.NewAdminClient(1), adminapi.RemoveRequest{Targets: targets})
+		if err == nil || !strings.Contains(err.Error(), "cannot remove itself") {
+			f.t.Fatalf("the removal through the removed node returned %v, expected a refusal", err)
+		}
+		if _, err := adminapi.Remove.Call(f.t.Context(), f.NewAdminClient(1, 2), adminapi.RemoveRequest{Targets: targets}); err != nil {
+			f.t.Fatal(err)
+		}
 		f.Kill(1)
 		f.verifyObjects()
 
@@ -294,7 +300,7 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 		}
 
 		nodeID := f.ListNodeIDs(restarted)[0]
-		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID, false); err == nil {
+		if _, err := admin.Attest(f.t.Context(), f.Node(5).Transport, nodeID); err == nil {
 			f.t.Error("a node attested another node")
 		}
 		transport := rpc.New(rpc.Config{
@@ -304,7 +310,7 @@ func TestAttestationRestoresAQuorumOfFive(t *testing.T) {
 			},
 		})
 		defer transport.Close()
-		if count, err := admin.Attest(f.t.Context(), transport, nodeID, false); count != 2 || err != nil {
+		if count, err := admin.Attest(f.t.Context(), transport, nodeID); count != 2 || err != nil {
 			f.t.Fatalf("attested %d replicas, expected 2: %v", count, err)
 		}
 		reader := f.NewS3Client(11)

@@ -12,13 +12,13 @@ var attestMethod = rpc.NewMethod[adminpb.AttestRequest, adminpb.AttestResponse](
 // Attest assures a node that its index and control stores were not rolled back, and returns the
 // number of replicas that this confirms. transport has the identity pki.AdminNodeID. It does not use
 // the HTTP API, because a node that restarted without a control quorum knows no access key.
-func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32, acceptDataLoss bool) (int, error) {
-	response, err := attestMethod.Call(ctx, transport, nodeID, rpc.LaneMetadata, &adminpb.AttestRequest{AcceptDataLoss: acceptDataLoss})
+func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32) (int, error) {
+	response, err := attestMethod.Call(ctx, transport, nodeID, rpc.LaneMetadata, &adminpb.AttestRequest{})
 	return int(response.GetConfirmedReplicaCount()), err
 }
 
-func (s *Service) attestStores(_ context.Context, request *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
-	confirmedCount, err := s.AttestStores(request.AcceptDataLoss)
-	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "accept_data_loss", request.AcceptDataLoss, "error", err)
+func (s *Service) attestStores(_ context.Context, _ *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
+	confirmedCount, err := s.AttestStores()
+	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "error", err)
 	return &adminpb.AttestResponse{ConfirmedReplicaCount: uint32(confirmedCount)}, err
 }

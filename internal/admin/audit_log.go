@@ -10,13 +10,13 @@ import (
 
 // writeAuditRecord logs who asked for which change, and the outcome. Refused requests are logged too.
 func writeAuditRecord(logger *slog.Logger, r *http.Request, requestID string, request, response any, err error) {
-	accessKeyID, _, _ := r.BasicAuth()
+	caller := getCaller(r.Context())
 	outcome := slog.Any("error", err)
 	if err == nil {
 		outcome = slog.String("response", formatWithoutSecret(response))
 	}
-	logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", accessKeyID, "client", r.RemoteAddr,
-		"request", formatWithoutSecret(request), outcome)
+	logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", caller.AccessKeyID, "client", r.RemoteAddr,
+		"admin_certificate", caller.HasCertificate, "request", formatWithoutSecret(request), outcome)
 }
 
 func formatWithoutSecret(message any) string {

@@ -2,33 +2,28 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/admin/adminpb"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
-func checkErasureSupport(m *cluster.Map) error {
-	if !m.HasErasurePeriod() {
-		return fmt.Errorf("%w: erasure needs cluster version %d, and the cluster is at %d", errRefused, release.ErasurePeriod, m.ClusterVersion())
-	}
-	return nil
-}
-
 func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
+	if err := requireCertificate(ctx, true, "forcing an erasure"); err != nil {
+		return adminapi.Empty{}, err
+	}
 	if _, err := s.Control.WaitForTime(ctx); err != nil {
 		return adminapi.Empty{}, err
 	}
 	return adminapi.Empty{}, s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
-		if err := checkErasureSupport(m); err != nil {
-			return nil, err
-		}
 		header := m.Header.CloneVT()
 		header.ErasureRequestedMs = s.Now().Add(cluster.ErasureRequestDelay).UnixMilli()
 		header.CheckpointRequestedMs = header.ErasureRequestedMs
@@ -42,7 +37,29 @@ func (s *Service) getErasure(ctx context.Context, _ adminapi.Empty) (adminapi.Er
 	if evidence.ControlErr != nil {
 		return adminapi.Erasure{}, fmt.Errorf("read the nodes' erasure reports: %w", evidence.ControlErr)
 	}
-	return health.NewSnapshot(evidence).DescribeErasure(), checkErasureSupport(evidence.Map)
+	snapshot := health.NewSnapshot(evidence)
+	erasure := snapshot.DescribeErasure()
+	if len(erasure.Remaining) > 0 {
+		return erasure, nil
+	}
+	return erasure, s.recordErasure(ctx, erasure.DeletedBefore.UnixMilli(), snapshot.FindErasedBeforeMs())
+}
+
+// recordErasure stores erasedBeforeMs, unless the stored time covers deletedBeforeMs. It precedes every answer that an
+// erasure is complete, because a restart, a move or an offline drive voids the reports on which that answer rests.
+func (s *Service) recordErasure(ctx context.Context, deletedBeforeMs, erasedBeforeMs int64) error {
+	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		if !m.Supports(release.RecordedErasure) || cluster.DiscardFutureTime(m.Header.ErasedBeforeMs, s.Now().UnixMilli()) >= deletedBeforeMs {
+			return nil, nil
+		}
+		header := m.Header.CloneVT()
+		header.ErasedBeforeMs = erasedBeforeMs
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
+	if errors.Is(err, control.ErrForbidden) { // A node without the control role only reports.
+		return nil
+	}
+	return err
 }
 
 // ReadCommitIndexes implements purge.Surveyor.

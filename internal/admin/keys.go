@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Every node caches every key, so their number and size are limited.
@@ -39,24 +42,30 @@ func (s *Service) listKeys(ctx context.Context, _ adminapi.Empty) (adminapi.KeyL
 
 func (s *Service) createKey(ctx context.Context, request adminapi.AccessKey) (adminapi.AccessKey, error) {
 	if request.ID != "" || request.Secret != "" || request.Revoked {
-		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, read_only_admin, unrestricted and scopes", errInvalid)
+		return adminapi.AccessKey{}, fmt.Errorf("%w: a new key takes only owner, admin, read_only_admin, unrestricted, bypass_governance and scopes", errInvalid)
 	}
 	if !ownerPattern.MatchString(request.Owner) {
 		return adminapi.AccessKey{}, fmt.Errorf("%w: owner %q does not match %s", errInvalid, request.Owner, ownerPattern)
 	}
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) {
-		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin, ReadOnlyAdmin: request.ReadOnlyAdmin}
+		key := &clusterpb.AccessKey{Owner: request.Owner, Admin: request.Admin, ReadOnlyAdmin: request.ReadOnlyAdmin, BypassGovernance: request.BypassGovernance}
 		return key, setScopes(m, key, request.Scopes, request.Unrestricted || request.Admin)
 	})
 }
 
 // rotateKey creates a key with the rights of another, which stays valid until it is revoked.
 func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	if !request.CreatedSince.IsZero() {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: only a revocation takes created_since", errInvalid)
+	}
 	return s.addKey(ctx, func(m *cluster.Map) (*clusterpb.AccessKey, error) { return copyActiveKey(m, request.ID) })
 }
 
 func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	if !request.CreatedSince.IsZero() {
+		return s.revokeKeysSince(ctx, request)
+	}
+	err := s.changeKeys(ctx, func(m *cluster.Map) ([]*clusterpb.AccessKey, error) {
 		if m.AccessKeys[request.ID].GetRevoked() {
 			return nil, nil
 		}
@@ -65,15 +74,13 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 			return nil, err
 		}
 		key.Revoked = true
-		change := &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}
 		if !key.Admin {
-			return change, nil
+			return []*clusterpb.AccessKey{key}, nil
 		}
 		// The remaining key is part of the change, so that two concurrent revocations conflict.
 		for _, other := range m.AccessKeys {
 			if other.Admin && !other.Revoked && other.Id != key.Id {
-				change.AccessKeys = append(change.AccessKeys, other)
-				return change, nil
+				return []*clusterpb.AccessKey{key, other}, nil
 			}
 		}
 		return nil, fmt.Errorf("%w: %s is the last administrator's key; rotate it first", errRefused, key.Id)
@@ -81,21 +88,80 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
 }
 
+// revokeKeysSince also acts if the map lacks the named key, because its holder may have revoked it and many others.
+func (s *Service) revokeKeysSince(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
+	if err := requireCertificate(ctx, true, "revoking keys by their creation time"); err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	m, err := s.Control.RefreshMap(ctx)
+	if err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	if !m.Supports(release.BulkRevocation) {
+		return adminapi.AccessKey{}, fmt.Errorf("%w: created_since needs cluster version %d, and the cluster is at %d", errRefused, release.BulkRevocation, m.ClusterVersion())
+	}
+	if err := s.Control.RevokeKeys(ctx, request.ID, request.CreatedSince); err != nil {
+		return adminapi.AccessKey{}, err
+	}
+	if m.AccessKeys[request.ID] == nil {
+		return adminapi.AccessKey{}, fmt.Errorf("the keys created since %s are revoked, but access key %q: %w", request.CreatedSince.Format(time.RFC3339), request.ID, errNotFound)
+	}
+	described := describeKey(m.AccessKeys[request.ID])
+	described.Revoked = true
+	return described, nil
+}
+
 func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeKeys(ctx, func(m *cluster.Map) ([]*clusterpb.AccessKey, error) {
 		key, err := copyActiveKey(m, request.ID)
 		if err != nil {
 			return nil, err
 		}
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, setScopes(m, key, request.Scopes, request.Unrestricted)
+		key.BypassGovernance = request.BypassGovernance
+		if err := setScopes(m, key, request.Scopes, request.Unrestricted); err != nil {
+			return nil, err
+		}
+		return []*clusterpb.AccessKey{key}, checkGrant(ctx, m, key)
 	})
 	return describeKey(s.Control.Map().AccessKeys[request.ID]), err
+}
+
+// changeKeys stores the keys that buildKeys returns. The caller's own key is part of the change, which therefore
+// conflicts with that key's revocation: a stolen key creates no successor that the revocation misses.
+func (s *Service) changeKeys(ctx context.Context, buildKeys func(*cluster.Map) ([]*clusterpb.AccessKey, error)) error {
+	caller := getCaller(ctx)
+	return s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		keys, err := buildKeys(m)
+		if len(keys) == 0 || err != nil {
+			return nil, err
+		}
+		if !caller.HasCertificate {
+			callerKey := m.AccessKeys[caller.AccessKeyID]
+			if callerKey == nil || callerKey.Revoked {
+				return nil, errCallerRevoked
+			}
+			if !slices.ContainsFunc(keys, func(key *clusterpb.AccessKey) bool { return key.Id == callerKey.Id }) {
+				keys = append(keys, callerKey)
+			}
+		}
+		return &clusterpb.MapUpdate{AccessKeys: keys}, nil
+	})
+}
+
+// checkGrant returns nil if the cluster version and the caller allow the rights of key.
+func checkGrant(ctx context.Context, m *cluster.Map, key *clusterpb.AccessKey) error {
+	bypassesGovernance := key.BypassGovernance || slices.ContainsFunc(key.Scopes, (*clusterpb.Scope).GetBypassGovernance)
+	hasVersionRights := slices.ContainsFunc(key.Scopes, func(scope *clusterpb.Scope) bool { return scope.DeleteVersions || scope.Lock })
+	if (bypassesGovernance || hasVersionRights) && !m.Supports(release.ObjectLock) {
+		return fmt.Errorf("%w: the rights to versions and locks need cluster version %d, and the cluster is at %d", errRefused, release.ObjectLock, m.ClusterVersion())
+	}
+	return requireCertificate(ctx, bypassesGovernance, "granting the bypass of governance retention")
 }
 
 // addKey stores new credentials with the rights that buildKey returns.
 func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clusterpb.AccessKey, error)) (adminapi.AccessKey, error) {
 	credentials := config.GenerateRootKey()
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeKeys(ctx, func(m *cluster.Map) ([]*clusterpb.AccessKey, error) {
 		key, err := buildKey(m)
 		if err != nil {
 			return nil, err
@@ -104,7 +170,7 @@ func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clus
 			return nil, fmt.Errorf("%w: the cluster has the maximum of %d active keys", errRefused, maxActiveKeys)
 		}
 		key.Id, key.Secret, key.CreatedMs, key.ModifiedVersion = credentials.AccessKey, credentials.SecretKey, s.Now().UnixMilli(), 0
-		return &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}, nil
+		return []*clusterpb.AccessKey{key}, checkGrant(ctx, m, key)
 	})
 	described := describeKey(s.Control.Map().AccessKeys[credentials.AccessKey])
 	described.Secret = credentials.SecretKey
@@ -132,7 +198,7 @@ func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.
 func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope, isUnrestricted bool) error {
 	if key.ReadOnlyAdmin {
-		if isUnrestricted || len(scopes) > 0 {
+		if isUnrestricted || len(scopes) > 0 || key.BypassGovernance {
 			return fmt.Errorf("%w: a read-only administrator's key takes no other right", errInvalid)
 		}
 		return nil
@@ -143,13 +209,19 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 	if isUnrestricted == (len(scopes) > 0) {
 		return fmt.Errorf(`%w: expected either "scopes" with at least one scope, or "unrestricted": true`, errInvalid)
 	}
+	if key.BypassGovernance && len(scopes) > 0 {
+		return fmt.Errorf("%w: a key with scopes takes the bypass of governance retention as a right of a scope", errInvalid)
+	}
 	if len(scopes) > maxScopesPerKey {
 		return fmt.Errorf("%w: %d scopes, expected at most %d", errInvalid, len(scopes), maxScopesPerKey)
 	}
 	key.Scopes = nil
 	for index, scope := range scopes {
-		if !scope.Read && !scope.Write && !scope.Put || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
-			return fmt.Errorf("%w: scope %d sets none of read, write and put, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
+		if scope.BypassGovernance && !scope.DeleteVersions && !scope.Lock {
+			return fmt.Errorf("%w: scope %d bypasses governance retention, which has no effect without the right to delete versions or to lock", errInvalid, index+1)
+		}
+		if scope == (adminapi.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix}) || max(len(scope.Bucket), len(scope.Prefix)) > maxScopeFieldBytes {
+			return fmt.Errorf("%w: scope %d sets none of read, write, put, delete_versions and lock, or has a field above %d bytes", errInvalid, index+1, maxScopeFieldBytes)
 		}
 		switch scope.Bucket {
 		case "":
@@ -157,11 +229,18 @@ func setScopes(m *cluster.Map, key *clusterpb.AccessKey, scopes []adminapi.Scope
 		case adminapi.AllBuckets:
 			scope.Bucket = ""
 		}
+		if strings.Contains(scope.Bucket+scope.Prefix, "*") {
+			return fmt.Errorf(`%w: scope %d has "*" in bucket %q or prefix %q, which are matched literally; only a whole bucket name can be "*"`,
+				errInvalid, index+1, scope.Bucket, scope.Prefix)
+		}
 		if bucket := m.FindBucket(scope.Bucket); bucket != nil && bucket.Owner != key.Owner {
 			return fmt.Errorf("%w: scope %d names bucket %q of owner %q, which a key of owner %q cannot access",
 				errInvalid, index+1, bucket.Name, bucket.Owner, key.Owner)
 		}
-		key.Scopes = append(key.Scopes, &clusterpb.Scope{Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
+		key.Scopes = append(key.Scopes, &clusterpb.Scope{
+			Bucket: scope.Bucket, Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put,
+			DeleteVersions: scope.DeleteVersions, Lock: scope.Lock, BypassGovernance: scope.BypassGovernance,
+		})
 	}
 	return nil
 }
@@ -171,10 +250,13 @@ func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
 		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, ReadOnlyAdmin: key.GetReadOnlyAdmin(),
-		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin(),
+		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin(), BypassGovernance: key.GetBypassGovernance(),
 	}
 	for _, scope := range key.GetScopes() {
-		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})
+		described.Scopes = append(described.Scopes, adminapi.Scope{
+			Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put,
+			DeleteVersions: scope.DeleteVersions, Lock: scope.Lock, BypassGovernance: scope.BypassGovernance,
+		})
 	}
 	return described
 }

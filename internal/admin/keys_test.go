@@ -41,6 +41,7 @@ func TestMissingOrMisspelledFieldNeverWidensAccess(t *testing.T) {
 				`, "scopes": null}`,
 				`, "scopes": []}`,
 				`, "scopes": [null]}`,
+				`, "scopes": [{"bucket": "photos", "prefix": "*/u1/", "read": true}]}`,
 				`, "scope": [{"bucket": "photos", "prefix": "a", "read": true}]}`,
 				`, "scopes": [{"prefix": "a", "read": true}]}`,
 				`, "scopes": [{"bucket": "", "prefix": "a", "read": true}]}`,

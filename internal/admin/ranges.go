@@ -71,8 +71,12 @@ func describeRange(m *cluster.Map, status *indexpb.RangeStatus) adminapi.Range {
 		described.HotPrefixes = append(described.HotPrefixes, adminapi.HotPrefix{Prefix: prefix, WritesPerSecond: hot.WritesPerSecond, ReadsPerSecond: hot.ReadsPerSecond})
 	}
 	for _, split := range status.Splits {
+		var boundary *adminapi.Boundary
+		if len(split.FirstSplitKey) > 0 {
+			boundary = new(health.DescribeBoundary(m, split.FirstSplitKey))
+		}
 		described.Splits = append(described.Splits, adminapi.Split{
-			Time: adminapi.ConvertTime(split.TimeMs), Reason: strings.ToLower(split.Reason.String()), Parent: adminapi.FormatID(split.ParentRangeId),
+			Boundary: boundary, Time: adminapi.ConvertTime(split.TimeMs), Reason: strings.ToLower(split.Reason.String()), Parent: adminapi.FormatID(split.ParentRangeId),
 			ParentGeneration: split.ParentGeneration, RangeCount: split.RangeCount, OfferedWritesPerSecond: split.OfferedWritesPerSecond,
 		})
 	}

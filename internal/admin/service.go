@@ -6,6 +6,8 @@
 //  1. The caller authenticates requests before Handler sees them.
 //  2. A secret key leaves the cluster once, in the response that creates it.
 //  3. A change of the topology commits only if no other one has committed since its guard approved it.
+//  4. Whatever shortens a period that protects data, forces an erasure, accepts data loss or grants the bypass of
+//     governance retention needs the admin certificate.
 package admin
 
 import (
@@ -30,6 +32,7 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/usagemeter"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/trace"
 )
@@ -45,6 +48,8 @@ var (
 	errInvalid  = errors.New("invalid request")
 	errNotFound = errors.New("not found")
 	errRefused  = errors.New("refused")
+	// Control refuses a removed node, which could not learn whether its own removal has committed.
+	errSelfRemoval = errors.New("a node cannot remove itself; send the request to another control node")
 )
 
 // Config configures a Service.
@@ -63,10 +68,12 @@ type Config struct {
 	// IndexServer and ControlServer return the node's stores, or nil for one that is not open.
 	IndexServer   func() *indexserver.Server
 	ControlServer func() *controlserver.Server
+	// IndexBackup and ControlBackup write the change logs of those stores.
+	IndexBackup, ControlBackup *backup.Service
 	// IsStopping reports whether the node has begun to shut down.
 	IsStopping func() bool
 	// AttestStores attests the node's index and control stores, and returns the replicas confirmed.
-	AttestStores func(acceptDataLoss bool) (int, error)
+	AttestStores func() (int, error)
 	Now          func() time.Time
 	Logger       *slog.Logger
 }
@@ -201,8 +208,10 @@ func chooseHTTPStatus(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, errNotFound):
 		return http.StatusNotFound
-	case errors.Is(err, errReadOnly):
+	case errors.Is(err, errReadOnly), errors.Is(err, errNeedsCertificate), errors.Is(err, errCallerRevoked):
 		return http.StatusForbidden
+	case errors.Is(err, errSelfRemoval):
+		return http.StatusMisdirectedRequest
 	case errors.Is(err, errRefused):
 		return http.StatusConflict
 	default:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
-	"github.com/tristore/tristore/internal/release"
 )
 
 func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.Settings, error) {
@@ -22,6 +22,7 @@ func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.S
 func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings) (adminapi.Settings, error) {
 	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
+		header.Settings = m.Settings().CloneVT()
 		for name, value := range request.Values {
 			if err := config.SetSetting(header.Settings, name, value); err != nil {
 				return nil, fmt.Errorf("%w: %w", errInvalid, err)
@@ -30,19 +31,21 @@ func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings)
 		if err := config.ValidateSettings(header.Settings); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalid, err)
 		}
-		changesRepacking := header.Settings.RepackAgeMs != m.Settings().RepackAgeMs || header.Settings.RepackGroupWidth != m.Settings().RepackGroupWidth
-		if changesRepacking && !m.Supports(release.Repacking) {
-			return nil, fmt.Errorf("%w: the repack settings need cluster version %d, and the cluster is at %d", errInvalid, release.Repacking, m.ClusterVersion())
-		}
-		if header.Settings.CheckpointPeriodMs != m.Settings().CheckpointPeriodMs && !m.Supports(release.MetadataRecovery) {
-			return nil, fmt.Errorf("%w: checkpoint_period needs cluster version %d, and the cluster is at %d", errInvalid, release.MetadataRecovery, m.ClusterVersion())
-		}
-		if header.Settings.ErasurePeriodMs != m.Settings().ErasurePeriodMs && !m.Supports(release.ErasurePeriod) {
-			return nil, fmt.Errorf("%w: erasure_period needs cluster version %d, and the cluster is at %d", errInvalid, release.ErasurePeriod, m.ClusterVersion())
-		}
-		return &clusterpb.MapUpdate{Header: header}, nil
+		return &clusterpb.MapUpdate{Header: header}, checkProtectivePeriods(ctx, m.Settings(), header.Settings)
 	})
 	return describeSettings(s.Control.Map()), err
+}
+
+// checkProtectivePeriods guards the periods after which deleted objects and incomplete uploads are destroyed, and
+// those after which a drive is replaced, because its quarantined extents are not rebuilt.
+func checkProtectivePeriods(ctx context.Context, current, next *clusterpb.Settings) error {
+	return cmp.Or(
+		requireCertificate(ctx, next.QuarantinePeriodMs < current.QuarantinePeriodMs, "shortening quarantine_period"),
+		requireCertificate(ctx, next.ErasurePeriodMs < current.ErasurePeriodMs, "shortening erasure_period"),
+		requireCertificate(ctx, next.AbandonedUploadAgeMs < current.AbandonedUploadAgeMs, "shortening abandoned_upload_age"),
+		requireCertificate(ctx, next.NodeDownTimeoutMs < current.NodeDownTimeoutMs, "shortening node_down_timeout"),
+		requireCertificate(ctx, next.RebuildDelayMs < current.RebuildDelayMs, "shortening rebuild_delay"),
+	)
 }
 
 func describeSettings(m *cluster.Map) adminapi.Settings {

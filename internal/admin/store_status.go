@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
@@ -23,15 +24,12 @@ func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.Rep
 	if server == nil {
 		return nil, replication.ErrClosed
 	}
-	report, err := server.Host().Report(request)
-	if err != nil || len(request.Spans) > 0 {
-		return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
+	status, err := s.reportStore(server.Host(), s.IndexBackup, request)
+	if err == nil && len(request.Spans) == 0 {
+		usage := server.MeasureUsage()
+		status.Usage = &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons}
 	}
-	usage := server.MeasureUsage()
-	return &adminpb.StoreStatus{
-		Report: report, IsStopping: s.IsStopping(),
-		Usage: &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons},
-	}, nil
+	return status, err
 }
 
 func (s *Service) reportControlStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
@@ -39,8 +37,16 @@ func (s *Service) reportControlStore(_ context.Context, request *replicationpb.R
 	if host == nil {
 		return nil, replication.ErrClosed
 	}
+	return s.reportStore(host, s.ControlBackup, request)
+}
+
+// reportStore includes the lag, so that the reports that cover the key space also cover the recovery point.
+func (s *Service) reportStore(host *replication.Host, changeLog *backup.Service, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
 	report, err := host.Report(request)
-	return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
+	lag := changeLog.MeasureLag(host)
+	return &adminpb.StoreStatus{
+		Report: report, IsStopping: s.IsStopping(), LeaderRecoveryLagMs: lag.Leaders.Milliseconds(), ReplicaRecoveryLagMs: lag.Replicas.Milliseconds(),
+	}, err
 }
 
 func (s *Service) handlePing(ctx context.Context, _ *rpc.Empty) (*adminpb.PingResponse, error) {

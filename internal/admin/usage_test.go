@@ -51,3 +51,28 @@ func TestTrafficIncludesRequestsBetweenPolls(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadTrafficIncludesPartsAndOmitsTheLatencyOfRefusals(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		writer := f.NewS3Client(0)
+		measurePut := func(size int64) adminapi.Traffic {
+			for range 2 { // The window then excludes earlier requests.
+				call(f, adminapi.GetTraffic, adminapi.Empty{})
+				time.Sleep(6 * time.Second)
+			}
+			writer.Put("key", 1, size)
+			return call(f, adminapi.GetTraffic, adminapi.Empty{})
+		}
+		if traffic := measurePut(6 << 20); traffic.Uploads == nil || traffic.Uploads.RequestsPerSecond != 2*traffic.Operations[0].RequestsPerSecond {
+			f.t.Errorf("an upload of two parts has the traffic %+v, with the uploads %+v", traffic.Operations, traffic.Uploads)
+		}
+		for _, nodeIndex := range append(f.ListSite(1), f.ListSite(2)...) {
+			for _, filesystem := range f.Disks(nodeIndex).Drives {
+				filesystem.Fail()
+			}
+		}
+		if uploads := measurePut(1000).Uploads; uploads == nil || uploads.ErrorsPerSecond != uploads.RequestsPerSecond || uploads.P50Seconds != 0 {
+			f.t.Errorf("a refused PUT has the traffic %+v, expected an error without a latency", uploads)
+		}
+	})
+}

@@ -24,6 +24,8 @@ type DeletionState struct {
 	// Extents holds, by ID, those of the requested extents that exist.
 	Extents          map[uint64]*clusterpb.Extent
 	QuarantinePeriod time.Duration
+	// ClusterKeyIDs are those of the key ring.
+	ClusterKeyIDs []uint64
 }
 
 // NewDeletionState indexes rows by ID.

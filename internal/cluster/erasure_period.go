@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -22,11 +21,6 @@ const (
 // ErasureRequestDelay separates an erasure request from its start. It exceeds the difference between the
 // cluster times of two nodes, so every node dates the deletions that preceded the request before its start.
 const ErasureRequestDelay = 2 * time.Second
-
-// HasErasurePeriod reports whether the cluster version allows the setting erasure_period, and control has set it.
-func (m *Map) HasErasurePeriod() bool {
-	return m.Supports(release.ErasurePeriod) && m.Settings().GetErasurePeriodMs() > 0
-}
 
 // computeErasureDelayMs returns how long the files of an extent can remain after its erasure is due. The quarantine
 // of an extent lasts at least MaxRecoveryPointAge.
@@ -51,9 +45,6 @@ func ComputeErasureCycleMs(settings *clusterpb.Settings) int64 {
 // ComputeErasureCutoff returns the cluster time before which all deletions are due for erasure at nowMs. It is
 // zero without an erasure period.
 func (m *Map) ComputeErasureCutoff(nowMs int64) int64 {
-	if !m.HasErasurePeriod() {
-		return 0
-	}
 	cutoffMs := nowMs - ComputeErasureCycleMs(m.Settings())
 	if m.Header.ErasureRequestedMs > nowMs {
 		return cutoffMs

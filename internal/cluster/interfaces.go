@@ -10,12 +10,13 @@ import (
 
 // Errors of the control tables. Any other error leaves the outcome of a change unknown.
 var (
-	ErrExtentNotFound   = errors.New("extent does not exist")
-	ErrRevisionMismatch = errors.New("extent row has another revision")
-	ErrNoWritableGroup  = errors.New("no placement group can accept writes")
-	ErrBucketExists     = errors.New("bucket name is in use")
-	ErrBucketNotFound   = errors.New("bucket does not exist")
-	ErrTooManyBuckets   = errors.New("limit on the count or total size of buckets reached")
+	ErrExtentNotFound     = errors.New("extent does not exist")
+	ErrRevisionMismatch   = errors.New("extent row has another revision")
+	ErrNoWritableGroup    = errors.New("no placement group can accept writes")
+	ErrBucketExists       = errors.New("bucket name is in use")
+	ErrBucketNotFound     = errors.New("bucket does not exist")
+	ErrObjectLockConflict = errors.New("object lock requires that versioning is and stays enabled")
+	ErrTooManyBuckets     = errors.New("limit on the count or total size of buckets reached")
 )
 
 // Source provides a node's cached cluster map.
@@ -45,8 +46,9 @@ type AllocationRequest struct {
 	// NeedsHeadroom admits only groups whose drives stay far from full after an extent of OutputBytes object bytes.
 	NeedsHeadroom bool
 	OutputBytes   uint64
-	// Kind needs release.MetadataRecovery unless it is ObjectExtent.
-	Kind ExtentKind
+	Kind          ExtentKind
+	// OldestDataMs, unless zero, bounds the extents' ErasedBeforeMs. It needs release.DurableChanges.
+	OldestDataMs int64
 }
 
 // ExtentFilter selects extent rows.
@@ -80,6 +82,8 @@ type ExtentQuery struct {
 	Filter   ExtentFilter
 	AfterID  uint64
 	Limit    int
+	// OmittedReasons lets control omit RepackableExtents with these reasons. A leader of release 0.3.0 omits none.
+	OmittedReasons []clusterpb.RepackReason
 }
 
 // ExtentTable is control's table of extents. Reads are linearizable. Calls retry across control
@@ -118,11 +122,12 @@ type ExtentTable interface {
 
 // BucketTable changes buckets. When a call returns, Source.Map includes the change.
 type BucketTable interface {
-	// CreateBucket returns ErrBucketExists if the name is in use, whatever the owner.
-	CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error)
+	// AddBucket creates a bucket that has no ID yet. It returns ErrBucketExists if the name is in use, whatever the owner.
+	AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error)
 	// MarkBucketDeleted frees the name. The caller has finalized the deletion in the index.
 	MarkBucketDeleted(ctx context.Context, bucketID uint64) error
 	// ModifyBucket stores and returns a copy of the bucket that modify has changed. It calls modify again after a conflict.
+	// It fails with ErrObjectLockConflict.
 	ModifyBucket(ctx context.Context, bucketID uint64, modify func(*clusterpb.Bucket)) (*clusterpb.Bucket, error)
 	// SetBucketCORS replaces the bucket's CORS document; an empty one removes it.
 	SetBucketCORS(ctx context.Context, bucketID uint64, corsXML []byte) error

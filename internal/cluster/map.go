@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,10 @@ type Map struct {
 	Cells      map[uint32]*clusterpb.Cell
 	Buckets    map[uint64]*clusterpb.Bucket
 	AccessKeys map[string]*clusterpb.AccessKey
+	// MasterKey is nil until one is active.
+	MasterKey *clusterpb.MasterKey
+	// KeyRing is nil until the cluster encrypts, and on a node that gets no secrets.
+	KeyRing *clusterpb.KeyRing
 
 	bucketsByName map[string]*clusterpb.Bucket
 }
@@ -40,6 +45,12 @@ func (m *Map) Apply(update *clusterpb.MapUpdate) (*Map, error) {
 	next.Version = update.Version
 	if update.Header != nil {
 		next.Header = update.Header
+	}
+	if update.MasterKey != nil {
+		next.MasterKey = update.MasterKey
+	}
+	if update.KeyRing != nil {
+		next.KeyRing = update.KeyRing
 	}
 	next.Nodes = mergeEntities(m.Nodes, update.Nodes, (*clusterpb.Node).GetId)
 	next.Drives = mergeEntities(m.Drives, update.Drives, (*clusterpb.Drive).GetId)
@@ -75,6 +86,12 @@ func (m *Map) BuildUpdate(baseVersion uint64) *clusterpb.MapUpdate {
 	if baseVersion == 0 || m.Header.ModifiedVersion > baseVersion {
 		update.Header = m.Header
 	}
+	if m.MasterKey.GetModifiedVersion() > baseVersion {
+		update.MasterKey = m.MasterKey
+	}
+	if m.KeyRing.GetModifiedVersion() > baseVersion {
+		update.KeyRing = m.KeyRing
+	}
 	update.Nodes = selectModified(m.Nodes, baseVersion)
 	update.Drives = selectModified(m.Drives, baseVersion)
 	update.Groups = selectModified(m.Groups, baseVersion)
@@ -88,7 +105,12 @@ func (m *Map) BuildUpdate(baseVersion uint64) *clusterpb.MapUpdate {
 }
 
 // Settings returns the run-time settings.
-func (m *Map) Settings() *clusterpb.Settings { return m.Header.Settings }
+func (m *Map) Settings() *clusterpb.Settings {
+	if m.PredatesBaseline() && m.Header.Settings.ErasurePeriodMs == 0 { // Until a control leader has stored them.
+		return addBaselineSettings(m.Header.Settings)
+	}
+	return m.Header.Settings
+}
 
 // FindBucket returns the undeleted bucket with that name, or nil.
 func (m *Map) FindBucket(name string) *clusterpb.Bucket { return m.bucketsByName[name] }
@@ -116,15 +138,21 @@ func (m *Map) IsDriveOnline(driveID uint64) bool {
 }
 
 // GroupMaintainer returns the node that runs the group's background work, or zero if no drive of
-// the group is online. Nodes with different map versions can disagree.
+// the group is online. It is a partitioned node only if all candidates are. Nodes with different map versions can disagree.
 func (m *Map) GroupMaintainer(group *clusterpb.Group) uint32 {
+	var firstNodeID uint32
 	for i := range group.DriveIds {
 		driveID := group.DriveIds[(int(group.Id)+i)%len(group.DriveIds)]
-		if m.IsDriveOnline(driveID) {
-			return m.Drives[driveID].NodeId
+		if !m.IsDriveOnline(driveID) {
+			continue
 		}
+		nodeID := m.Drives[driveID].NodeId
+		if !m.Nodes[nodeID].GetPartitioned() {
+			return nodeID
+		}
+		firstNodeID = cmp.Or(firstNodeID, nodeID)
 	}
-	return 0
+	return firstNodeID
 }
 
 // ListMaintainedGroups returns the IDs of the groups whose maintainer is nodeID, in ascending order.

@@ -85,3 +85,21 @@ func TestEveryBaseVersionReachesTheSameMapAfterTombstonesAreDropped(t *testing.T
 		}
 	}
 }
+
+func TestMaintainerIsNotPartitionedUnlessAllCandidatesAre(t *testing.T) {
+	m := &Map{
+		Nodes:  map[uint32]*clusterpb.Node{1: {Partitioned: true}, 2: {Down: true}, 3: {}},
+		Drives: map[uint64]*clusterpb.Drive{},
+	}
+	for nodeID := range m.Nodes {
+		m.Drives[uint64(nodeID)] = &clusterpb.Drive{NodeId: nodeID, State: clusterpb.Drive_ACTIVE}
+	}
+	group := &clusterpb.Group{Id: 3, DriveIds: []uint64{1, 2, 3}}
+	if nodeID := m.GroupMaintainer(group); nodeID != 3 {
+		t.Errorf("the maintainer is node %d, expected 3", nodeID)
+	}
+	m.Nodes[3].Partitioned = true
+	if nodeID := m.GroupMaintainer(group); nodeID != 1 {
+		t.Errorf("the maintainer among partitioned nodes is node %d, expected 1", nodeID)
+	}
+}

@@ -12,14 +12,39 @@ const MaxRecoveryPointAge = 10 * time.Second
 // RecoveryAdvance is what a recovery of control adds to each counter. It exceeds what the lost commands can have used.
 const RecoveryAdvance = 1 << 24
 
+// ControlRollbackReason is the Header.DeletionsSuspendedReason while Header.ControlRolledBack is set.
+const ControlRollbackReason = "control was restored from copies that lack later extents, and allocates none; " +
+	"run 'tristore admin attest NODE... --confirm --accept-data-loss' with all its voters"
+
 // ErrSupersededControl reports state of a control group that a metadata recovery has replaced.
 var ErrSupersededControl = errors.New("control runs on index directories from before a metadata recovery")
+
+// IsSeparatedByRecovery reports whether a recovery of control has advanced a counter between two of its values.
+func IsSeparatedByRecovery(earlier, later uint64) bool { return later > earlier+RecoveryAdvance/2 }
 
 // CheckGeneration returns ErrSupersededControl if a recovery separates the generation that control reports for a
 // group from a later one that is known.
 func CheckGeneration(reported, known uint64) error {
-	if known > reported+RecoveryAdvance/2 {
+	if IsSeparatedByRecovery(reported, known) {
 		return fmt.Errorf("%w: it reports the group generation %d, expected at least %d", ErrSupersededControl, reported, known)
 	}
 	return nil
+}
+
+// ReleasedIncarnation returns the incarnation up to which replaced rows may be deleted. It is zero during a hold.
+func (m *Map) ReleasedIncarnation() uint64 {
+	if m.Header.GetRecoveryHold() != "" {
+		return 0
+	}
+	return m.Header.GetRecoveryIncarnation()
+}
+
+// ChooseFirstGeneration returns the generation of a new placement group. A recovery of control may have fenced a
+// group with the same ID, whose creation it lost.
+func (m *Map) ChooseFirstGeneration() uint64 {
+	var generation uint64
+	for _, group := range m.Groups {
+		generation = max(generation, group.Generation)
+	}
+	return generation - generation%RecoveryAdvance + 1
 }

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/release"
@@ -22,13 +24,25 @@ func (m *Map) FindOnlineSlots(group *clusterpb.Group) erasure.SlotSet {
 	return SelectSlots(group, m.IsDriveOnline)
 }
 
+// IsRebuilding reports whether a replaced slot is being rebuilt on an online drive. Optional background work waits for that.
+func (m *Map) IsRebuilding() bool {
+	for _, group := range m.Groups {
+		for slot := range group.RebuildingSlots().All() {
+			if m.IsDriveOnline(group.DriveIds[slot]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ListWriteGeometries returns the geometries that the cluster version allows for a new extent in a group
 // of width slots, in order of preference. The first uses all sites.
 func (m *Map) ListWriteGeometries(width int) []erasure.Geometry {
-	if m.Supports(release.LocalParity) {
+	if m.Supports(release.ExtraMirroredParity) {
 		return erasure.GroupGeometries(width)
 	}
-	return erasure.ReedSolomonGeometries(width)
+	return slices.DeleteFunc(erasure.GroupGeometries(width), erasure.Geometry.HasExtraMirroredParity)
 }
 
 // FindUnavailableSites reports, for each site, whether more than half of its nodes are down.

@@ -20,7 +20,7 @@ type Seal struct {
 
 // ApplyTo records the seal in row at the cluster time nowMs, and reports whether row has changed. The first final
 // seal stands, and a provisional one replaces only a shorter one. Untrusted slots become missing again, and the
-// copy of a move is void, because repair has written only the blocks of an earlier provisional seal.
+// copy of a move and the last scrub are void, because they cover only the blocks of an earlier provisional seal.
 func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	if row.State != clusterpb.Extent_OPEN || s.IsProvisional && row.HasProvisionalSeal && s.BlockCount <= row.BlockCount {
 		return false
@@ -28,6 +28,7 @@ func (s Seal) ApplyTo(row *clusterpb.Extent, nowMs int64) bool {
 	untrusted := row.UntrustedSlots()
 	row.SetMissingSlots(s.MissingSlots.Union(untrusted))
 	row.CopiedMoveId = 0
+	row.ScrubbedMs = 0
 	row.BlockCount = s.BlockCount
 	row.Geometry = 0
 	if s.BlockCount > 0 {

@@ -1,10 +1,10 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // DefaultSettings returns the settings of a new cluster.
@@ -33,19 +33,13 @@ func DefaultSettings() *clusterpb.Settings {
 	}
 }
 
-// ApplyVersionDefaults gives each unset setting that the cluster version supports its default.
-// A cluster that an earlier release created lacks these settings.
-func ApplyVersionDefaults(settings *clusterpb.Settings, version release.Version) {
-	defaults := DefaultSettings()
-	if version >= release.Repacking && settings.RepackAgeMs == 0 {
-		settings.RepackAgeMs = defaults.RepackAgeMs
-	}
-	if version >= release.MetadataRecovery && settings.CheckpointPeriodMs == 0 {
-		settings.CheckpointPeriodMs = defaults.CheckpointPeriodMs
-	}
-	if version >= release.ErasurePeriod && settings.ErasurePeriodMs == 0 {
-		settings.ErasurePeriodMs = max(defaults.ErasurePeriodMs, ComputeMinErasurePeriodMs(settings))
-	}
+// addBaselineSettings returns a copy of settings with the defaults of those that releases before 0.3.0 lack.
+func addBaselineSettings(settings *clusterpb.Settings) *clusterpb.Settings {
+	settings, defaults := settings.CloneVT(), DefaultSettings()
+	settings.RepackAgeMs = cmp.Or(settings.RepackAgeMs, defaults.RepackAgeMs)
+	settings.CheckpointPeriodMs = cmp.Or(settings.CheckpointPeriodMs, defaults.CheckpointPeriodMs)
+	settings.ErasurePeriodMs = cmp.Or(settings.ErasurePeriodMs, max(defaults.ErasurePeriodMs, ComputeMinErasurePeriodMs(settings)))
+	return settings
 }
 
 // Duration converts a setting in milliseconds.

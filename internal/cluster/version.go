@@ -13,11 +13,16 @@ func (m *Map) ClusterVersion() release.Version {
 	return max(release.Version(m.Header.ClusterVersion), release.Baseline)
 }
 
+// PredatesBaseline reports that the stored header is still that of a release before 0.3.0.
+func (m *Map) PredatesBaseline() bool {
+	return release.Version(m.Header.ClusterVersion) < release.Baseline
+}
+
 // Supports reports whether every node understands what version introduced. Once true, it stays true.
 func (m *Map) Supports(version release.Version) bool { return m.ClusterVersion() >= version }
 
 // FindCommonVersion returns the newest version that the nodes of m and changedNodes support, and at least the
-// cluster version. A removed node does not count. One that is down counts with the binary that it last reported.
+// one in the header. A removed node does not count. One that is down counts with the binary that it last reported.
 func (m *Map) FindCommonVersion(changedNodes []*clusterpb.Node) release.Version {
 	var newestVersions []uint32
 	for _, node := range slices.AppendSeq(slices.Clone(changedNodes), maps.Values(m.Nodes)) {
@@ -26,7 +31,7 @@ func (m *Map) FindCommonVersion(changedNodes []*clusterpb.Node) release.Version 
 		}
 	}
 	if len(newestVersions) == 0 {
-		return m.ClusterVersion()
+		return release.Version(m.Header.ClusterVersion)
 	}
-	return max(release.Version(slices.Min(newestVersions)), m.ClusterVersion())
+	return release.Version(max(slices.Min(newestVersions), m.Header.ClusterVersion))
 }

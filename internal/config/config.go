@@ -6,6 +6,7 @@ package config
 
 import (
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -59,8 +60,10 @@ type S3 struct {
 	CertificateFile string `toml:"certificate_file,omitempty"`
 	KeyFile         string `toml:"key_file,omitempty"`
 	Domain          string `toml:"domain,omitempty"`
-	// MaxConnections limits the client connections of each gateway; zero selects 16,384.
+	// MaxConnections limits the client connections of each gateway; the default follows memory_limit.
 	MaxConnections uint32 `toml:"max_connections,omitempty"`
+	// TrustedProxies are the networks whose X-Forwarded-For names the client.
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty"`
 }
 
 // Scheme returns the URL scheme of the S3 and admin listeners.

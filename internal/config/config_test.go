@@ -86,6 +86,8 @@ func TestInvalidFilesAreRefusedByName(t *testing.T) {
 		{"drives", "drive", `unknown key "nodes.drive"`},
 		{`"eu"`, "7", "region"},
 		{"range_write_limit", "range_write_limt", `unknown setting "range_write_limt"`},
+		{`name = "west0"`, `rack = "rack{1...2}"`, `nodes[0].name is ""`},
+		{"[settings]", "[s3]\ntrusted_proxies = [\"proxy\"]\n[settings]", "trusted_proxies"},
 		{"4000", "-1", "setting range_write_limit"},
 		{`"7d"`, "7", "setting scrub_period: invalid duration"},
 		{`"7d"`, `"0s"`, "setting scrub_period must be at least 1ms"},

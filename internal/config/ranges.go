@@ -66,6 +66,10 @@ func (n Node) expand() ([]Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("name: %w", err)
 	}
+	// The names determine the number of nodes, so every other key would seem wrong.
+	if !namePattern.MatchString(names[0]) {
+		return nil, fmt.Errorf(invalidNameFormat, "name", n.Name)
+	}
 	drives, err := expandDrives(n.Drives)
 	if err != nil {
 		return nil, fmt.Errorf("drives: %w", err)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/pki"
 )
 
@@ -35,10 +36,7 @@ func (c *Cluster) RootKeyPath() string { return filepath.Join(c.SecurityDirector
 
 // LoadRootKey reads the root key, which the control nodes need to create the cluster.
 func (c *Cluster) LoadRootKey() (RootKey, error) {
-	contents, err := os.ReadFile(c.RootKeyPath())
-	if err == nil {
-		err = pki.ProtectSecretFile(c.RootKeyPath())
-	}
+	contents, err := readSecretFile(c.RootKeyPath())
 	if err != nil {
 		return RootKey{}, fmt.Errorf("load root key: %w", err)
 	}
@@ -53,20 +51,76 @@ func (c *Cluster) LoadRootKey() (RootKey, error) {
 	return key.RootKey, nil
 }
 
-// InitializeSecurity creates whatever the security directory lacks: the certificate authority, the
-// root key, and the certificates of the nodes and of the command-line tools. It replaces nothing,
-// and returns the names of the identities that received a certificate.
-func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
-	authority, err := pki.OpenAuthority(c.SecurityDirectory)
+// MasterKeyPath returns the file that holds the master key.
+func (c *Cluster) MasterKeyPath() string {
+	return filepath.Join(c.SecurityDirectory, "master-key.json")
+}
+
+// LoadMasterKey reads the master key, which gateway and control nodes need.
+func (c *Cluster) LoadMasterKey() (*encryption.MasterKey, error) {
+	contents, err := readSecretFile(c.MasterKeyPath())
+	if err != nil {
+		return nil, fmt.Errorf("load master key: %w", err)
+	}
+	key, err := encryption.DecodeMasterKey(contents)
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", c.MasterKeyPath(), err)
+	}
+	return key, nil
+}
+
+func readSecretFile(path string) ([]byte, error) {
+	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
-		var encoded []byte
-		if encoded, err = json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()}); err == nil {
-			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))
-		}
+	return contents, pki.ProtectSecretFile(path)
+}
+
+// GenerateMasterKey writes a new master key. It holds predecessor, which may be nil, and the root key, if there is one.
+func (c *Cluster) GenerateMasterKey(predecessor *encryption.MasterKey) (*encryption.MasterKey, error) {
+	rootKey, err := c.LoadRootKey()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
+	key := encryption.GenerateMasterKey(predecessor, rootKey.SecretKey)
+	encoded, err := key.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return key, pki.WriteSecretFile(c.MasterKeyPath(), encoded)
+}
+
+// initializeKeys creates a missing root key. It creates a master key only for a new cluster, whose security directory
+// is empty: an existing cluster may have one elsewhere, and the new file would overwrite the copies on its nodes.
+func (c *Cluster) initializeKeys() error {
+	isNewCluster := true
+	for _, path := range []string{c.RootKeyPath(), c.MasterKeyPath(), filepath.Join(c.SecurityDirectory, pki.AuthorityName+".crt")} {
+		_, err := os.Stat(path)
+		isNewCluster = isNewCluster && errors.Is(err, fs.ErrNotExist)
+	}
+	if _, err := c.LoadRootKey(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	encoded, err := json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()})
+	if err := cmp.Or(err, os.MkdirAll(c.SecurityDirectory, 0o700)); err != nil {
+		return err
+	}
+	if err := pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n')); err != nil || !isNewCluster {
+		return err
+	}
+	_, err = c.GenerateMasterKey(nil)
+	return err
+}
+
+// InitializeSecurity creates whatever the security directory lacks: the keys, the certificate
+// authority, and the certificates of the nodes and of the command-line tools. It replaces nothing,
+// and returns the names of the identities that received a certificate.
+func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
+	if err := c.initializeKeys(); err != nil {
+		return nil, err
+	}
+	authority, err := pki.OpenAuthority(c.SecurityDirectory)
 	issue := func(name string, nodeID uint32, roles []string, hosts ...string) {
 		if err != nil {
 			return

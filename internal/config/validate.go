@@ -14,6 +14,8 @@ import (
 	"github.com/tristore/tristore/internal/placement"
 )
 
+const invalidNameFormat = "%s is %q, expected letters, digits, '.', '_' and '-', starting with a letter or digit"
+
 // MinMemoryLimit leaves room for a few stripes and the index's memtables.
 const MinMemoryLimit = Size(128 << 20)
 
@@ -40,7 +42,7 @@ func (v *validator) claim(resource, user string) {
 
 func (v *validator) checkName(key, name string) {
 	if !namePattern.MatchString(name) {
-		v.report("%s is %q, expected letters, digits, '.', '_' and '-', starting with a letter or digit", key, name)
+		v.report(invalidNameFormat, key, name)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const waitTimeout = 2 * time.Minute
@@ -129,12 +131,14 @@ func (b *browser) evaluate(expression string) string {
 // waitUntil polls expression until its value is expected.
 func (b *browser) waitUntil(expression string, expected any) {
 	b.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
-		if actual := b.evaluate(expression); actual == fmt.Sprint(expected) {
-			return
-		} else if time.Now().After(deadline) {
-			b.t.Fatalf("%s is %s, expected %v; the page's text is:\n%.3000s", expression, actual, expected, b.evaluate("document.body.innerText"))
+	err := poll.Retry(waitTimeout, 100*time.Millisecond, func() error {
+		if actual := b.evaluate(expression); actual != fmt.Sprint(expected) {
+			return fmt.Errorf("%s is %s, expected %v", expression, actual, expected)
 		}
+		return nil
+	})
+	if err != nil {
+		b.t.Fatalf("%v; the page's text is:\n%.3000s", err, b.evaluate("document.body.innerText"))
 	}
 }
 

@@ -84,12 +84,28 @@ func (c *Cluster) applySettings(ctx context.Context) error {
 	if len(c.options.Settings) == 0 {
 		return nil
 	}
-	client := &adminapi.Client{HTTP: c.client, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
-	for _, member := range c.Describe().Nodes {
-		client.URLs = append(client.URLs, member.AdminEndpoint)
+	client, err := c.NewAdminClient(func(string) bool { return true })
+	if err != nil {
+		return err
 	}
-	_, err := adminapi.ChangeSettings.Call(ctx, client, adminapi.Settings{Values: c.options.Settings})
+	_, err = adminapi.ChangeSettings.Call(ctx, client, adminapi.Settings{Values: c.options.Settings})
 	return err
+}
+
+// NewAdminClient returns a client with the admin certificate and the root key, for the nodes whose name isSelected accepts.
+func (c *Cluster) NewAdminClient(isSelected func(name string) bool) (*adminapi.Client, error) {
+	credentials, err := c.Config.LoadAdminCredentials()
+	if err != nil {
+		return nil, err
+	}
+	transport, err := c.Config.NewAdminTransport(c.client.Timeout, credentials)
+	client := &adminapi.Client{HTTP: &http.Client{Transport: transport, Timeout: c.client.Timeout}, AccessKey: c.RootKey.AccessKey, SecretKey: c.RootKey.SecretKey}
+	for _, member := range c.Config.Nodes {
+		if member.AdminAddress != "" && isSelected(member.Name) {
+			client.URLs = append(client.URLs, "https://"+member.AdminAddress)
+		}
+	}
+	return client, err
 }
 
 // CheckReady returns nil if a node reports that it is ready.

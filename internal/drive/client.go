@@ -11,24 +11,28 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/timing"
 )
+
+// maxSharedRequestBlocks bounds the time for which client traffic waits behind one request of a split transfer.
+// It exceeds the units of the wide codes, because each further request costs a seek.
+const maxSharedRequestBlocks = 160
 
 // Client calls the drives of any node. It is safe for concurrent use. It neither retries nor sets
 // default timeouts.
 type Client struct {
 	transport      *rpc.Transport
-	pacer          *LinkPacer // May be nil.
+	margin         uint32
+	grant          *rpc.Grant // Released by the next transfer. May be nil.
 	prefersLatency bool
 }
 
 // NewClient returns a client that calls through transport.
 func NewClient(transport *rpc.Transport) *Client { return &Client{transport: transport} }
 
-// WithPacer returns a client that reports the duration of its reads to pacer, and whose WaitForPacer follows it.
-func (c *Client) WithPacer(pacer *LinkPacer) *Client {
+// WithMargin returns a client for the rebuild of an extent with that margin. Links and drives serve lower margins first.
+func (c *Client) WithMargin(margin int) *Client {
 	modified := *c
-	modified.pacer = pacer
+	modified.margin = uint32(max(margin, 0))
 	return &modified
 }
 
@@ -40,23 +44,35 @@ func (c *Client) WithLatencyPreference() *Client {
 	return &modified
 }
 
-// WaitForPacer returns when a transfer of blockCount blocks may start, or ctx has ended. Callers wait
-// before they start a call, so that the delay does not count toward its timeout.
-func (c *Client) WaitForPacer(ctx context.Context, class Class, blockCount uint32) {
-	if c.isPaced() {
-		timing.Sleep(ctx, c.pacer.ReserveTransfer(time.Now(), class, int(blockCount)*BlockSize))
+// Scheduler returns the scheduler of the node's link.
+func (c *Client) Scheduler() *rpc.Scheduler { return c.transport.Scheduler() }
+
+// WaitForLink waits until blockCount blocks of shard may be transferred, for an operation that began at startTime.
+// With ClassClient they belong to a large object. The caller makes exactly one Append or read with the returned
+// client, and starts its timeout only now. The error is that of ctx.
+func (c *Client) WaitForLink(ctx context.Context, startTime time.Time, class Class, direction rpc.Direction, shard Shard, blockCount uint32) (*Client, error) {
+	if shard.NodeID == c.transport.NodeID() && class != ClassClient {
+		return c, nil // The link is not used, and the drive's scheduler limits the class.
 	}
+	grant, err := c.Scheduler().Acquire(ctx, rpc.Transfer{
+		Priority: class.LinkPriority(), Direction: direction, Site: erasure.SlotSite(shard.Slot),
+		ByteCount: int(blockCount) * BlockSize, Deadline: startTime.Add(class.computeLinkTimeout(c.margin)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	scheduled := *c
+	scheduled.grant = grant
+	return &scheduled, nil
 }
 
-func (c *Client) isPaced() bool { return c.pacer != nil && c.pacer.IsEnabled() }
-
 // SplitTransfer returns the block counts of the requests that transfer blockCount consecutive blocks.
-// There is one request unless the pacer is enabled.
+// There is one request unless the node has clients.
 func (c *Client) SplitTransfer(blockCount uint32) []uint32 {
-	if !c.isPaced() || blockCount <= maxPacedRequestBlocks {
+	if !c.Scheduler().HasClients() || blockCount <= maxSharedRequestBlocks {
 		return []uint32{blockCount}
 	}
-	blockCounts := make([]uint32, (blockCount+maxPacedRequestBlocks-1)/maxPacedRequestBlocks)
+	blockCounts := make([]uint32, (blockCount+maxSharedRequestBlocks-1)/maxSharedRequestBlocks)
 	for index := range blockCounts {
 		blockCounts[index] = blockCount / uint32(len(blockCounts)-index)
 		blockCount -= blockCounts[index]
@@ -73,11 +89,15 @@ func (c *Client) Connect(nodeID uint32) { c.transport.Connect(nodeID, ClassClien
 // WarmUp is rpc.Transport.WarmUp for that connection.
 func (c *Client) WarmUp(nodeID uint32) bool { return c.transport.WarmUp(nodeID, ClassClient.Lane()) }
 
-func newShardRequest(class Class, shard Shard, firstBlock, blockCount uint32) *drivepb.ShardRequest {
+func (c *Client) buildRequest(class Class, shard Shard, firstBlock, blockCount uint32) *drivepb.ShardRequest {
 	return &drivepb.ShardRequest{
 		DriveId: shard.DriveID, ExtentId: shard.ExtentID, Slot: uint32(shard.Slot),
-		Class: uint32(class), FirstBlock: firstBlock, BlockCount: blockCount,
+		Class: uint32(class), FirstBlock: firstBlock, BlockCount: blockCount, Margin: c.margin,
 	}
+}
+
+func decodeDriveTime(response *drivepb.BlockStates) time.Duration {
+	return time.Duration(response.GetDriveTimeUs()) * time.Microsecond
 }
 
 func annotateError(shard Shard, err error) error {
@@ -93,14 +113,15 @@ func annotateError(shard Shard, err error) error {
 // goroutine. Appends to one file may be in flight together, and may leave gaps. Append retains the
 // buffer of blocks for as long as it needs it.
 func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
-	request := newShardRequest(class, shard, firstBlock, 0)
+	request := c.buildRequest(class, shard, firstBlock, 0)
 	request.Generation = generation
 	request.PrefersLatency = c.prefersLatency
 	method := appendMethod
 	if cluster.IsRecoveryExtent(shard.ExtentID) {
 		method = appendRecoveryMethod
 	}
-	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(_ *rpc.Empty, _ rpc.Payload, err error) {
+	method.CallAsync(c.transport, shard.NodeID, class.Lane(), request, blocks, timeout, func(response *drivepb.BlockStates, _ rpc.Payload, err error) {
+		c.grant.Release(decodeDriveTime(response), err)
 		done(annotateError(shard, err))
 	})
 }
@@ -108,22 +129,28 @@ func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock 
 // WriteRepair writes and syncs blocks like Append, but ignores fences, may overwrite blocks and may use
 // the reserve. The blocks must be those that the extent's writer computed.
 func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firstBlock uint32, blocks rpc.Payload) error {
-	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, 0), blocks)
+	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), c.buildRequest(class, shard, firstBlock, 0), blocks)
 	return annotateError(shard, err)
 }
 
 // Read returns blockCount verified blocks with their trailers, or ErrCorrupt or ErrAbsent unless all
 // are valid. The caller releases the buffer, which it owns. ClassClient reads may come from the page cache.
 func (c *Client) Read(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
-	if c.pacer != nil {
-		return c.readForPacer(ctx, class, shard, firstBlock, blockCount)
+	if c.needsDriveTime(class) {
+		return c.readWithDriveTime(ctx, class, shard, firstBlock, blockCount)
 	}
-	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	_, payload, err := readMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), c.buildRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	c.grant.Release(0, err)
 	return checkReadResult(shard, blockCount, payload, err)
 }
 
-// readForPacer is Read through ReadAvailable, whose response has the time at the drive.
-func (c *Client) readForPacer(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
+// needsDriveTime reports whether a read waits for its class's share of the drive, which is no delay of the link.
+func (c *Client) needsDriveTime(class Class) bool {
+	return c.grant != nil && class != ClassClient
+}
+
+// readWithDriveTime is Read through ReadAvailable, whose response has the time at the drive.
+func (c *Client) readWithDriveTime(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, error) {
 	blocks, states, err := c.ReadAvailable(ctx, class, shard, firstBlock, blockCount)
 	if err == nil && !states.AllValid() {
 		blocks.Release()
@@ -135,16 +162,17 @@ func (c *Client) readForPacer(ctx context.Context, class Class, shard Shard, fir
 // ReadAsync is Read without blocking. done is called exactly once; it must not block, and never runs on
 // the calling goroutine.
 func (c *Client) ReadAsync(class Class, shard Shard, firstBlock, blockCount uint32, timeout time.Duration, done func(*buffer.Buffer, error)) {
-	if c.pacer != nil {
+	if c.needsDriveTime(class) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			defer cancel()
-			done(c.readForPacer(ctx, class, shard, firstBlock, blockCount))
+			done(c.readWithDriveTime(ctx, class, shard, firstBlock, blockCount))
 		}()
 		return
 	}
-	request := newShardRequest(class, shard, firstBlock, blockCount)
+	request := c.buildRequest(class, shard, firstBlock, blockCount)
 	readMethod.CallAsync(c.transport, shard.NodeID, class.Lane(), request, rpc.Payload{}, timeout, func(_ *rpc.Empty, payload rpc.Payload, err error) {
+		c.grant.Release(0, err)
 		done(checkReadResult(shard, blockCount, payload, err))
 	})
 }
@@ -167,21 +195,19 @@ func (c *Client) ReadAvailable(ctx context.Context, class Class, shard Shard, fi
 // ReadTimed is ReadAvailable that also returns the duration of the call without its time at the drive.
 func (c *Client) ReadTimed(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (*buffer.Buffer, BlockStates, time.Duration, error) {
 	startTime := time.Now()
-	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	response, payload, err := readAvailableMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), c.buildRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	c.grant.Release(decodeDriveTime(response), err)
 	if err == nil && (len(payload.Bytes) != int(blockCount)*BlockSize || len(response.States) != int(blockCount)) {
 		payload.Release()
 		return nil, nil, 0, fmt.Errorf("%v: received %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
 	}
-	transferDuration := time.Since(startTime) - time.Duration(response.GetDriveTimeUs())*time.Microsecond
-	if err == nil && c.pacer != nil && erasure.SlotSite(shard.Slot) == c.pacer.Site && shard.NodeID != c.transport.NodeID() {
-		c.pacer.recordTransfer(time.Now(), len(payload.Bytes), transferDuration)
-	}
+	transferDuration := time.Since(startTime) - decodeDriveTime(response)
 	return payload.Buffer, response.GetStates(), transferDuration, annotateError(shard, err)
 }
 
 // Verify is ReadAvailable without the transfer of the blocks.
 func (c *Client) Verify(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (BlockStates, error) {
-	response, err := verifyMethod.Call(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount))
+	response, err := verifyMethod.Call(ctx, c.transport, shard.NodeID, class.Lane(), c.buildRequest(class, shard, firstBlock, blockCount))
 	if err == nil && len(response.States) != int(blockCount) {
 		return nil, fmt.Errorf("%v: received %d states, expected %d", shard, len(response.States), blockCount)
 	}
@@ -191,7 +217,7 @@ func (c *Client) Verify(ctx context.Context, class Class, shard Shard, firstBloc
 // VerifyAndFold is Verify that also returns the XOR of the blocks' payloads. The erasure code is linear,
 // so the folds of the same valid blocks in all slots form a code word.
 func (c *Client) VerifyAndFold(ctx context.Context, class Class, shard Shard, firstBlock, blockCount uint32) (states BlockStates, fold []byte, err error) {
-	response, payload, err := verifyAndFoldMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
+	response, payload, err := verifyAndFoldMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), c.buildRequest(class, shard, firstBlock, blockCount), rpc.Payload{})
 	defer payload.Release()
 	if err == nil && (len(payload.Bytes) != BlockPayloadSize || len(response.States) != int(blockCount)) {
 		return nil, nil, fmt.Errorf("%v: received a fold of %d bytes and %d states, expected %d blocks", shard, len(payload.Bytes), len(response.States), blockCount)
@@ -203,7 +229,7 @@ func (c *Client) VerifyAndFold(ctx context.Context, class Class, shard Shard, fi
 // yet. It waits for appends in progress, syncs the file and returns its length as ShardFile.BlockCount
 // defines it, or zero. generation is the extent's group generation.
 func (c *Client) FenceExtent(ctx context.Context, shard Shard, generation uint64) (blockCount uint32, err error) {
-	request := newShardRequest(ClassClient, shard, 0, 0)
+	request := c.buildRequest(ClassClient, shard, 0, 0)
 	request.Generation = generation
 	response, err := fenceExtentMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, request)
 	return response.GetBlockCount(), annotateError(shard, err)
@@ -219,7 +245,7 @@ func (c *Client) FenceGroup(ctx context.Context, address Address, groupID uint32
 // Trim releases the space after the first blockCount blocks, the length that control recorded in the
 // seal. It never extends a file, deletes it if blockCount is zero, and succeeds if there is none.
 func (c *Client) Trim(ctx context.Context, shard Shard, blockCount uint32) error {
-	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, newShardRequest(ClassClient, shard, 0, blockCount))
+	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneData, c.buildRequest(ClassClient, shard, 0, blockCount))
 	return annotateError(shard, err)
 }
 
@@ -228,10 +254,19 @@ func (c *Client) Delete(ctx context.Context, shard Shard) error {
 	return c.Trim(ctx, shard, 0)
 }
 
+// DeleteFinally is Delete for an extent that control has deleted. A write that is still on its way then fails
+// with ErrFenced, and does not create the file again.
+func (c *Client) DeleteFinally(ctx context.Context, shard Shard) error {
+	request := c.buildRequest(ClassRepair, shard, 0, 0)
+	request.IsExtentDeleted = true
+	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request)
+	return annotateError(shard, err)
+}
+
 // DeleteStale removes a shard file that the drive need not hold at the given group generation. It fails
 // with ErrFenced if the drive has a later group fence, because the drive may have rejoined the group.
 func (c *Client) DeleteStale(ctx context.Context, shard Shard, generation uint64) error {
-	request := newShardRequest(ClassRepair, shard, 0, 0)
+	request := c.buildRequest(ClassRepair, shard, 0, 0)
 	request.Generation = generation
 	_, err := trimMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request)
 	return annotateError(shard, err)
@@ -240,7 +275,7 @@ func (c *Client) DeleteStale(ctx context.Context, shard Shard, generation uint64
 // Sync makes the file durable, including blocks that a crashed process wrote and did not sync. It
 // returns the file's length as ShardFile.BlockCount defines it, or zero if there is no file.
 func (c *Client) Sync(ctx context.Context, shard Shard) (blockCount uint32, err error) {
-	response, err := syncMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, newShardRequest(ClassRepair, shard, 0, 0))
+	response, err := syncMethod.Call(ctx, c.transport, shard.NodeID, rpc.LaneRepair, c.buildRequest(ClassRepair, shard, 0, 0))
 	return response.GetBlockCount(), annotateError(shard, err)
 }
 

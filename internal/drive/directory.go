@@ -168,6 +168,8 @@ func (c *directory) buildReport() *clusterpb.DriveReport {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		report.Id = d.driveID
+		report.LastExtentSequence = d.lastExtentSequence
+		report.Listing = !d.isListed
 		if !c.service.config.OmitsDeviceIDs {
 			report.DeviceId = d.volume.DeviceID
 		}

@@ -5,11 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	// mapRefreshTimeout bounds the wait of an append for the map that has its group.
+	mapRefreshTimeout = 2 * time.Second
+	// deletedExtentRetention exceeds the timeout of every task that writes shards.
+	deletedExtentRetention = time.Hour
 )
 
 // handleFenceGroup fences a drive. For one that is not open, the node's map takes the place of the
@@ -40,6 +48,41 @@ func (s *Service) handleFenceGroup(ctx context.Context, request *drivepb.GroupRe
 func (s *Service) checkMapGeneration(groupID uint32, generation uint64) error {
 	if current := s.config.Source.Map().Groups[groupID].GetGeneration(); generation < current {
 		return fmt.Errorf("%w: generation %d of group %d is below the map's %d", ErrFenced, generation, groupID, current)
+	}
+	return nil
+}
+
+// learnGroup calls proceed once the node's map has groupID, or else fail. It does not block. A recovery of control
+// fences only the groups in the maps of the running nodes, so a drive accepts appends to no others.
+func (s *Service) learnGroup(groupID uint32, proceed func(), fail func(error)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed {
+		fail(ErrUnavailable)
+		return
+	}
+	s.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lifetime, mapRefreshTimeout)
+		defer cancel()
+		if _, err := s.config.Source.RefreshMap(ctx); s.config.Source.Map().Groups[groupID] == nil {
+			fail(errors.Join(fmt.Errorf("%w: the map lacks group %d", ErrUnavailable, groupID), err))
+			return
+		}
+		proceed()
+	})
+}
+
+// recordExtentDeletion refuses the later writes to extentID. The deletion of its file queues behind the earlier ones.
+func (d *drive) recordExtentDeletion(extentID uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.deletionTimes, func(_ uint64, deletionTime time.Time) bool { return time.Since(deletionTime) > deletedExtentRetention })
+	d.deletionTimes[extentID] = time.Now()
+}
+
+func (d *drive) checkExtentDeletionLocked(extentID uint64) error {
+	if deletionTime, isDeleted := d.deletionTimes[extentID]; isDeleted && time.Since(deletionTime) <= deletedExtentRetention {
+		return fmt.Errorf("%w: extent %016x is deleted", ErrFenced, extentID)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 func TestGroupFencesOfOneRoundShareOneWrite(t *testing.T) {
 	runWithFixture(t, 1, func(f *fixture) {
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 2, Generation: 1}}})
 		other := f.selectExtent(2, 1)
 		f.requireError(<-f.startAppend(other, 1, 0, 1), nil)
 		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{
@@ -31,5 +32,14 @@ func TestGroupFencesOfOneRoundShareOneWrite(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.requireError(<-f.startAppend(other, 1, 1, 1), drive.ErrFenced)
 		f.requireError(<-f.startAppend(f.selectExtent(2, 2), 2, 0, 1), nil)
+	})
+}
+
+func TestAppendToAGroupThatTheMapLacksIsRefused(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		shard := f.selectExtent(7, 1)
+		f.requireError(<-f.startAppend(shard, 1, 0, 1), drive.ErrUnavailable)
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 7, Generation: 1}}})
+		f.requireError(<-f.startAppend(shard, 1, 0, 1), nil)
 	})
 }

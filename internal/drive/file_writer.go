@@ -149,7 +149,7 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 // is queued behind them: that holds a grant which they may be waiting for, so they proceed under it.
 func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 	if class == ClassClient { // Never waits for another class.
-		return w.drive.scheduler.acquire(context.Background(), class, byteCount)
+		return w.drive.scheduler.acquire(context.Background(), class, 0, byteCount)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -159,7 +159,7 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 		cancel()
 	}
 	w.drive.mutex.Unlock()
-	return w.drive.scheduler.acquire(ctx, class, byteCount)
+	return w.drive.scheduler.acquire(ctx, class, 0, byteCount)
 }
 
 // writeAndSync allocates the file first, so that each write is durable by itself.
@@ -223,6 +223,7 @@ func (w *fileWriter) growFile(end int64, class Class, preallocate bool) error {
 func (w *fileWriter) setAllocatedSize(size int64) {
 	w.drive.mutex.Lock()
 	w.drive.groupBytes[w.key.groupID()] += size - w.allocatedSize
+	w.drive.lastExtentSequence = max(w.drive.lastExtentSequence, cluster.GetExtentSequence(w.key.extentID))
 	w.drive.mutex.Unlock()
 	w.allocatedSize = size
 }

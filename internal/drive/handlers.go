@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
+	appendMethod         = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](400, "drive.Append", rpc.GatewayNodes|rpc.StorageNodes)
 	writeRepairMethod    = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](401, "drive.WriteRepair", rpc.StorageNodes)
 	readMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](402, "drive.Read", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
 	readAvailableMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](403, "drive.ReadAvailable", rpc.GatewayNodes|rpc.StorageNodes|rpc.ControlNodes)
@@ -21,7 +21,7 @@ var (
 	trimMethod           = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](407, "drive.Trim", rpc.StorageNodes)
 	listShardFilesMethod = rpc.NewMethod[drivepb.GroupRequest, drivepb.ShardFileList](408, "drive.ListShardFiles", rpc.StorageNodes)
 	listGroupsMethod     = rpc.NewMethod[drivepb.GroupRequest, drivepb.GroupList](409, "drive.ListGroups", rpc.StorageNodes)
-	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
+	appendRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](420, "drive.AppendRecovery", rpc.IndexNodes|rpc.ControlNodes)
 	syncMethod           = rpc.NewMethod[drivepb.ShardRequest, drivepb.FileLength](410, "drive.Sync", rpc.StorageNodes)
 	verifyAndFoldMethod  = rpc.NewMethod[drivepb.ShardRequest, drivepb.BlockStates](450, "drive.VerifyAndFold", rpc.StorageNodes)
 )
@@ -83,7 +83,7 @@ func (s *Service) registerHandlers() {
 		return states, rpc.Payload{Bytes: FoldBlocks(payload.Bytes)}, err
 	})
 	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.Margin, call.key, call.FirstBlock, call.blocks)
 	})
 	handleShardMethod(s, fenceExtentMethod, func(_ context.Context, call shardCall) (*drivepb.FileLength, rpc.Payload, error) {
 		blockCount, err := call.drive.fenceExtent(call.key, call.Generation)
@@ -96,6 +96,9 @@ func (s *Service) registerHandlers() {
 	handleShardMethod(s, trimMethod, func(_ context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
 		if err := s.checkMapGeneration(call.key.groupID(), call.Generation); err != nil && call.Generation != 0 {
 			return nil, rpc.Payload{}, err
+		}
+		if call.IsExtentDeleted {
+			call.drive.recordExtentDeletion(call.key.extentID)
 		}
 		return &rpc.Empty{}, rpc.Payload{}, call.drive.trim(call.key, call.BlockCount, call.Generation)
 	})
@@ -111,7 +114,7 @@ func (s *Service) registerHandlers() {
 }
 
 // handleRecoveryAppend keeps the index and control roles from writing to the extents of objects.
-func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*drivepb.BlockStates]) {
 	if err := checkRecoveryExtent(request.ExtentId); err != nil {
 		serverCall.Payload.Release()
 		serverCall.Fail(err)
@@ -121,13 +124,17 @@ func (s *Service) handleRecoveryAppend(request *drivepb.ShardRequest, serverCall
 }
 
 // handleAppend runs on the connection's goroutine. It hands the receive buffer to the file's queue.
-func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*rpc.Empty]) {
+func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.ServerCall[*drivepb.BlockStates]) {
+	startTime := time.Now()
 	done := func(err error) {
 		serverCall.Payload.Release()
-		if err != nil {
+		switch {
+		case err != nil:
 			serverCall.Fail(err)
-		} else {
-			serverCall.Reply(&rpc.Empty{})
+		case Class(request.Class) == ClassClient: // Small objects share its queue, so large ones must yield to that delay too.
+			serverCall.Reply(&drivepb.BlockStates{})
+		default:
+			serverCall.Reply(&drivepb.BlockStates{DriveTimeUs: uint64(time.Since(startTime).Microseconds())})
 		}
 	}
 	call, err := s.resolveShardCall(request, serverCall.Payload)
@@ -138,13 +145,18 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		done(err)
 		return
 	}
+	if groupID := call.key.groupID(); s.config.Source.Map().Groups[groupID] == nil {
+		s.learnGroup(groupID, func() { s.handleAppend(request, serverCall) }, done)
+		return
+	}
 	call.drive.submitWrite(call.key, call.Generation, operation{
 		class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, prefersLatency: call.PrefersLatency, done: done,
 	})
 }
 
 func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, call.class == ClassClient)
+	allowCache := call.class == ClassClient && call.drive.readHistory.recordRead(call.key, call.FirstBlock)
+	blocks, states, err := call.drive.read(ctx, call.class, call.Margin, call.key, call.FirstBlock, call.BlockCount, allowCache)
 	if err == nil {
 		err = states.Err(call.FirstBlock)
 	}
@@ -157,7 +169,7 @@ func handleRead(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, e
 
 func handleReadAvailable(ctx context.Context, call shardCall) (*drivepb.BlockStates, rpc.Payload, error) {
 	startTime := time.Now()
-	blocks, states, err := call.drive.read(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, false)
+	blocks, states, err := call.drive.read(ctx, call.class, call.Margin, call.key, call.FirstBlock, call.BlockCount, false)
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}

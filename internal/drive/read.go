@@ -8,18 +8,19 @@ import (
 	"strconv"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivepb"
 )
 
 // read returns blocks with their states. If allowCache is set it tries the page cache first, but only
 // the medium can show that a block is not valid.
-func (d *drive) read(ctx context.Context, class Class, key fileKey, firstBlock, blockCount uint32, allowCache bool) (*buffer.Buffer, BlockStates, error) {
+func (d *drive) read(ctx context.Context, class Class, margin uint32, key fileKey, firstBlock, blockCount uint32, allowCache bool) (*buffer.Buffer, BlockStates, error) {
 	if err := checkBlockRange(firstBlock, int(blockCount)); err != nil {
 		return nil, nil, err
 	}
 	byteCount := int(blockCount) * BlockSize
-	grant, err := d.scheduler.acquire(ctx, class, byteCount)
+	grant, err := d.scheduler.acquire(ctx, class, margin, byteCount)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -102,14 +103,17 @@ func (d *drive) listShardFiles(groupID uint32) ([]*drivepb.ShardFile, error) {
 	}
 	var files []*drivepb.ShardFile
 	var totalBytes int64
+	var lastSequence uint64
 	for _, entry := range entries {
 		if key, isShardFile := parseShardFileName(groupID, entry.Name); isShardFile {
 			files = append(files, &drivepb.ShardFile{ExtentId: key.extentID, Slot: uint32(key.slot), BlockCount: uint32(entry.Size / BlockSize)})
 			totalBytes += entry.Size
+			lastSequence = max(lastSequence, cluster.GetExtentSequence(key.extentID))
 		}
 	}
 	d.mutex.Lock()
 	d.groupBytes[groupID] = totalBytes
+	d.lastExtentSequence = max(d.lastExtentSequence, lastSequence)
 	d.mutex.Unlock()
 	return files, nil
 }
@@ -140,4 +144,7 @@ func (d *drive) measureShardBytes() {
 	if err != nil && !errors.Is(err, ErrUnavailable) {
 		d.logger.Warn("shard files could not be listed", "error", err)
 	}
+	d.mutex.Lock()
+	d.isListed = true
+	d.mutex.Unlock()
 }

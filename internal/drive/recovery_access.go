@@ -18,7 +18,7 @@ import (
 
 var (
 	inventoryMethod    = rpc.NewMethod[drivepb.InventoryRequest, drivepb.Inventory](421, "drive.ListInventory", rpc.IndexNodes|rpc.ControlNodes)
-	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes)
+	readRecoveryMethod = rpc.NewMethod[drivepb.ShardRequest, rpc.Empty](422, "drive.ReadRecovery", rpc.IndexNodes|rpc.ControlNodes|rpc.StorageNodes)
 )
 
 // recoveryAccess lists shard files and reads those of recovery extents. It uses the directories directly,
@@ -129,7 +129,7 @@ func (c *Client) ListInventory(ctx context.Context, nodeID uint32, request *driv
 // ReadRecovery returns unverified blocks of a recovery extent's file: fewer than blockCount at its end, and
 // none if it does not exist. It works without control.
 func (c *Client) ReadRecovery(ctx context.Context, shard Shard, firstBlock, blockCount uint32) ([]byte, error) {
-	request := newShardRequest(ClassRepair, shard, firstBlock, blockCount)
+	request := c.buildRequest(ClassRepair, shard, firstBlock, blockCount)
 	_, payload, err := readRecoveryMethod.CallWithPayload(ctx, c.transport, shard.NodeID, rpc.LaneRepair, request, rpc.Payload{})
 	defer payload.Release()
 	return slices.Clone(payload.Bytes[:len(payload.Bytes)/BlockSize*BlockSize]), annotateError(shard, err)

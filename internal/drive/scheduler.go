@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,36 +13,51 @@ import (
 
 const (
 	maxClientOperations = 32
-	// maxBackgroundOperations applies to each background class while no higher class is active.
+	// maxBackgroundOperations applies to each background queue of a drive without clients.
 	maxBackgroundOperations = 4
 	maxWaitingOperations    = 4096
-	// activityWindow is how long a class counts as active after its last operation.
+	// activityWindow is how long a queue counts as active after its last operation.
 	activityWindow = 100 * time.Millisecond
-	// clientIdleTimeout is how long after a client operation the repair classes together, and each lower class, run only
-	// one operation each, so that the next client operation does not queue behind several at the device.
+	// clientIdleTimeout is how long after a client operation each background queue runs only one operation,
+	// so that the next client operation does not queue behind several at the device.
 	clientIdleTimeout = 10 * time.Second
+	// Repair may use spareTimePercent of the time without a client operation, averaged over utilizationPeriod.
+	spareTimePercent  = 80
+	utilizationPeriod = time.Second
+	// Behind active repair, or else behind active rewrites, the operations of another queue start this many times
+	// their duration apart, and at most maxYieldInterval.
+	yieldFactorBehindRepair   = 500
+	yieldFactorBehindRewrites = 50
+	maxYieldInterval          = 5 * time.Second
 	// maxPause bounds the pause after an operation that took unusually long.
 	maxPause              = 2 * time.Second
 	slowOperationDuration = time.Second
 )
 
-// getWeight returns the mean number of running operations that the class may have for every hundred
-// of the higher classes.
+// getWeight returns the mean number of running operations that the class may have for every hundred of the clients.
 func (c Class) getWeight() int {
-	return [classCount]int{ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassScrub: 3, ClassRepack: 10}[c]
+	return [classCount]int{
+		ClassClient: 100, ClassRepairCritical: 60, ClassRepairUrgent: 30, ClassRepair: 15, ClassRewrite: 15, ClassMove: 15, ClassRepack: 10, ClassScrub: 3,
+	}[c]
 }
 
-// scheduler admits the I/O of one drive. Client operations never wait for other classes. While a higher
-// class is active, the concurrency of a background class is its weight times that of the higher
-// classes; a concurrency below one is one operation followed by a proportional pause. That gives it a
-// fixed share of any device at any load, without a model of the device's speed. Otherwise it is limited
-// only by maxBackgroundOperations and by the byte rate in the cluster settings.
+// scheduler admits the I/O of one drive. Client operations never wait for other classes. While clients are active,
+// the concurrency of a background class is its weight times theirs; a concurrency below one is one operation followed
+// by a proportional pause. That guarantees it a share of any device at any load, without a model of the device's speed.
+// Repair also gets most of the time that the clients leave. Without clients, a class is limited only by
+// maxBackgroundOperations and by the byte rate in the cluster settings.
+//
+// The repair classes share one queue, ordered by deadline and so by margin. Each other class has its own, which
+// yields almost entirely to repair, and to ClassRewrite.
 type scheduler struct {
 	source cluster.Source
 
-	mutex   sync.Mutex
-	classes [classCount]classState
-	// The times before which the byte rates forbid the next operation. Repair and repacking share one.
+	mutex  sync.Mutex
+	queues [classCount]operationQueue // See findQueue.
+	// clientUtilization is the recent share of time with a running client operation, as of utilizationTime.
+	clientUtilization float64
+	utilizationTime   time.Time
+	// The times before which the byte rates forbid the next operation. All classes but scrubbing share one.
 	repairRateTime, scrubRateTime time.Time
 	timer                         *time.Timer
 	failure                       error
@@ -50,14 +66,21 @@ type scheduler struct {
 	finishedDuration time.Duration
 }
 
-type classState struct {
+type operationQueue struct {
 	runningCount int
-	waiters      []*waiter
-	finishTime   time.Time // Of the last operation.
-	pauseEnd     time.Time
+	waiters      []*waiter // By deadline.
+	// Of the last operation.
+	startTime, finishTime time.Time
+	duration              time.Duration
+}
+
+func (q *operationQueue) isActive(now time.Time) bool {
+	return q.runningCount > 0 || len(q.waiters) > 0 || now.Sub(q.finishTime) < activityWindow
 }
 
 type waiter struct {
+	class     Class
+	deadline  time.Time
 	byteCount int
 	result    chan error
 }
@@ -72,20 +95,31 @@ type grant struct {
 
 func newScheduler(source cluster.Source) *scheduler { return &scheduler{source: source} }
 
-// acquire waits until an operation may start. The caller must release the grant.
-func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (grant, error) {
-	state, now := &s.classes[class], time.Now()
+func (s *scheduler) findQueue(class Class) *operationQueue {
+	if class.isRepair() {
+		class = ClassRepair
+	}
+	return &s.queues[class]
+}
+
+// acquire waits until an operation may start. margin is as for Client.WithMargin. The caller must release the grant.
+func (s *scheduler) acquire(ctx context.Context, class Class, margin uint32, byteCount int) (grant, error) {
+	queue, now := s.findQueue(class), time.Now()
 	s.mutex.Lock()
 	err := s.failure
-	if err == nil && len(state.waiters) >= maxWaitingOperations {
-		err = fmt.Errorf("%w: %d operations of class %v are waiting", ErrBusy, len(state.waiters), class)
+	if err == nil && len(queue.waiters) >= maxWaitingOperations {
+		err = fmt.Errorf("%w: %d operations of class %v are waiting", ErrBusy, len(queue.waiters), class)
 	}
-	if err != nil || len(state.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
+	if err != nil || len(queue.waiters) == 0 && s.tryStartLocked(class, byteCount, now) == 0 {
 		s.mutex.Unlock()
 		return grant{class: class, startTime: now}, err
 	}
-	self := &waiter{byteCount: byteCount, result: make(chan error, 1)}
-	state.waiters = append(state.waiters, self)
+	self := &waiter{class: class, deadline: now.Add(class.computeTimeout(margin)), byteCount: byteCount, result: make(chan error, 1)}
+	index := len(queue.waiters)
+	for index > 0 && queue.waiters[index-1].deadline.After(self.deadline) {
+		index--
+	}
+	queue.waiters = slices.Insert(queue.waiters, index, self)
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
 
@@ -93,8 +127,8 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 	case err = <-self.result:
 	case <-ctx.Done():
 		s.mutex.Lock()
-		if index := slices.Index(state.waiters, self); index >= 0 {
-			state.waiters = slices.Delete(state.waiters, index, index+1)
+		if index := slices.Index(queue.waiters, self); index >= 0 {
+			queue.waiters = slices.Delete(queue.waiters, index, index+1)
 			self.result <- ctx.Err()
 		}
 		s.mutex.Unlock()
@@ -104,37 +138,48 @@ func (s *scheduler) acquire(ctx context.Context, class Class, byteCount int) (gr
 }
 
 func (s *scheduler) release(finished grant) {
-	state, now := &s.classes[finished.class], time.Now()
+	queue, now := s.findQueue(finished.class), time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state.runningCount--
+	s.updateUtilizationLocked(now)
+	queue.runningCount--
+	queue.duration = now.Sub(finished.startTime)
 	if !finished.isRecoveryWrite {
-		state.finishTime = now
+		queue.finishTime = now
 	}
 	s.finishedCount++
-	s.finishedDuration += now.Sub(finished.startTime)
-	percent := time.Duration(s.computeConcurrencyPercentLocked(finished.class))
-	state.pauseEnd = now.Add(min(now.Sub(finished.startTime)*(100-percent)/percent, maxPause))
+	s.finishedDuration += queue.duration
 	s.dispatchLocked(now)
 }
 
-// computeConcurrencyPercentLocked returns the class's permitted concurrency under contention, times 100.
-func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
-	runningCount := 0
-	for _, higher := range s.classes[:class] {
-		runningCount += higher.runningCount
+// updateUtilizationLocked precedes every change of the number of running client operations.
+func (s *scheduler) updateUtilizationLocked(now time.Time) {
+	if elapsed := now.Sub(s.utilizationTime); elapsed > 0 {
+		busy := float64(min(s.queues[ClassClient].runningCount, 1))
+		s.clientUtilization = busy + (s.clientUtilization-busy)*math.Exp(-float64(elapsed)/float64(utilizationPeriod))
+		s.utilizationTime = now
 	}
-	return class.getWeight() * max(runningCount, 1)
 }
 
-func (s *scheduler) hasRecentClient(now time.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasRecentClientLocked(now)
+// computeConcurrencyPercentLocked returns the class's permitted concurrency beside clients, times 100.
+func (s *scheduler) computeConcurrencyPercentLocked(class Class) int {
+	percent := class.getWeight() * max(s.queues[ClassClient].runningCount, 1)
+	if class.isRepair() {
+		return max(percent, int(spareTimePercent*(1-s.clientUtilization)))
+	}
+	return percent
 }
 
-func (s *scheduler) hasRecentClientLocked(now time.Time) bool {
-	return now.Sub(s.classes[ClassClient].finishTime) < clientIdleTimeout
+// computeYieldIntervalLocked returns the interval between two operations of class that more urgent background work imposes.
+func (s *scheduler) computeYieldIntervalLocked(class Class, now time.Time) (interval time.Duration, isYielding bool) {
+	switch {
+	case !class.isRepair() && s.queues[ClassRepair].isActive(now):
+		return min(yieldFactorBehindRepair*s.queues[class].duration, maxYieldInterval), true
+	case !class.isRepair() && class != ClassRewrite && s.queues[ClassRewrite].isActive(now):
+		return min(yieldFactorBehindRewrites*s.queues[class].duration, maxYieldInterval), true
+	default:
+		return 0, false
+	}
 }
 
 // untilRelease is the delay of an operation that can start only after another one has finished.
@@ -142,54 +187,60 @@ const untilRelease = time.Duration(1<<63 - 1)
 
 // tryStartLocked starts an operation and returns zero, or returns the delay until the next attempt.
 func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) time.Duration {
-	state := &s.classes[class]
+	queue := s.findQueue(class)
+	s.updateUtilizationLocked(now)
 	if class == ClassClient {
-		if state.runningCount >= maxClientOperations {
+		if queue.runningCount >= maxClientOperations {
 			return untilRelease
 		}
-		state.runningCount++
+		queue.runningCount++
 		return 0
 	}
-	isContended := slices.ContainsFunc(s.classes[:class], func(higher classState) bool {
-		return higher.runningCount > 0 || len(higher.waiters) > 0 || now.Sub(higher.finishTime) < activityWindow
-	})
 	settings := s.source.Map().Settings()
 	rateTime, bytesPerSecond := &s.repairRateTime, settings.RepairBytesPerSecond
 	if class == ClassScrub {
 		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
 	}
-	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
-	hasRecentClient := s.hasRecentClientLocked(now)
-	if isContended || hasRecentClient {
-		maxRunningCount = max(s.computeConcurrencyPercentLocked(class)/100, 1)
+	clients := &s.queues[ClassClient]
+	maxRunningCount := maxBackgroundOperations
+	yieldInterval, isYielding := s.computeYieldIntervalLocked(class, now)
+	startTime := queue.startTime.Add(yieldInterval)
+	if isYielding {
+		maxRunningCount = 1
 	}
-	if hasRecentClient && class < ClassScrub {
-		runningCount = s.classes[ClassRepairCritical].runningCount + s.classes[ClassRepairUrgent].runningCount + s.classes[ClassRepair].runningCount
+	percent := s.computeConcurrencyPercentLocked(class)
+	if !isYielding && (clients.runningCount > 0 || now.Sub(clients.finishTime) < clientIdleTimeout) {
+		maxRunningCount = max(percent/100, 1)
+	}
+	pauseEnd := queue.finishTime.Add(min(queue.duration*time.Duration(100-percent)/time.Duration(percent), maxPause))
+	if clients.isActive(now) && pauseEnd.After(startTime) {
+		startTime = pauseEnd
 	}
 	switch {
-	case runningCount >= maxRunningCount:
+	case queue.runningCount >= maxRunningCount:
 		return untilRelease
-	case isContended && now.Before(state.pauseEnd):
-		return min(state.pauseEnd.Sub(now), activityWindow)
+	case now.Before(startTime):
+		return min(startTime.Sub(now), activityWindow)
 	case bytesPerSecond > 0 && now.Before(*rateTime):
 		return min(rateTime.Sub(now), time.Second) // The setting may change.
 	}
 	if bytesPerSecond > 0 {
 		*rateTime = now.Add(time.Duration(uint64(byteCount) * uint64(time.Second) / bytesPerSecond))
 	}
-	state.runningCount++
+	queue.runningCount++
+	queue.startTime = now
 	return 0
 }
 
 func (s *scheduler) dispatchLocked(now time.Time) {
 	nextDelay := untilRelease
-	for class := range classCount {
-		for state := &s.classes[class]; len(state.waiters) > 0; state.waiters = state.waiters[1:] {
-			if delay := s.tryStartLocked(class, state.waiters[0].byteCount, now); delay > 0 {
+	for index := range s.queues {
+		for queue := &s.queues[index]; len(queue.waiters) > 0; queue.waiters = queue.waiters[1:] {
+			if delay := s.tryStartLocked(queue.waiters[0].class, queue.waiters[0].byteCount, now); delay > 0 {
 				nextDelay = min(nextDelay, delay)
 				break
 			}
-			state.waiters[0].result <- nil
+			queue.waiters[0].result <- nil
 		}
 	}
 	switch {
@@ -210,7 +261,7 @@ func (s *scheduler) dispatchLocked(now time.Time) {
 func (s *scheduler) checkProgress() (isStalled, isSlow bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isStalled = s.finishedCount == 0 && slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+	isStalled = s.finishedCount == 0 && slices.ContainsFunc(s.queues[:], func(queue operationQueue) bool { return queue.runningCount > 0 })
 	isSlow = isStalled || s.finishedDuration > time.Duration(s.finishedCount)*slowOperationDuration
 	s.finishedCount, s.finishedDuration = 0, 0
 	return isStalled, isSlow
@@ -224,10 +275,10 @@ func (s *scheduler) close(failure error) {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
-	for class := range s.classes {
-		for _, waiting := range s.classes[class].waiters {
+	for class := range s.queues {
+		for _, waiting := range s.queues[class].waiters {
 			waiting.result <- failure
 		}
-		s.classes[class].waiters = nil
+		s.queues[class].waiters = nil
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,7 +50,10 @@ type Config struct {
 type Service struct {
 	environment
 	directories []*directory
+	lifetime    context.Context
 	stop        context.CancelFunc
+	// hasCommittedMap is set before the first drive opens.
+	hasCommittedMap atomic.Bool
 
 	mutex    sync.RWMutex
 	drives   map[uint64]*drive
@@ -66,7 +70,7 @@ func NewService(config Config) *Service {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Service{
 		environment: environment{config: config, metrics: newMetrics(config.Registerer)},
-		stop:        stop, drives: map[uint64]*drive{},
+		lifetime:    ctx, stop: stop, drives: map[uint64]*drive{},
 	}
 	for _, filesystem := range config.Directories {
 		s.directories = append(s.directories, &directory{service: s, filesystem: filesystem})
@@ -98,6 +102,7 @@ func (s *Service) monitorDirectories(ctx context.Context, opened chan<- struct{}
 	if !s.waitForCommittedMap(ctx) {
 		return
 	}
+	s.hasCommittedMap.Store(true)
 	ticker := time.NewTicker(CheckInterval)
 	defer ticker.Stop()
 	waitForChecks(s.startChecks()...)
@@ -111,6 +116,9 @@ func (s *Service) monitorDirectories(ctx context.Context, opened chan<- struct{}
 		}
 	}
 }
+
+// AwaitsCommittedMap reports that no drive has been opened, and none will be until control answers with a quorum.
+func (s *Service) AwaitsCommittedMap() bool { return !s.hasCommittedMap.Load() }
 
 // waitForCommittedMap returns false if ctx ends first.
 func (s *Service) waitForCommittedMap(ctx context.Context) bool {
@@ -142,19 +150,6 @@ func (s *Service) Reports() []*clusterpb.DriveReport {
 		}
 	}
 	return reports
-}
-
-// HasRecentClient reports whether any drive has served a client within clientIdleTimeout.
-func (s *Service) HasRecentClient() bool {
-	now := time.Now()
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, opened := range s.drives {
-		if opened.scheduler.hasRecentClient(now) {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *Service) findDrive(driveID uint64) (*drive, error) {

@@ -232,6 +232,7 @@ func TestFencesCoverExtentsWithoutFileAndSurvivePowerLossAndDeletion(t *testing.
 			f.requireError(f.appendBlocks(0, 1), drive.ErrFenced)
 			f.requireFiles()
 			f.requireError(<-f.startAppend(f.selectExtent(1, 2), 1, 0, 1), nil)
+			f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{{Id: 2, Generation: 1}}})
 			f.requireError(f.Client.FenceGroup(f.Context(), f.shard.Address, 2, 3), nil) // A fence never moves back.
 			f.requireError(<-f.startAppend(f.selectExtent(2, 3), 4, 0, 1), drive.ErrFenced)
 			f.requireError(<-f.startAppend(f.selectExtent(2, 4), 5, 0, 1), nil)

@@ -30,6 +30,9 @@ func (d *drive) submitWrite(key fileKey, generation uint64, write operation) {
 	if err == nil {
 		err = d.failure
 	}
+	if err == nil {
+		err = d.checkExtentDeletionLocked(key.extentID)
+	}
 	if err == nil && !write.isRepair {
 		err = d.checkFencesLocked(key, generation)
 	}
@@ -48,8 +51,8 @@ func (d *drive) submitWrite(key fileKey, generation uint64, write operation) {
 
 // writeRepair waits for the scheduler before it enters the file's queue, so that a throttled repair
 // never delays the appends behind it.
-func (d *drive) writeRepair(ctx context.Context, class Class, key fileKey, firstBlock uint32, blocks []byte) error {
-	grant, err := d.scheduler.acquire(ctx, class, len(blocks))
+func (d *drive) writeRepair(ctx context.Context, class Class, margin uint32, key fileKey, firstBlock uint32, blocks []byte) error {
+	grant, err := d.scheduler.acquire(ctx, class, margin, len(blocks))
 	if err != nil {
 		return err
 	}

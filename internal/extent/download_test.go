@@ -21,8 +21,7 @@ func (f *fixture) download(reader *reader.Reader, record storedRecord, offset, l
 	}
 	defer download.Release()
 	var output bytes.Buffer
-	byteCount, err := download.Send(f.t.Context(), &output)
-	extenttest.RequireEqual(f.t, "byte count", byteCount, output.Len())
+	err = download.Send(f.t.Context(), &output, length)
 	return output.Bytes(), err
 }
 
@@ -84,7 +83,7 @@ func TestFailedWriteEndsTheDownloadWithoutRecovery(t *testing.T) {
 		counts, writeErr := f.countDriveReads(), errors.New("the client has left")
 		input, output := io.Pipe()
 		input.CloseWithError(writeErr)
-		_, err = download.Send(t.Context(), output)
+		err = download.Send(t.Context(), output, len(record.data))
 		extenttest.RequireError(t, err, writeErr)
 		extenttest.RequireEqual(t, "slots read after the write error", findReadSlots(counts), erasure.SlotSet{})
 	})
@@ -99,7 +98,7 @@ func TestDegradedDownloadKeepsNoSources(t *testing.T) {
 		defer download.Release()
 		extenttest.RequireEqual(t, "held bytes", download.CountHeldBytes(), len(record.data))
 		var output bytes.Buffer
-		_, err = download.Send(t.Context(), &output)
+		err = download.Send(t.Context(), &output, len(record.data))
 		extenttest.RequireNoError(t, err)
 		extenttest.RequireEqual(t, "the record is exact", bytes.Equal(output.Bytes(), record.data), true)
 	})

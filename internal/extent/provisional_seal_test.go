@@ -10,7 +10,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/extenttest"
 	"github.com/tristore/tristore/internal/extent/seal"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // requireWaitingSeal returns the row that an undecided seal leaves.
@@ -66,15 +65,6 @@ func TestProvisionalSealIsReplacedWhenDrivesReturn(t *testing.T) {
 	}
 }
 
-func TestProvisionalSealNeedsItsClusterVersion(t *testing.T) {
-	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
-		f.updateHeader(func(header *clusterpb.Header) { header.ClusterVersion = uint32(release.Baseline) })
-		extentID, _ := f.abandonExtent(erasure.DefaultGeometry(12))
-		f.Network.Isolate(f.listSiteNodes(1)...)
-		extenttest.RequireEqual(t, "has a provisional seal", f.requireWaitingSeal(extentID).HasProvisionalSeal, false)
-	})
-}
-
 // Site 2 was restored from a copy without the second stripe. The drives of site 1 are replaced while they are down.
 func TestProvisionalSealStillWaitsForFormerDrivesOfRebuiltSlots(t *testing.T) {
 	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
@@ -105,5 +95,21 @@ func TestProvisionalSealIsRetriedWithoutReads(t *testing.T) {
 		if elapsed := time.Since(start); elapsed >= blockReadTime {
 			t.Errorf("the second attempt took %v of virtual time, expected less than the %v of one block", elapsed, blockReadTime)
 		}
+	})
+}
+
+// Slot 2 lacks the second stripe and holds the third. The retry surveys only the blocks after the first.
+func TestProvisionalSealBecomesFinalBeforeGapInShard(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+		extentID, unitBlocks := f.abandonExtent(twoSites, twoSites.Slots(), erasure.SlotSet{}, erasure.SlotSetOf(2))
+		f.Network.Isolate(f.listSiteNodes(1)...)
+		extenttest.RequireEqual(t, "provisional block count", f.requireWaitingSeal(extentID).BlockCount, unitBlocks)
+
+		f.Network.Heal()
+		time.Sleep(5 * time.Second)
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "final block count", row.BlockCount, unitBlocks)
 	})
 }

@@ -32,8 +32,8 @@ func (c *BatchConfig) ComputeFairInterval(senderCount int) time.Duration {
 // AddJitter returns a random duration within a quarter of duration.
 func AddJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2+1) }
 
-// Finish reports that a batch was answered or has failed, and returns whether the receiver is congested.
-type Finish func() (isCongested bool)
+// Finish reports that a batch was answered or has failed.
+type Finish func()
 
 // BatchQueue sends a lone item at once, and paces its batches while one is in flight or the receiver is
 // congested. Its callers bound the number of items that they have outstanding.
@@ -131,13 +131,13 @@ func (q *BatchQueue[T]) sendAndUnlock() {
 	q.wasBurst = len(items) > 1
 	q.inFlightCount++
 	q.mutex.Unlock()
-	q.send(items, func() bool { return q.finishBatch(start) })
+	q.send(items, func() { q.finishBatch(start) })
 }
 
 // finishBatch paces the queue only if a batch that was sent after a slow answer has a slow answer too.
 // After a stall of the receiver it has not, and meanwhile the window bounds the backlog.
 // See journal/index-congestion.md.
-func (q *BatchQueue[T]) finishBatch(sendTime time.Time) (isCongested bool) {
+func (q *BatchQueue[T]) finishBatch(sendTime time.Time) {
 	latency := time.Since(sendTime)
 	q.mutex.Lock()
 	q.inFlightCount--
@@ -151,9 +151,7 @@ func (q *BatchQueue[T]) finishBatch(sendTime time.Time) (isCongested bool) {
 	case sendTime.Before(q.warningTime):
 	default:
 		q.penalty = AddJitter(min(max(2*q.penalty, fairInterval), 2*fairInterval))
-		isCongested = true
 		q.pacedBatches.Inc()
 	}
 	q.scheduleAndUnlock(0)
-	return isCongested
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
@@ -19,6 +20,17 @@ type erasureLocation struct {
 	name   string
 	node   *clusterpb.Node
 	report *clusterpb.ErasureReport
+	// groupVersion is the map version of the last change of a group that can have files in the location.
+	groupVersion uint64
+}
+
+// getErasedBeforeMs disregards a sweep that preceded a change of a group. A file belongs to the sweep of its group while
+// its drive has the slot, and otherwise to that of its node, so sweeps with different assignments can both miss it.
+func (l erasureLocation) getErasedBeforeMs() int64 {
+	if mapVersion := l.report.GetMapVersion(); mapVersion != 0 && mapVersion < l.groupVersion {
+		return 0
+	}
+	return l.report.GetErasedBeforeMs()
 }
 
 func (l erasureLocation) describe() adminapi.ErasureLocation {
@@ -30,9 +42,9 @@ func (l erasureLocation) describe() adminapi.ErasureLocation {
 }
 
 func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
-	addLocations := func(node *clusterpb.Node, groupID uint32, name string, kinds ...clusterpb.ErasureReport_Kind) {
+	addLocations := func(node *clusterpb.Node, groupID uint32, groupVersion uint64, name string, kinds ...clusterpb.ErasureReport_Kind) {
 		for _, kind := range kinds {
-			location := erasureLocation{kind: kind, name: name, node: node}
+			location := erasureLocation{kind: kind, name: name, node: node, groupVersion: groupVersion}
 			for _, report := range s.heartbeats[node.GetId()].GetErasureReports() {
 				if report.Kind == kind && report.GroupId == groupID && !node.Down {
 					location.report = report
@@ -41,16 +53,19 @@ func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
 			locations = append(locations, location)
 		}
 	}
+	var lastGroupVersion uint64
 	for _, groupID := range s.ListGroupIDs() {
-		addLocations(s.Nodes[s.GroupMaintainer(s.Groups[groupID])], groupID, fmt.Sprint("group ", groupID),
+		group := s.Groups[groupID]
+		lastGroupVersion = max(lastGroupVersion, group.ModifiedVersion)
+		addLocations(s.Nodes[s.GroupMaintainer(group)], groupID, group.ModifiedVersion, fmt.Sprint("group ", groupID),
 			clusterpb.ErasureReport_EXTENTS, clusterpb.ErasureReport_RECOVERY_EXTENTS, clusterpb.ErasureReport_STRAY_FILES)
 	}
 	for _, node := range s.listSortedNodes() {
 		if node.Roles.GetStorage() && node.State != clusterpb.Node_REMOVED {
-			addLocations(node, 0, node.Name, clusterpb.ErasureReport_MOVED_FILES)
+			addLocations(node, 0, lastGroupVersion, node.Name, clusterpb.ErasureReport_MOVED_FILES)
 		}
 		if node.Roles.GetIndex() && node.State != clusterpb.Node_REMOVED {
-			addLocations(node, 0, node.Name, clusterpb.ErasureReport_INDEX_STORE, clusterpb.ErasureReport_SET_ASIDE_STORES)
+			addLocations(node, 0, lastGroupVersion, node.Name, clusterpb.ErasureReport_INDEX_STORE, clusterpb.ErasureReport_SET_ASIDE_STORES)
 		}
 	}
 	return locations
@@ -59,28 +74,56 @@ func (s *Snapshot) listErasureLocations() (locations []erasureLocation) {
 // addErasureFindings leaves the locations without a report to the findings for their nodes.
 func (s *Snapshot) addErasureFindings(findings *findingList) {
 	for _, location := range s.listErasureLocations() {
-		if deadlineMs := location.report.GetDeadlineMs(); deadlineMs != 0 && deadlineMs < s.Now.UnixMilli() {
+		if s.isErasureReportOverdue(location.report) {
 			described := location.describe()
 			findings.add(erasureOverdue, "%s of %s: %s", described.Kind, described.Name, described.Detail)
 		}
 	}
 }
 
+// FindErasedBeforeMs returns the time before which all deletions are proved to be erased, by the current reports or
+// by recorded ones. It requires Status.
+func (s *Snapshot) FindErasedBeforeMs() int64 {
+	reportedMs := s.Now.UnixMilli()
+	for _, location := range s.listErasureLocations() {
+		reportedMs = min(reportedMs, location.getErasedBeforeMs())
+	}
+	for _, drive := range s.Drives {
+		if !s.hasLeftCluster(drive) && !s.IsDriveOnline(drive.Id) {
+			reportedMs = 0
+		}
+	}
+	return max(reportedMs, cluster.DiscardFutureTime(s.Header.ErasedBeforeMs, s.Now.UnixMilli()))
+}
+
+func (s *Snapshot) describeErasureStatus() adminapi.ErasureStatus {
+	status := adminapi.ErasureStatus{PeriodSeconds: cluster.Duration(s.Settings().ErasurePeriodMs).Seconds()}
+	if erasedBeforeMs := s.FindErasedBeforeMs(); erasedBeforeMs > 0 {
+		status.OldestSeconds = new(cluster.Duration(s.Now.UnixMilli() - erasedBeforeMs).Seconds())
+	}
+	return status
+}
+
+func (s *Snapshot) hasLeftCluster(drive *clusterpb.Drive) bool {
+	return drive.State == clusterpb.Drive_REMOVED || s.Nodes[drive.NodeId].GetState() == clusterpb.Node_REMOVED
+}
+
 // DescribeErasure lists every location that is not proved to be erased. It requires Status.
 func (s *Snapshot) DescribeErasure() adminapi.Erasure {
 	deletedBeforeMs := max(s.Header.ErasureRequestedMs, s.Now.UnixMilli()-s.Settings().ErasurePeriodMs)
 	erasure := adminapi.Erasure{DeletedBefore: time.UnixMilli(deletedBeforeMs).UTC(), Remaining: []adminapi.ErasureLocation{}, Removed: []adminapi.ErasureLocation{}}
+	isComplete := s.FindErasedBeforeMs() >= deletedBeforeMs
 	for _, location := range s.listErasureLocations() {
-		if location.report.GetErasedBeforeMs() < deletedBeforeMs {
+		if !isComplete && location.getErasedBeforeMs() < deletedBeforeMs {
 			erasure.Remaining = append(erasure.Remaining, location.describe())
 		}
 	}
 	for _, drive := range s.Drives {
 		location := adminapi.ErasureLocation{Kind: "drive", Name: fmt.Sprintf("%s (%s)", FormatDrive(s.Map, drive), adminapi.FormatID(drive.Id))}
-		if drive.State == clusterpb.Drive_REMOVED || s.Nodes[drive.NodeId].GetState() == clusterpb.Node_REMOVED {
+		if s.hasLeftCluster(drive) {
 			location.Detail = stateRemoved
 			erasure.Removed = append(erasure.Removed, location)
-		} else if !s.IsDriveOnline(drive.Id) {
+		} else if !isComplete && !s.IsDriveOnline(drive.Id) {
 			location.Detail = "offline"
 			erasure.Remaining = append(erasure.Remaining, location)
 		}

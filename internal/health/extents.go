@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
@@ -135,6 +136,7 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 			}
 			if lost := erasure.Geometry(class.Geometry).Slots().Subtract(usable.Subtract(class.MissingSlots())); !lost.IsEmpty() {
 				progress.BacklogBytes += countSlotBytes(class) * uint64(lost.Count())
+				progress.BlockedBytes += countSlotBytes(class) * uint64(lost.Intersect(usable).Subtract(s.FindOnlineSlots(group)).Count())
 				progress.BacklogExtents += class.ExtentCount
 			}
 		}
@@ -143,7 +145,7 @@ func (s *Snapshot) describeRepair() adminapi.Progress {
 		}
 		progress.CompletedBytes += s.summaries[group.Id].GetRepairedBlocks() * drive.BlockSize
 	}
-	return estimateCompletion(progress)
+	return s.estimateCompletion(progress, (*controlpb.HeartbeatRequest).GetRunningRebuildBlocks)
 }
 
 // describeMoves counts the moves in progress, and the slots of draining drives that await one.
@@ -169,12 +171,20 @@ func (s *Snapshot) describeMoves() adminapi.Progress {
 			}
 		}
 	}
-	return estimateCompletion(progress)
+	return s.estimateCompletion(progress, (*controlpb.HeartbeatRequest).GetRunningCopyBlocks)
 }
 
-func estimateCompletion(progress adminapi.Progress) adminapi.Progress {
+// estimateCompletion accounts for the running tasks. The estimate omits progress.BlockedBytes.
+func (s *Snapshot) estimateCompletion(progress adminapi.Progress, getRunningBlocks func(*controlpb.HeartbeatRequest) int64) adminapi.Progress {
+	for nodeID, heartbeat := range s.heartbeats {
+		if !s.Nodes[nodeID].GetDown() {
+			runningBytes := min(uint64(getRunningBlocks(heartbeat))*drive.BlockSize, progress.BacklogBytes-progress.BlockedBytes)
+			progress.BacklogBytes -= runningBytes
+			progress.CompletedBytes += runningBytes
+		}
+	}
 	if progress.BytesPerSecond > 0 {
-		progress.ETASeconds = float64(progress.BacklogBytes) / progress.BytesPerSecond
+		progress.ETASeconds = float64(progress.BacklogBytes-progress.BlockedBytes) / progress.BytesPerSecond
 	}
 	return progress
 }

@@ -84,8 +84,8 @@ var (
 	clockWrong       = defineKind("CLOCK_WRONG", warning, "nodes' clocks differ from the cluster time by more than 5 s", "Synchronize their clocks.")
 	recoveryPointOld = defineKind("RECOVERY_POINT_OLD", warning, "a recovery from the data drives would lose more than the last 10 s of metadata",
 		"It ends unaided after a restart or an upgrade. If it persists, restore a writable placement group, and read the nodes' logs.")
-	scrubOverdue = defineKind("SCRUB_OVERDUE", warning, "an extent has not been scrubbed for two periods",
-		"Raise scrub_bytes_per_second or scrub_period.")
+	workOverdue = defineKind("WORK_OVERDUE", warning, "extents have needed background work for longer than the settings allow",
+		"Resolve the other findings, check that all nodes reach each other, and read the log of the named node. If the work is only slow, raise its rate or period.")
 	erasureOverdue = defineKind("ERASURE_OVERDUE", warning, "deleted objects may have remained on drives for longer than erasure_period",
 		"Resolve the other findings first: rewrites need all sites and free space. If 'tristore admin progress' shows a backlog, raise erasure_period.")
 	rangeCannotSplit = defineKind("RANGE_CANNOT_SPLIT", warning, "index ranges are overloaded and cannot split",

@@ -18,9 +18,7 @@ const (
 	maxAffectedPerFinding = 20
 	// lowSpaceFraction is the available share of a site's capacity below which it is reported.
 	lowSpaceFraction = 0.15
-	// scrubOverduePeriods is the age of the oldest unscrubbed extent, in periods, that is reported.
-	scrubOverduePeriods = 2
-	maxClockOffset      = 5 * time.Second
+	maxClockOffset   = 5 * time.Second
 )
 
 // findingList collects findings by kind, in the order of their first occurrence.
@@ -59,12 +57,13 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		findings.addIf(len(s.ControlSurvey.FindUnservedSpans()) > 0, quorumAtRisk, "control: no leader reported its voters")
 		findings.addIf(status.Redundancy.WritableGroups == 0, noWritableGroup, "%d groups", len(s.Groups))
 		findings.addIf(!slices.ContainsFunc(s.listSortedNodes(), isLiveGateway), noGateway, "all sites")
-		findings.addIf(status.Scrub.OldestSeconds > scrubOverduePeriods*status.Scrub.PeriodSeconds, scrubOverdue, "%.0f seconds", status.Scrub.OldestSeconds)
 		addSiteFindings(&findings, status, nodes)
 		s.addSharedDeviceFindings(&findings)
 		s.addGroupFindings(&findings)
 		s.addSealFindings(&findings)
 		s.addClockFindings(&findings)
+		s.addKeyFindings(&findings)
+		s.addOverdueFindings(&findings)
 		s.addErasureFindings(&findings)
 		s.addRecoveryFindings(&findings)
 	}

@@ -19,7 +19,7 @@ func (s *Snapshot) DescribeStatus() adminapi.Status {
 			MapVersion: s.Version, Epoch: s.Header.Epoch, CollectableEpoch: s.Header.CollectableEpoch,
 		},
 	}
-	status.Recovery = s.describeRecovery()
+	status.Recovery, status.Erasure = s.describeRecovery(), s.describeErasureStatus()
 	status.Capacity = s.describeCapacity(status.Sites)
 	status.Findings, status.Health = s.listFindings(&status, nodes), adminapi.SeverityOK
 	if len(status.Findings) > 0 {

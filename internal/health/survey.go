@@ -29,6 +29,8 @@ type Survey struct {
 	stores      map[uint32]*adminpb.StoreStatus
 	finalSets   []replicaSet
 	pendingSets []replicaSet
+	// leaderRecoveryLagsMs holds the highest that each store has reported in any round, by node ID.
+	leaderRecoveryLagsMs map[uint32]int64
 }
 
 // replicaSet is groups with the same members, of which the same ones count.
@@ -62,6 +64,7 @@ func (s *Survey) NextRequest() *replicationpb.ReportRequest {
 func (s *Survey) AddRound(responses map[uint32]*adminpb.StoreStatus) {
 	s.roundCount++
 	s.stores = responses
+	s.addRecoveryLags()
 	if s.roundCount == 1 {
 		s.firstResponses = responses
 		s.addTotals()

@@ -260,3 +260,18 @@ func BenchmarkReads(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkDeletes deletes existing keys in random order.
+func BenchmarkDeletes(b *testing.B) {
+	const keyCount, concurrency = 60_000, 256
+	cell := startBenchmarkCell(b, func(settings *clusterpb.Settings) { settings.RangeWriteLimit = 0 })
+	names := cell.offer(makePhotoNames(1, "2027/01/08"), keyCount/6, 6*time.Second).names
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	var deletedCount atomic.Int64
+	cell.runClosedLoop("delete", len(names), concurrency, func(client *index.Client) func() error {
+		return func() error {
+			_, err := client.Delete(b.Context(), makeKey(names[deletedCount.Add(1)-1]), epoch, index.Conditions{})
+			return err
+		}
+	})
+}

@@ -11,7 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -63,13 +62,8 @@ func (c *Client) DeleteBucket(ctx context.Context, bucketID uint64) (Released, e
 }
 
 func (c *Client) hasKeys(ctx context.Context, bucketID uint64) (bool, error) {
-	query := ListQuery{BucketID: bucketID, Limit: 1}
-	if c.config.Source.Map().Supports(release.Versioning) {
-		versions, _, err := c.ListVersions(ctx, VersionQuery{ListQuery: query})
-		return len(versions) > 0, err
-	}
-	entries, _, err := c.List(ctx, query)
-	return len(entries) > 0, err
+	versions, _, err := c.ListVersions(ctx, VersionQuery{ListQuery: ListQuery{BucketID: bucketID, Limit: 1}})
+	return len(versions) > 0, err
 }
 
 func (c *Client) attemptBucketDeletion(ctx context.Context, bucketID uint64) (released Released, isDeleted bool, err error) {

@@ -2,7 +2,9 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -36,6 +38,8 @@ func (c *Client) raiseRangeFloor(ctx context.Context, key []byte, floor uint64) 
 type References struct {
 	Locators   []*clusterpb.Locator
 	EpochFloor uint64
+	// IsEncrypted means that all of Locators address encrypted bytes.
+	IsEncrypted bool
 }
 
 // GetReferences returns one value per key, or an error. A deleted bucket is not an error. If
@@ -57,7 +61,8 @@ func (c *Client) GetReferences(ctx context.Context, keys []Key, extentIDs ...uin
 			if err := convertStatus(op.result.Status); err != nil {
 				return nil, err
 			}
-			references = append(references, References{Locators: op.result.Details.GetLocators(), EpochFloor: op.result.Details.GetEpochFloor()})
+			details := op.result.Details
+			references = append(references, References{Locators: details.GetLocators(), EpochFloor: details.GetEpochFloor(), IsEncrypted: details.GetIsEncrypted()})
 		}
 	}
 	return references, nil
@@ -73,4 +78,50 @@ func (c *Client) ScanReferences(ctx context.Context, cursor []byte, limit int, e
 		return nil, nil, err
 	}
 	return result.Details.GetKeys(), result.Details.GetNextKey(), nil
+}
+
+// ReferenceSearch configures SearchReferences.
+type ReferenceSearch struct {
+	// ExtentIDs is sorted and not empty.
+	ExtentIDs []uint64
+	// PageSize is the number of keys that a store examines for one request.
+	PageSize    int
+	PageTimeout time.Duration
+}
+
+// SearchReferences calls visit once for each key of the index that refers to search.ExtentIDs, in any order and
+// never concurrently. Small pages of many ranges are read at once, so that small ranges do not cost a round trip each.
+// Only one full page is read at a time, which bounds the load on a large index. The concurrency needs the cached
+// routes that a preceding RaiseEpochFloorEverywhere leaves.
+func (c *Client) SearchReferences(ctx context.Context, search ReferenceSearch, visit func(*indexpb.KeyReferences)) error {
+	const smallPageSize = 128
+	// Unlike a mutex, a channel lets a simulated clock advance.
+	fullPageSemaphore := make(chan struct{}, 1)
+	visitSemaphore := make(chan struct{}, 1)
+	searchPage := func(ctx context.Context, piece indexkey.Span, limit int) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, search.PageTimeout)
+		defer cancel()
+		keys, nextKey, err := c.ScanReferences(ctx, piece.Start, limit, search.ExtentIDs...)
+		if err != nil {
+			return nil, fmt.Errorf("search the index from key %x: %w", piece.Start, err)
+		}
+		visitSemaphore <- struct{}{}
+		defer func() { <-visitSemaphore }()
+		for _, key := range keys {
+			// After a metadata recovery, a range can extend beyond a cached boundary.
+			if piece.Contains(indexkey.Encode(key.BucketId, key.Key)) {
+				visit(key)
+			}
+		}
+		return nextKey, nil
+	}
+	return c.visitPieces(ctx, indexkey.Span{}, func(ctx context.Context, piece indexkey.Span) ([]byte, error) {
+		nextKey, err := searchPage(ctx, piece, smallPageSize)
+		if len(nextKey) == 0 || !piece.Contains(nextKey) {
+			return nextKey, err
+		}
+		fullPageSemaphore <- struct{}{}
+		defer func() { <-fullPageSemaphore }()
+		return searchPage(ctx, indexkey.Span{Start: nextKey, End: piece.End}, search.PageSize)
+	})
 }

@@ -33,6 +33,7 @@ const (
 	classGet
 	classReferences
 	classUnbatched
+	classCount
 )
 
 func (op *operation) classify() trafficClass {
@@ -79,8 +80,9 @@ func (c *Client) sendToLeader(op *operation) bool {
 }
 
 func (c *Client) enqueue(key queueKey, op *operation) {
+	op.destinationID.Store(key.nodeID)
 	if key.class == classUnbatched {
-		c.sendQueuedBatch(key, []*operation{op}, func() bool { return false })
+		c.sendQueuedBatch(key, []*operation{op}, func() {})
 	} else {
 		c.findQueue(key).Add(op, len(op.key)+len(op.mutation.GetRow()))
 	}
@@ -152,9 +154,7 @@ func (c *Client) sendBatch(nodeID uint32, operations []*operation, finish flow.F
 			c.localStores.recordCommit(nodeID)
 		}
 		c.handleResponse(nodeID, operations, response, err)
-		if finish() {
-			c.recordCongestion()
-		}
+		finish()
 	}
 	monitor.addBatch(sent, func() { c.callStore(destinationID, relayToID, operations, timeout, handleResponse) })
 }

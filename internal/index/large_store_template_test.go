@@ -22,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -62,7 +63,7 @@ type silentLogger struct{ pebble.Logger }
 func (silentLogger) Infof(string, ...any) {}
 
 func makeOfflineOptions() *pebble.Options {
-	options := replication.MakeDatabaseOptions(replication.Config{})
+	options := pebblestore.MakeOptions(replication.MakeDatabaseConfig(replication.Config{}))
 	options.Logger = silentLogger{pebble.DefaultLogger}
 	options.EnsureDefaults()
 	return options

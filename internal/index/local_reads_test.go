@@ -3,12 +3,16 @@ package index_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/index/indextest"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // The client is in the site of the stores 1, 4 and 7.
@@ -82,6 +86,19 @@ func TestReadLeavesASiteWhoseStoresAreAllPaused(t *testing.T) {
 	})
 }
 
+// The stores of the client's site are reachable again, but cannot serve a read yet.
+func TestReadsAvoidStoresThatHaveJustReturned(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		localIDs := []uint32{1, 4, 7}
+		f.Network.Partition(localIDs, []uint32{2, 3, 5, 6, 8, 9})
+		f.Source.SetDown(true, localIDs...)
+		time.Sleep(2 * time.Second) // The leader selects another quorum.
+		f.expectVersion("key", 1)
+		f.Source.SetDown(false, localIDs...)
+		f.expectWithin(failoverRoundTrip*5/2, func() { f.expectVersion("key", 1) })
+	})
+}
+
 func TestPeekPrecedesTheResultOfItsGet(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		peekedIDs := make(chan uint64, 1)
@@ -124,20 +141,56 @@ func TestReadsUseTheStoreWithTheLeadersIndexInItsSite(t *testing.T) {
 	}
 }
 
-// With 100 gateways in each site, one of them may send a store 15 reads in half a second.
-func TestManyGatewaysReadLocallyUpToTheirShareOfAStore(t *testing.T) {
+func TestManyGatewaysReadLocally(t *testing.T) {
 	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
 		for i := uint32(1); i < 300; i++ {
 			f.Source.AddGateway(indextest.FirstClientID + i)
 		}
 		time.Sleep(2 * time.Second)
-		for range 15 {
+		for range 60 {
 			f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 1) })
 		}
-		startTime := time.Now()
-		f.expectVersion("key", 1)
-		if elapsed := time.Since(startTime); elapsed < 2*failoverRoundTrip {
-			t.Errorf("read above the limit took %v, expected the two round trips of the remote leader", elapsed)
+	})
+}
+
+func TestLateReadIsHedgedAndLaterReadsAvoidItsStore(t *testing.T) {
+	runWithRemoteLeader(t, failoverRoundTrip, func(f *fixture) {
+		for range 30 {
+			f.expectVersion("key", 1)
+		}
+		f.Network.Pause(1)
+		defer f.Network.Resume(1)
+		f.put("key", 2)
+		f.expectWithin(failoverRoundTrip*4, func() { f.expectVersion("key", 2) })
+		f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 2) })
+	})
+}
+
+// Store 1 serves reads, which need no sync, as fast as store 4.
+func TestReadsAvoidAStoreOnlyWhileItReportsItselfSlow(t *testing.T) {
+	var isDiskSlow atomic.Bool
+	options := indextest.Options{SiteRoundTrip: failoverRoundTrip, Configure: func(nodeID uint32, config *indexserver.Config) {
+		config.FaultHook = func(point fault.Point) {
+			if point == replication.PointLogAfterSync && nodeID == 1 && isDiskSlow.Load() {
+				time.Sleep(2 * failoverRoundTrip)
+			}
+		}
+	}}
+	runFixture(t, options, func(f *fixture) {
+		f.assignLeaders(func(int) uint32 { return remoteLeaderID })
+		for _, phase := range []struct {
+			isDiskSlow  bool
+			duration    time.Duration
+			excludedIDs []uint32
+		}{{true, 3 * time.Second, []uint32{1, 7}}, {false, 12 * time.Second, []uint32{4, 7}}} {
+			isDiskSlow.Store(phase.isDiskSlow)
+			for endTime := time.Now().Add(phase.duration); time.Now().Before(endTime); {
+				f.put("key", 1)
+				f.expectVersion("key", 1)
+			}
+			f.Network.Partition([]uint32{indextest.FirstClientID}, phase.excludedIDs)
+			f.expectWithin(failoverRoundTrip*3/2, func() { f.expectVersion("key", 1) })
+			f.Network.Heal()
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -16,6 +17,10 @@ type Conditions struct {
 	IfMatch *indexpb.ETag
 	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
 	IfVersion *indexpb.ObjectVersion
+	// The remaining fields relax the lock of a version, and need release.ObjectLock. A retention applies
+	// unless it ends by ClusterTimeMs, or is in governance mode and BypassesGovernance is set.
+	ClusterTimeMs      int64
+	BypassesGovernance bool
 }
 
 func (c Conditions) encode() *indexpb.Arguments {
@@ -26,7 +31,9 @@ func (c Conditions) encode() *indexpb.Arguments {
 }
 
 func (c Conditions) buildArguments() *indexpb.Arguments {
-	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch, IfVersion: c.IfVersion}
+	return &indexpb.Arguments{
+		IfAbsent: c.IfAbsent, IfMatch: c.IfMatch, IfVersion: c.IfVersion, ClusterTimeMs: c.ClusterTimeMs, BypassesGovernance: c.BypassesGovernance,
+	}
 }
 
 // Released is the bytes of the locators that a mutation dropped, by extent. It is only a hint: it
@@ -49,9 +56,15 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 // commitObject commits a mutation whose row is object. If the range's time floor raises the
 // modification time, and the first response arrives, it updates object.ModifiedMs.
 // It sets object.HasVersionId from the status, which is also stored for a repeated attempt.
+// object.Lock becomes an argument, from which the range derives the lock of the row.
 func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {
 	object.VersionNumber = 0
 	object.HasVersionId = false
+	if object.Lock != nil {
+		mutation.Arguments = cmp.Or(mutation.Arguments, new(indexpb.Arguments))
+		mutation.Arguments.Lock = object.Lock
+		object.Lock = nil
+	}
 	mutation.Row = indexpb.EncodeRow(object)
 	mutation.ModifiedMs = object.ModifiedMs
 	result, err := c.commitMutation(ctx, key, epoch, mutation)
@@ -70,7 +83,7 @@ func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *in
 // Delete removes the object of key. Without conditions, an absent object is not an error.
 // It fails with ErrBucketVersioned, as ReplaceMetadata does.
 func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions Conditions) (Released, error) {
-	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, AccessKeyId: getAccessKeyID(ctx), Arguments: conditions.encode()})
 }
 
 // ReplaceMetadata replaces the object of key with object, keeping the current row's locators and tags.
@@ -83,7 +96,7 @@ func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID 
 }
 
 // Relocate applies each of relocations to the row of key that holds its old locators. It fails with
-// ErrConditionFailed if none applies. It needs release.Repacking.
+// ErrConditionFailed if none applies.
 func (c *Client) Relocate(ctx context.Context, key Key, epoch uint64, relocations ...*indexpb.Relocation) error {
 	_, err := c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_RELOCATE, Arguments: &indexpb.Arguments{Relocations: relocations}})
 	return err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -23,12 +22,11 @@ func (c *Client) recordGetLatency(latency time.Duration) {
 	}
 }
 
-// IsPeekUseful reports whether a peek answers enough earlier than Get, and the index can afford it.
-func (c *Client) IsPeekUseful() bool { return c.hasDistantSites() && !c.isCongested() }
+// IsPeekUseful reports whether a peek answers enough earlier than Get.
+func (c *Client) IsPeekUseful() bool { return c.hasDistantSites() }
 
-// hasDistantSites is false until all stores serve quorum reads and batches of peeks.
 func (c *Client) hasDistantSites() bool {
-	return c.fastestGet.Load() >= int64(minPeekLatency) && c.config.Source.Map().Supports(release.QuorumReads)
+	return c.fastestGet.Load() >= int64(minPeekLatency)
 }
 
 // peek is a read of whatever row a replica has applied.
@@ -42,9 +40,9 @@ type peek struct {
 // takePeeks returns the peeks that operations have not sent yet.
 func takePeeks(operations ...*operation) (peeks []peek) {
 	for _, op := range operations {
-		if op.onPeek != nil {
+		if op.onPeek != nil && !op.hasSentPeek {
 			peeks = append(peeks, peek{read: op.read, onObject: op.onPeek})
-			op.onPeek = nil
+			op.hasSentPeek = true
 		}
 	}
 	return peeks

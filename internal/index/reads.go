@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/index/indexkey"
@@ -29,7 +30,11 @@ func (c *Client) GetVersion(ctx context.Context, key Key, selector *indexpb.Vers
 func (c *Client) GetVersionWithPeek(ctx context.Context, key Key, selector *indexpb.VersionSelector, onPeek func(*indexpb.Object)) (*indexpb.Object, error) {
 	start := time.Now()
 	read := &indexpb.Read{Kind: indexpb.Read_GET, Key: key.encode(), Selector: selector}
-	op := &operation{key: read.Key, read: read, onPeek: onPeek}
+	op := &operation{key: read.Key, read: read}
+	if onPeek != nil {
+		var once sync.Once
+		op.onPeek = func(object *indexpb.Object) { once.Do(func() { onPeek(object) }) }
+	}
 	if err := c.execute(ctx, op); err != nil {
 		return nil, err
 	}

@@ -130,6 +130,35 @@ func TestScanReferencesReturnsAllRowsOfEachKeyOnce(t *testing.T) {
 	})
 }
 
+// searchReferences returns the sorted keys that refer to extentID.
+func (f *fixture) searchReferences(client *index.Client, pageSize int, extentID uint64) (names []string) {
+	search := index.ReferenceSearch{ExtentIDs: []uint64{extentID}, PageSize: pageSize, PageTimeout: time.Minute}
+	f.expectSuccess(client.SearchReferences(f.ctx, search, func(key *indexpb.KeyReferences) { names = append(names, key.Key) }))
+	slices.Sort(names)
+	return names
+}
+
+func TestSearchReferencesVisitsEachKeyOnce(t *testing.T) {
+	runFixture(t, indextest.Options{}, func(f *fixture) {
+		var expected []string
+		for keyIndex := range 500 {
+			name := fmt.Sprintf("%03d", keyIndex)
+			if keyIndex%7 == 3 {
+				f.put(name, 2)
+				continue
+			}
+			f.put(name, 1)
+			expected = append(expected, name)
+		}
+		f.split("005", "020", "0205", "400", "999")
+		for _, pageSize := range []int{1, 50, 1000} {
+			clientWithoutRoutes, _ := f.NewClient(nil)
+			expectEqual(f, "keys found without cached routes", f.searchReferences(clientWithoutRoutes, pageSize, 1), expected)
+			expectEqual(f, "keys found with cached routes", f.searchReferences(f.client, pageSize, 1), expected)
+		}
+	})
+}
+
 func (f *fixture) moveToCell(name string, cellID uint32) {
 	f.expectSuccess(f.client.Move(f.ctx, makeKey(name), cellID))
 	f.WaitUntil("the range has moved", func() bool {
@@ -228,6 +257,13 @@ func TestScansOfSparseRangesTakeFewRoundTrips(t *testing.T) {
 			if elapsed := time.Since(start); elapsed > rangeCount*roundTrip*2/3 {
 				t.Errorf("%s took %v of virtual time, expected well under one round trip per range", name, elapsed)
 			}
+		}
+		collector, _ := f.NewClient(nil)
+		f.expectSuccess(collector.RaiseEpochFloorEverywhere(f.ctx, 2))
+		start := time.Now()
+		expectEqual(f, "found keys", f.searchReferences(collector, 1000, 1), []string{"30x", "z"})
+		if elapsed := time.Since(start); elapsed > rangeCount*roundTrip/2 {
+			t.Errorf("the search for references took %v of virtual time, expected at most half a round trip per range", elapsed)
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -19,6 +21,38 @@ type routeCache struct {
 	routes []*indexpb.Route // Immutable, and sorted by start key.
 	// updateCount tells a queued operation whether its route may have changed.
 	updateCount atomic.Uint64
+	// source, if not nil, supplies the recovered spans. The cache returns no route that one supersedes, because
+	// the old replicas can return without learning of the recovery.
+	source cluster.Source
+	// fencedSpanCount is the number of recovered spans that routes was last checked against.
+	fencedSpanCount atomic.Int64
+}
+
+func (c *routeCache) listRecoveredSpans() []*clusterpb.RecoveredSpan {
+	if c.source == nil {
+		return nil
+	}
+	return c.source.Map().Header.GetRecoveredSpans()
+}
+
+// isFenced reports whether a metadata recovery has given a key of route to a later incarnation.
+func (c *routeCache) isFenced(route *indexpb.Route) bool {
+	return slices.ContainsFunc(c.listRecoveredSpans(), func(span *clusterpb.RecoveredSpan) bool {
+		return replication.GetIncarnation(route.Generation) < span.Incarnation &&
+			getRouteSpan(route).Overlaps(indexkey.Span{Start: span.StartKey, End: span.EndKey})
+	})
+}
+
+func (c *routeCache) dropFencedRoutes() {
+	spanCount := int64(len(c.listRecoveredSpans()))
+	if spanCount == c.fencedSpanCount.Load() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.routes = slices.DeleteFunc(c.routes, c.isFenced)
+	c.updateCount.Add(1)
+	c.fencedSpanCount.Store(spanCount)
 }
 
 func getRouteSpan(route *indexpb.Route) indexkey.Span {
@@ -43,6 +77,7 @@ func (c *routeCache) search(key []byte) int {
 // find returns the route of key or, failing that, of the nearest range below it, whose stores are
 // likely to know the route. It returns nil if there is none.
 func (c *routeCache) find(key []byte) *indexpb.Route {
+	c.dropFencedRoutes()
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if i := c.search(key); i >= 0 {
@@ -60,7 +95,7 @@ func (c *routeCache) update(routes []*indexpb.Route) {
 	defer c.mutex.Unlock()
 	c.updateCount.Add(1)
 	for _, route := range routes {
-		if len(route.NodeIds) > 0 {
+		if len(route.NodeIds) > 0 && !c.isFenced(route) {
 			c.addRouteLocked(route)
 		}
 	}

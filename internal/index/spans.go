@@ -21,6 +21,12 @@ const scanGrowthFactor = 4
 // visitRanges calls visit, concurrently, at least once for every range that overlaps span. visit
 // acts on the range that owns key, and returns that range's end as it was at the time.
 func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func(ctx context.Context, key []byte) (rangeEnd []byte, err error)) error {
+	return c.visitPieces(ctx, span, func(ctx context.Context, piece indexkey.Span) ([]byte, error) { return visit(ctx, piece.Start) })
+}
+
+// visitPieces divides span at the cached range boundaries, and calls visit concurrently for the pieces. visit handles
+// the keys from piece.Start up to nextKey, or all if that is empty. The rest of the piece is divided again.
+func (c *Client) visitPieces(ctx context.Context, span indexkey.Span, visit func(ctx context.Context, piece indexkey.Span) (nextKey []byte, err error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	slots := make(chan struct{}, maxConcurrentRanges)
 	var visitSpan func(span indexkey.Span)
@@ -28,11 +34,11 @@ func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func
 		for _, piece := range c.routes.divideSpan(span, math.MaxInt) {
 			group.Go(func() error {
 				slots <- struct{}{}
-				rangeEnd, err := visit(ctx, piece.Start)
+				nextKey, err := visit(ctx, piece)
 				<-slots
-				if err == nil && len(rangeEnd) > 0 && piece.Contains(rangeEnd) {
+				if err == nil && len(nextKey) > 0 && piece.Contains(nextKey) {
 					// The answer brought the routes of the following ranges.
-					visitSpan(indexkey.Span{Start: rangeEnd, End: piece.End})
+					visitSpan(indexkey.Span{Start: nextKey, End: piece.End})
 				}
 				return err
 			})

@@ -10,10 +10,8 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
-// Apart from GetVersion, the methods in this file need release.Versioning.
-
-// ConfigureBucket returns once every range of the bucket has its versioning state and configuration
-// version, or later ones. The ranges decide what a write does, so no gateway needs to know them.
+// ConfigureBucket returns once every range of the bucket has its configuration, or a later one.
+// The ranges decide what a write does, so no gateway needs to know it.
 func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) error {
 	arguments := &indexpb.Arguments{Configuration: indexpb.NewBucketConfiguration(bucket)}
 	err := c.visitRanges(ctx, indexkey.BucketSpan(bucket.Id), func(ctx context.Context, key []byte) ([]byte, error) {
@@ -29,16 +27,16 @@ func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) 
 // PutDeleteMarker is Delete for a bucket that may be versioned. marker has a random VersionId and a
 // time, and is updated as the object of Put is.
 func (c *Client) PutDeleteMarker(ctx context.Context, key Key, epoch uint64, marker *indexpb.Object, conditions Conditions) (released Released, isCreated bool, err error) {
-	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, AccessKeyId: getAccessKeyID(ctx), Arguments: conditions.encode()})
 	status := result.GetStatus()
 	return result.GetReleased(), status == indexpb.Status_CREATED_VERSION || status == indexpb.Status_CREATED_NULL_VERSION, err
 }
 
-// DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound.
+// DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound and ErrLocked.
 func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, conditions Conditions) (released Released, isDeleteMarker bool, err error) {
 	arguments := conditions.buildArguments()
 	arguments.Selector = selector
-	result, err := c.commitMutation(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE_VERSION, Arguments: arguments})
+	result, err := c.commitMutation(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE_VERSION, AccessKeyId: getAccessKeyID(ctx), Arguments: arguments})
 	return result.GetReleased(), result.GetStatus() == indexpb.Status_DELETED_MARKER, err
 }
 
@@ -61,7 +59,8 @@ func (c *Client) SetTags(ctx context.Context, key Key, epoch uint64, selector *i
 
 // ExpireVersion applies expiry to a version that ListVersions returned. marker is as in PutDeleteMarker for
 // a current version, and nil otherwise. It fails with ErrStaleConfiguration, and with ErrNotFound or
-// ErrConditionFailed if the version has changed or does not satisfy the conditions of expiry.
+// ErrConditionFailed if the version has changed or does not satisfy the conditions of expiry. The caller has seen the
+// retention of version end; a later one, or a legal hold, gives ErrLocked.
 func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expiry *indexpb.Expiry, version, marker *indexpb.Object) (Released, error) {
 	mutation := &indexpb.Mutation{
 		Kind: indexpb.Mutation_EXPIRE, Arguments: &indexpb.Arguments{Expiry: expiry, Selector: version.Selector(), IfVersion: version.Version()},
@@ -69,6 +68,7 @@ func (c *Client) ExpireVersion(ctx context.Context, key Key, epoch uint64, expir
 	if marker != nil {
 		return c.writeObject(ctx, key, epoch, marker, mutation)
 	}
+	mutation.Arguments.ClusterTimeMs = version.Lock.GetRetainUntilMs()
 	return c.mutate(ctx, key, epoch, mutation)
 }
 

@@ -126,7 +126,8 @@ func (e *Evaluator) EvaluateNext(listed *indexpb.ListedVersion) (*clusterpb.Life
 	if version.IsDeleteMarker {
 		action = indexpb.Expiry_DELETE_MARKER
 		rule = e.Rules.findRule(subject, func(rule *clusterpb.LifecycleRule) bool {
-			return rule.GetExpiresDeleteMarkers() || hasElapsed(rule.ExpirationDays, version.ModifiedMs, e.Now)
+			hasDatePassed := rule.ExpirationDateMs != nil && *rule.ExpirationDateMs <= e.Now.UnixMilli()
+			return rule.GetExpiresDeleteMarkers() || hasDatePassed || hasElapsed(rule.ExpirationDays, version.ModifiedMs, e.Now)
 		})
 	} else if first, expiryTime := e.Rules.FindExpiration(subject, time.UnixMilli(version.ModifiedMs)); !e.Now.Before(expiryTime) {
 		rule = first
@@ -144,7 +145,7 @@ func (e *Evaluator) evaluateNoncurrent(listed *indexpb.ListedVersion, subject Su
 	if subject.HasContent && len(e.noncurrentNumbers) < MaxNewerNoncurrentVersions {
 		e.noncurrentNumbers = append(e.noncurrentNumbers, listed.Object.VersionNumber)
 	}
-	if rule == nil {
+	if rule == nil || !listed.Object.Lock.AllowsDeletion(e.Now.UnixMilli(), false) {
 		return nil, nil
 	}
 	return rule, &indexpb.Expiry{

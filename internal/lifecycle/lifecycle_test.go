@@ -34,7 +34,7 @@ func TestRulesExpireExactlyTheirVersions(t *testing.T) {
 		"days rounded up":       {&clusterpb.LifecycleRule{ExpirationDays: 5}, []int{6}},
 		"largest day count":     {&clusterpb.LifecycleRule{ExpirationDays: 1<<31 - 1, NoncurrentDays: 1<<31 - 1}, nil},
 		"prefix":                {&clusterpb.LifecycleRule{ExpirationDays: 1, Prefix: "c"}, []int{6}},
-		"date reached":          {&clusterpb.LifecycleRule{ExpirationDateMs: new(now.UnixMilli())}, []int{0, 6}},
+		"date reached":          {&clusterpb.LifecycleRule{ExpirationDateMs: new(now.UnixMilli())}, []int{0, 4, 6}},
 		"future date":           {&clusterpb.LifecycleRule{ExpirationDateMs: new(now.Add(Day).UnixMilli())}, nil},
 		"age of the successor":  {&clusterpb.LifecycleRule{NoncurrentDays: 5}, []int{2, 3}},
 		"noncurrent marker":     {&clusterpb.LifecycleRule{NoncurrentDays: 1}, []int{1, 2, 3}},

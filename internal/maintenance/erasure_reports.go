@@ -49,6 +49,8 @@ func (r *ErasureReports) List() []*clusterpb.ErasureReport {
 // FileSweep is the result of a search for unneeded shard files.
 type FileSweep struct {
 	StartMs int64
+	// MapVersion is at most that of the map which assigned the slots to drives.
+	MapVersion uint64
 	// FileCount includes the files that are not in Quarantine.
 	FileCount  int
 	Quarantine FileQuarantine
@@ -59,6 +61,7 @@ type FileSweep struct {
 // BuildReport claims no erasure while a file remains, because the age of its contents is unknown.
 func (s FileSweep) BuildReport(kind clusterpb.ErasureReport_Kind, groupID uint32, settings *clusterpb.Settings) *clusterpb.ErasureReport {
 	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, DeadlineMs: s.StartMs + settings.ErasurePeriodMs + sweepTolerance.Milliseconds()}
+	report.MapVersion = s.MapVersion
 	for _, start := range s.Quarantine {
 		report.DeadlineMs = min(report.DeadlineMs, start.Add(sweepTolerance).UnixMilli()+settings.QuarantinePeriodMs)
 	}

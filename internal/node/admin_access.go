@@ -6,8 +6,10 @@ import (
 	"net/netip"
 
 	"github.com/tristore/tristore/internal/admin"
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/pki"
 )
 
 // requireEncryption refuses requests that have crossed a network in clear text. It sends no
@@ -15,7 +17,7 @@ import (
 func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		client, _ := netip.ParseAddrPort(r.RemoteAddr) // the zero address is not loopback
-		if isEncrypted(r) || client.Addr().IsLoopback() {
+		if findTLSConn(r) != nil || client.Addr().IsLoopback() {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -28,8 +30,27 @@ func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 	})
 }
 
-// requireAdministrator admits requests whose basic authentication is an administrator's access key, or
-// whose bearer token is a session of one. A session has the rights of a read-only administrator.
+func (n *Node) refuseWithoutMap(w http.ResponseWriter) {
+	voterName := ""
+	if server := n.ControlServer(); server != nil && len(server.Host().ListReplicas()) > 0 {
+		voterName = n.self.Name
+	}
+	w.Header().Set(adminapi.WaitingVoterHeader, voterName)
+	http.Error(w, "the node has no cluster map yet; 'tristore admin health' names the remedy", http.StatusServiceUnavailable)
+}
+
+// hasAdminCertificate reports whether the client of r has presented the admin certificate. That of a node does not count.
+func hasAdminCertificate(r *http.Request) bool {
+	conn := findTLSConn(r)
+	if conn == nil {
+		return false
+	}
+	_, err := pki.VerifyPeer(conn.ConnectionState(), pki.AdminNodeID)
+	return err == nil
+}
+
+// requireAdministrator admits requests with the admin certificate, with an administrator's access key as basic
+// authentication, or with a session of such a key as bearer token. A session has the rights of a read-only administrator.
 func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := n.Control.Refusal(); err != nil {
@@ -37,7 +58,7 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			return
 		}
 		if n.Control.Map().Version == 0 {
-			http.Error(w, "the node has no cluster map yet; if the index directories of control are lost, see 'tristore admin recover --help'", http.StatusServiceUnavailable)
+			n.refuseWithoutMap(w)
 			return
 		}
 		if token, hasToken := parseBearerToken(r); hasToken {
@@ -47,14 +68,21 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 				http.Error(w, "the session has ended", http.StatusUnauthorized)
 				return
 			}
-			next.ServeHTTP(w, admin.AttachKey(r, &clusterpb.AccessKey{Id: key.Id, ReadOnlyAdmin: true}))
+			next.ServeHTTP(w, admin.AttachCaller(r, admin.Caller{AccessKeyID: key.Id}))
 			return
 		}
 		accessKeyID, secret, hasCredentials := r.BasicAuth()
 		key := n.Control.Map().AccessKeys[accessKeyID]
 		reason := findRefusalReason(key, secret)
+		caller := admin.Caller{HasCertificate: hasAdminCertificate(r)}
 		if reason == "" {
-			next.ServeHTTP(w, admin.AttachKey(r, key))
+			caller.AccessKeyID = key.Id
+			caller.HasFullKey = key.Admin
+			// A simulated network has no certificates, and every caller of an RPC can be the administrator there too.
+			caller.HasCertificate = caller.HasCertificate || key.Admin && n.environment.Credentials == nil
+		}
+		if reason == "" || caller.HasCertificate {
+			next.ServeHTTP(w, admin.AttachCaller(r, caller))
 			return
 		}
 		if hasCredentials { // a browser's first request has none

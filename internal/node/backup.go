@@ -1,42 +1,46 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
-	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
 )
 
 // changeBufferDivisor gives each store's unlogged changes one part in this many of the node's memory limit.
 const changeBufferDivisor = 32
 
 // newBackupServices creates the observers of the node's stores. Each works only while its store is open.
-func (n *Node) newBackupServices() (err error) {
-	n.secretCipher, err = backup.NewSecretCipher(n.environment.RootKey.SecretKey)
-	if err != nil {
-		return err
-	}
+func (n *Node) newBackupServices() {
+	n.secretCipher = &backup.SecretCipher{RootSecret: n.environment.RootKey.SecretKey, GetActiveKey: n.Control.ActiveMasterKey, GetKeyFiles: n.getKeyFiles}
 	common := backup.Config{
 		WriterConfig: archive.WriterConfig{
-			Dependencies:       extent.Dependencies{Source: n.Control, Table: n.Control, Drives: n.Drives, Logger: n.logger, Registerer: n.registry},
+			Dependencies:       extent.Dependencies{Source: n.Control, Table: n.Control, Drives: n.Drives, Peers: n.peers, Logger: n.logger, Registerer: n.registry},
 			WriterID:           n.writerID,
 			IsControlConnected: func() bool { return n.Control.HeartbeatError() == nil },
 		},
 		Schema:           backup.IndexSchema,
 		Transport:        n.Transport,
 		Clock:            n.Control,
-		MaxBufferedBytes: int(n.divideMemory(changeBufferDivisor)),
+		MaxBufferedBytes: cmp.Or(n.environment.ChangeBufferBytes, int(n.divideMemory(changeBufferDivisor))),
 	}
 	n.indexBackup = backup.NewService(common)
 	common.Schema = backup.ControlSchema
 	common.Cipher = n.secretCipher
 	common.RequestCheckpoints = func(ctx context.Context) error { return backup.RequestCheckpoints(ctx, n.Control) }
 	n.controlBackup = backup.NewService(common)
-	return nil
 }
 
-func (n *Node) measureRecoveryLag() time.Duration {
-	return max(n.indexBackup.MeasureLag(), n.controlBackup.MeasureLag())
+// measureRecoveryLag returns the lag of the groups that the node leads.
+func (n *Node) measureRecoveryLag() (lag time.Duration) {
+	if server := n.IndexServer(); server != nil {
+		lag = n.indexBackup.MeasureLag(server.Host()).Leaders
+	}
+	if server := n.ControlServer(); server != nil {
+		lag = max(lag, n.controlBackup.MeasureLag(server.Host()).Leaders)
+	}
+	return lag
 }

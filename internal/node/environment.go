@@ -13,6 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/drive/drivefs"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
@@ -30,6 +31,8 @@ type Environment struct {
 	Versions release.Range
 	// RootKey is required on nodes with the control role.
 	RootKey config.RootKey
+	// ReadKeyFiles is required on gateway and control nodes. With an error, it returns the keys of the readable files.
+	ReadKeyFiles func() (encryption.KeyFiles, error)
 	// IndexFS holds the node's index directory.
 	IndexFS vfs.FS
 	// IsMountPoint reports whether a filesystem is mounted at a path of IndexFS. It is nil if none can be.
@@ -38,10 +41,11 @@ type Environment struct {
 	LockDirectories func() (unlock func(), err error)
 	// Drives has one filesystem for each drive of the node.
 	Drives []drivefs.FS
-	// MemTableBytes and MaxLogBytes, if not zero, size both stores. Tests shrink them, so that
-	// flushes and snapshots happen with little data.
-	MemTableBytes uint64
-	MaxLogBytes   int
+	// MemTableBytes, MaxLogBytes and ChangeBufferBytes, if not zero, size both stores. Tests shrink them, so that
+	// flushes, snapshots and gaps in the change log happen with little data.
+	MemTableBytes     uint64
+	MaxLogBytes       int
+	ChangeBufferBytes int
 	// Now is the wall clock.
 	Now    func() time.Time
 	Hook   fault.Hook
@@ -84,6 +88,7 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 	if err := restrictToOwner(self.IndexDirectory); err != nil {
 		logger.Error("files in index_directory may be readable by other users", "error", err)
 	}
+	environment.ReadKeyFiles = func() (encryption.KeyFiles, error) { return readKeyFiles(cluster, self) }
 	environment.Credentials, err = pki.LoadCredentials(cluster.SecurityDirectory, self.Name, self.ID())
 	if err == nil && self.HasRole(config.RoleControl) {
 		environment.RootKey, err = cluster.LoadRootKey()

@@ -28,7 +28,6 @@ import (
 	"github.com/tristore/tristore/internal/control/schedule"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
-	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
@@ -36,8 +35,10 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance"
-	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/repair"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/peerhealth"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/s3"
 	"github.com/tristore/tristore/internal/trace"
@@ -60,7 +61,7 @@ type Node struct {
 	identity    *identity.Resolver
 	logger      *slog.Logger
 	registry    *prometheus.Registry
-	siteMonitor extent.SiteMonitor
+	peers       *peerhealth.View
 	flowPolicy  *flow.Policy
 	writerID    uint64
 	tlsConfig   *tls.Config    // of the S3 and admin listeners; nil for HTTP
@@ -80,9 +81,11 @@ type Node struct {
 	secretCipher   *backup.SecretCipher
 	adminService   *admin.Service
 	erasureReports maintenance.ErasureReports
+	repairProgress repair.Progress
 	traceRecorder  trace.Recorder
 
 	storedDrives atomic.Pointer[[]*clusterpb.DriveReport] // as read at the start
+	keys         atomic.Pointer[keyState]
 
 	prober            *connectivityProber
 	hasFailedListener atomic.Bool
@@ -126,9 +129,10 @@ func (n *Node) start() (err error) {
 	if err := n.startClients(); err != nil {
 		return err
 	}
-	if err := n.newBackupServices(); err != nil {
+	if err := n.followKeyFiles(); err != nil {
 		return err
 	}
+	n.newBackupServices()
 	if n.self.HasRole(config.RoleControl) {
 		if err := n.startControl(); err != nil {
 			return err
@@ -174,10 +178,11 @@ func (n *Node) startClients() (err error) {
 		FS: n.environment.IndexFS, Directory: n.self.IndexDirectory, IsMountPoint: n.environment.IsMountPoint,
 		Drives: n.environment.Drives, Logger: n.logger,
 	})
+	n.peers = peerhealth.NewView(func(nodeID uint32) bool { return n.Transport.IsReachable(nodeID) })
 	n.Control, err = controlclient.New(controlclient.Config{
 		Node: n.mapNode, Seeds: seeds, Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
-		IsSiteSilent: n.siteMonitor.IsSilent,
+		IsSiteSilent: n.peers.IsSiteSilent,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -203,11 +208,13 @@ func (n *Node) startClients() (err error) {
 	n.addCloser(n.Control.Close)
 	n.prober = newConnectivityProber(n.Transport, n.Control)
 	n.Drives = drive.NewClient(n.Transport)
-	n.flowPolicy = n.newFlowPolicy()
+	flowConfig := flow.DefaultConfig()
+	flowConfig.Stripes.MaxFillQueueBytes = int(n.divideMemory(fillQueueDivisor))
+	n.flowPolicy = flow.NewPolicy(flowConfig, n.registry)
 	n.Index = index.NewClient(index.ClientConfig{
 		Flow:      n.flowPolicy,
 		Transport: n.Transport, Source: n.Control, WriterID: n.writerID, Registerer: n.registry, FaultHook: n.environment.Hook,
-		IsSiteSilent: n.siteMonitor.IsSilent,
+		IsSiteSilent: n.peers.IsSiteSilent,
 	})
 	n.addCloser(n.Index.Close)
 	return nil
@@ -236,6 +243,8 @@ func (n *Node) serve(listener net.Listener, serve func(net.Listener) error) {
 func (n *Node) buildReport() controlclient.Report {
 	report := controlclient.Report{Contradiction: n.findContradiction(), ErasureReports: n.erasureReports.List(), RecoveryLagMs: n.measureRecoveryLag().Milliseconds()}
 	if n.driveService != nil {
+		report.RunningRebuildBlocks = n.repairProgress.RebuiltBlocks.Load()
+		report.RunningCopyBlocks = n.repairProgress.CopiedBlocks.Load()
 		if reports := n.driveService.Reports(); len(reports) == len(n.self.Drives) {
 			report.Drives = reports
 		} else if stored := n.storedDrives.Load(); stored != nil && n.Control.Refusal() != nil {
@@ -250,6 +259,7 @@ func (n *Node) buildReport() controlclient.Report {
 			report.MinimumEpoch = epoch
 		}
 	}
+	report.Keys = n.keys.Load().report
 	_, report.IndexFailure = n.indexStore.Load()
 	_, report.ControlFailure = n.controlStore.Load()
 	return report

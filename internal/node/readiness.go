@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	controlclient "github.com/tristore/tristore/internal/control/client"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -37,6 +38,7 @@ var (
 func (n *Node) CheckReady() error {
 	clusterMap := n.Control.Map()
 	refusal := n.Control.Refusal()
+	keyErr := n.checkMasterKey(n.getKeyFiles().MasterKey)
 	switch {
 	case n.isStopping.Load():
 		return errors.New("the node is shutting down")
@@ -44,6 +46,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("a listener of the node has failed")
 	case refusal != nil:
 		return refusal
+	case keyErr != nil:
+		return keyErr
 	case clusterMap.Version == 0:
 		return errors.Join(errors.New("the node has no cluster map yet"), n.Control.HeartbeatError())
 	case !n.Control.IsTimeKnown():
@@ -52,6 +56,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("the index has not been created yet")
 	case len(clusterMap.Groups) == 0:
 		return errors.New("no placement group has been created yet")
+	case clusterMap.IsEncrypted() && keyring.FindWriteKey(clusterMap.KeyRing) == nil:
+		return errors.New("the first cluster key is not stored on the data drives yet")
 	case clusterMap.Nodes[n.self.ID()].GetAddress() != n.mapNode.Address:
 		return errors.New("the cluster map does not have the node's address yet")
 	case n.driveService != nil && len(n.driveService.Reports()) < len(n.self.Drives):

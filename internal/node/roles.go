@@ -9,16 +9,15 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/config"
 	controlserver "github.com/tristore/tristore/internal/control/server"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/encryption"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent"
-	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/extent/seal"
 	"github.com/tristore/tristore/internal/extent/writer"
-	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/audit"
@@ -42,9 +41,9 @@ const rootOwner = "root"
 // Each consumer's share of the node's memory limit is one part in this many.
 const (
 	objectBufferDivisor = 4
+	fillQueueDivisor    = 8 * objectBufferDivisor // Of the object buffers, less than large uploads may use.
 	recordCacheDivisor  = 16
 	blockCacheDivisor   = 8
-	pacedQueueDivisor   = 16 // The part of the object buffers that large records can occupy.
 	memTableDivisor     = 32
 	maxMemTableBytes    = 256 << 20
 )
@@ -68,9 +67,11 @@ func (n *Node) startControl() error {
 			Client: n.Control, FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, ControlStoreDirectory),
 			SiteNames: [cluster.SiteCount]string(n.cluster.SiteNames()), Settings: settings, AccessKeys: []*clusterpb.AccessKey{n.buildRootKey()},
 			MemTableBytes: n.environment.MemTableBytes, MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
-			Observer:   n.controlBackup,
-			FenceGroup: repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
-			Logger:     n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
+			Observer:       n.controlBackup,
+			GetKeyFiles:    n.getKeyFiles,
+			ArchiveKeyRing: n.controlBackup.ArchiveKeyRing,
+			FenceGroup:     repair.NewGroupFencer(n.Drives, n.Control).FenceGroup,
+			Logger:         n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})
 	})
 	n.addCloser(n.controlStore.Close)
@@ -128,16 +129,17 @@ func (n *Node) startStorage() {
 	n.storeWitness.SetService(n.driveService)
 	drive.ServeRecoveryAccess(n.Transport, n.environment.Drives)
 	dependencies := n.buildExtentDependencies("background")
-	repackDependencies := dependencies
-	repackDependencies.Drives = n.newRepackClient(dependencies.Site)
-	repackReader := n.startReader(reader.Config{Dependencies: repackDependencies, Background: true, Class: drive.ClassRepack})
+	repackReaders := map[drive.Class]*reader.Reader{}
+	for _, class := range []drive.Class{drive.ClassRepack, drive.ClassRewrite} {
+		repackReaders[class] = n.startReader(reader.Config{Dependencies: dependencies, Background: true, Class: class})
+	}
 	reader := n.startReader(reader.Config{Dependencies: dependencies, Background: true})
-	n.packer = packer.New(repackDependencies, n.writerID)
+	n.packer = packer.New(dependencies, n.writerID)
 	runner := maintenance.NewRunner(maintenance.Dependencies{
 		NodeID: n.self.ID(), Source: n.Control, Table: n.Control, Index: n.Index, Clock: n.Control, Logger: n.logger, Registerer: n.registry,
 	})
 	n.addCloser(runner.Close)
-	rewriter := repack.NewRewriter(runner, repackReader, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
+	rewriter := repack.NewRewriter(runner, repackReaders, n.packer, repack.ComputeLimits(int64(n.self.MemoryLimit)), n.environment.Hook)
 	gc.Start(runner, gc.Config{
 		Drives: n.Drives, Reader: reader, Rewriter: rewriter, Hook: n.environment.Hook,
 		QuarantineFile: n.driveService.NewQuarantineFile("stray"), ErasureReports: &n.erasureReports,
@@ -151,21 +153,9 @@ func (n *Node) startStorage() {
 	n.addCloser(scrubber.Close)
 	n.addCloser(repair.Start(repair.Config{
 		Transport: n.Transport, Source: n.Control, Table: n.Control, Reader: reader, Sealer: seal.New(dependencies),
-		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports,
-		Pacer: &drive.LinkPacer{Site: dependencies.Site, IsEnabled: n.driveService.HasRecentClient},
+		QuarantineFile: n.driveService.NewQuarantineFile("moved"), ErasureReports: &n.erasureReports, Progress: &n.repairProgress,
 		Clock: n.Control, Logger: n.logger, Registerer: n.registry, Hook: n.environment.Hook,
 	}).Close)
-}
-
-// newRepackClient returns the repacker's client of the drives. It has a pacer of its own, because an output would
-// time out behind the concurrent reads of repair. The only storage node of a site cannot measure its link, and has none.
-func (n *Node) newRepackClient(site int) *drive.Client {
-	for _, peer := range n.cluster.Nodes {
-		if peer.Site == n.self.Site && peer.Name != n.self.Name && peer.HasRole(config.RoleStorage) {
-			return n.Drives.WithPacer(&drive.LinkPacer{Site: site, IsEnabled: n.driveService.HasRecentClient})
-		}
-	}
-	return n.Drives
 }
 
 func (n *Node) startGateway() error {
@@ -175,16 +165,16 @@ func (n *Node) startGateway() error {
 	}
 	dependencies := n.buildExtentDependencies("client")
 	dependencies.Flow = n.flowPolicy
-	dependencies.SiteMonitor = &n.siteMonitor
+	keys := &keyring.Cache{Source: n.Control, GetMasterKey: func() *encryption.MasterKey { return n.getKeyFiles().MasterKey }}
 	n.Store = object.NewStore(object.Config{
-		Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index, Registerer: n.registry,
+		Keys: keys, Source: n.Control, Extents: n.Control, Buckets: n.Control, Index: n.Index, Registerer: n.registry,
 		Writer:      n.startWriter(writer.Config{Dependencies: dependencies, WriterID: n.writerID}),
 		Reader:      n.startReader(reader.Config{Dependencies: dependencies, CacheBytes: n.divideMemory(recordCacheDivisor)}),
 		BufferBytes: n.divideMemory(objectBufferDivisor), WaitForTime: n.Control.WaitForTime, Hook: n.environment.Hook,
 	})
 	n.startConfigurationRetries()
 	options := s3.Options{
-		Store: n.Store, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
+		Store: n.Store, Keys: keys, Source: n.Control, Buckets: n.Control, Region: n.cluster.Region, TLS: n.tlsConfig, Recorder: &n.traceRecorder,
 		CheckAuthority: n.Control.Refusal,
 		MaxConnections: int(n.cluster.S3.MaxConnections), MemoryLimit: int64(n.self.MemoryLimit), Flow: n.flowPolicy,
 		Now: n.Control.Now, Logger: n.logger, Registerer: n.registry,
@@ -192,23 +182,17 @@ func (n *Node) startGateway() error {
 	if n.cluster.S3.Domain != "" {
 		options.Domains = []string{n.cluster.S3.Domain}
 	}
+	options.TrustedProxies = n.cluster.S3.TrustedProxies
 	n.s3Server = s3.NewServer(options)
 	n.serve(listener, n.s3Server.Serve)
 	n.addCloser(func() { _ = n.s3Server.Close() }) // fails only for a listener that is already closed
 	return nil
 }
 
-func (n *Node) newFlowPolicy() *flow.Policy {
-	flowConfig := flow.DefaultConfig()
-	// Two more records are in flight when the paced queue is at its limit.
-	flowConfig.Pacing.MaxQueuedBytes = int(n.divideMemory(pacedQueueDivisor)) - 2*format.MaxRecordSize
-	return flow.NewPolicy(flowConfig, n.registry)
-}
-
 // buildExtentDependencies labels the metrics with origin, because a node has two readers and writers.
 func (n *Node) buildExtentDependencies(origin string) extent.Dependencies {
 	return extent.Dependencies{
-		Source: n.Control, Table: n.Control, Drives: n.Drives, Site: int(n.mapNode.Site), Logger: n.logger, Hook: n.environment.Hook,
+		Source: n.Control, Table: n.Control, Drives: n.Drives, Peers: n.peers, Site: int(n.mapNode.Site), Logger: n.logger, Hook: n.environment.Hook,
 		Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"origin": origin}, n.registry),
 	}
 }

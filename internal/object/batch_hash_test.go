@@ -18,7 +18,7 @@ import (
 // Enough uploads are concurrent for their last records to be hashed together.
 func TestConcurrentUploadsGetTheirOwnDigests(t *testing.T) {
 	const uploadCount = 64
-	sizes := []int{1, 63, 64, 4096, 16385, 70_001, 300_000, 1<<20 + 100}
+	sizes := []int{1, 63, 64, 4096, 16385, 70_001, 300_000, 1 << 20, 1<<20 + 100}
 	content := make([]byte, 2<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	synctest.Test(t, func(t *testing.T) {

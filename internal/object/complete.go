@@ -36,7 +36,7 @@ func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID st
 }
 
 func (s *Store) commitUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
-	upload, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
+	upload, headers, storedParts, err := s.readUpload(ctx, address, uploadID, 0, MaxPartCount)
 	if err != nil {
 		return Info{}, err
 	}
@@ -60,7 +60,7 @@ func (s *Store) commitUpload(ctx context.Context, address Address, uploadID stri
 		row.ModifiedMs = now.UnixMilli()
 		return s.config.Index.CompleteUpload(ctx, address.toKey(), epoch, upload.UploadId, row, versions, completion.Conditions.toIndex())
 	})
-	return decodeInfo(row), err
+	return decodeInfo(row, headers), err
 }
 
 // selectParts returns the stored row of each listed part. Both lists are in ascending order.
@@ -91,7 +91,9 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 		VersionId:         rand.Uint64(),
 		ContentType:       upload.ContentType,
 		Headers:           upload.Headers,
+		Envelope:          upload.Envelope,
 		Tags:              upload.Tags,
+		Lock:              upload.Lock,
 		ChecksumAlgorithm: upload.ChecksumAlgorithm,
 		ChecksumType:      upload.ChecksumType,
 	}
@@ -100,7 +102,7 @@ func buildMultipartRow(upload *indexpb.Upload, parts []*indexpb.Part, completion
 	for i, part := range parts {
 		row.Size += part.Size
 		etag.Write(part.Etag)
-		objectPart := &indexpb.ObjectPart{Number: part.Number, Size: part.Size}
+		objectPart := &indexpb.ObjectPart{Number: part.Number, Size: part.Size, Envelope: part.Envelope}
 		if part.ChecksumAlgorithm == upload.ChecksumAlgorithm {
 			objectPart.Checksum = part.Checksum
 		}

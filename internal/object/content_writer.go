@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"hash"
-	"sync"
 
 	"github.com/tristore/tristore/internal/buffer"
+	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/flow"
@@ -26,18 +26,18 @@ const maxReadSize = 256 << 10
 
 // contentWriter streams one body into records.
 //
-// chooseRecordSize divides the body into spans, and a span normally becomes one record. Its buffer grows
+// chooseSpanSize divides the body into spans, and a span normally becomes one record. Its buffer grows
 // as bytes arrive. If the client is slow and the buffer exceeds its share of memory, the bytes so far are
 // written as a short record, and the span continues in another. flow.Transfer describes when
 // reclaimMemory may use the fields.
 type contentWriter struct {
-	store    *Store
-	upload   *writer.Upload
-	transfer *flow.Transfer
-	owner    format.Owner
-	md5      hash.Hash
-	hashed   chan struct{} // Closed when the last record given to a goroutine is hashed; initially nil.
-	open     openRecord
+	store     *Store
+	upload    *writer.Upload
+	transfer  *flow.Transfer
+	owner     format.Owner
+	encryptor *encryption.Encryptor // Nil if the cluster does not encrypt yet.
+	md5       *md5batch.Digest
+	open      openRecord
 	// isFast means that the previous span arrived without a delay, so the next buffer starts at its full size.
 	isFast   bool
 	inFlight []recordInFlight
@@ -55,13 +55,16 @@ type openRecord struct {
 type recordInFlight struct {
 	pending *writer.PendingRecord
 	memory  *flow.Reservation
-	// finishHash returns once the record is hashed. It is nil if the record was hashed synchronously.
-	finishHash func()
+	md5Job  *md5batch.Job // Nil for the result of mergeRecords.
 	// isWatched means that a goroutine releases memory as soon as the record is written.
 	isWatched bool
 }
 
 func (w *contentWriter) write(ctx context.Context, content Content) (storedContent, error) {
+	ctx = flow.WithTransferSize(ctx, content.Size)
+	if content.Size > smallRecordSize {
+		w.upload.MarkLarge()
+	}
 	w.transfer = w.store.uploadMemory.StartTransfer(func() { w.reclaimMemory(ctx) })
 	defer func() {
 		w.transfer.Close()
@@ -88,7 +91,7 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 	if err := w.waitForRecords(ctx); err != nil {
 		return storedContent{}, err
 	}
-	stored.md5 = w.md5.Sum(nil)
+	stored.md5 = w.md5.Sum()
 	stored.locators = w.locators
 	if content.MD5 != nil && !bytes.Equal(content.MD5, stored.md5) {
 		return storedContent{}, fmt.Errorf("%w: digest %x, expected %x", ErrBadDigest, stored.md5, content.MD5)
@@ -100,11 +103,7 @@ func (w *contentWriter) write(ctx context.Context, content Content) (storedConte
 func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64, error) {
 	var size int64
 	for isLast := content.Size == 0; !isLast; {
-		spanSize := chooseRecordSize(content.Size, size)
-		if max(content.Size, size) > smallRecordSize {
-			w.store.config.Writer.PaceUpload(ctx, spanSize)
-			w.transfer.StartBuffer() // The delay does not make the client slow.
-		}
+		spanSize := chooseSpanSize(content.Size, size, w.encryptor != nil)
 		firstRecord := w.countRecords()
 		length, err := w.receiveSpan(ctx, content, spanSize)
 		size += int64(length)
@@ -126,7 +125,7 @@ func (w *contentWriter) receiveBody(ctx context.Context, content Content) (int64
 		}
 		isLarge := content.isPart || max(content.Size, size) >= largeContentSize
 		if isLarge && w.countRecords() > firstRecord+1 {
-			if err := w.mergeRecords(ctx, firstRecord, length); err != nil {
+			if err := w.mergeRecords(ctx, firstRecord); err != nil {
 				return 0, err
 			}
 		}
@@ -209,7 +208,7 @@ func (w *contentWriter) growRecord(ctx context.Context, minCapacity, maxCapacity
 			memory = w.transfer.TryReserveSlow(capacity)
 		}
 	} else {
-		memory = w.store.uploadMemory.TryReserve(capacity)
+		memory = w.store.uploadMemory.TryReserve(ctx, capacity)
 		// The request may queue only after its buffer has left the pools that have a queue.
 		if memory == nil && w.transfer.TryKeep(w.open.memory) {
 			memory, err = w.reserveMemory(ctx, capacity)
@@ -249,61 +248,50 @@ func (w *contentWriter) reclaimMemory(ctx context.Context) {
 	}
 }
 
-// closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and,
-// unless the record is the last, the read of the next record. Under load, the last record is instead hashed
-// together with the other records of its stripe, while the drives sync them.
+// closeRecord starts to write the open record, if there is one. Hashing overlaps the stripe write and
+// the read of the next record. Under load, records are instead hashed together with those of other uploads,
+// at the latest while the drives sync the last one.
 func (w *contentWriter) closeRecord(isLast bool) {
 	data := w.open.data
 	if data == nil {
-		return
+		if !isLast || w.encryptor == nil || w.encryptor.ComputeOutputSize(0, true) == 0 {
+			return
+		}
+		data = buffer.Get(0) // A body of unknown size has ended in the chunk that the previous record began.
 	}
 	data.Bytes = data.Bytes[:w.open.length]
-	record := recordInFlight{pending: w.appendRecord(data), memory: w.open.memory}
+	record := recordInFlight{md5Job: w.md5.Add(data), memory: w.open.memory}
 	w.open = openRecord{}
-	previous := w.hashed
-	switch {
-	case isLast && w.store.uploadCount.Load() >= minBatchHashUploads && w.store.md5Queue.CanBatch(len(data.Bytes)):
-		waitUntilHashed(previous)
-		job := w.store.md5Queue.Add(w.md5, data.Bytes)
-		record.pending.AfterSend(job.Wait)
-		record.finishHash = sync.OnceFunc(func() {
-			job.Wait()
-			data.Release()
-		})
-	case isLast:
-		hashRecord(w.md5, data, previous)
-	default:
-		hashed := make(chan struct{})
-		w.hashed = hashed
-		record.finishHash = func() { <-hashed }
-		go func() {
-			hashRecord(w.md5, data, previous)
-			close(hashed)
-		}()
+	if w.store.uploadCount.Load() < minBatchHashUploads || !w.store.md5Queue.CanBatch() {
+		w.md5.Start()
+	}
+	record.pending = w.appendPlaintext(data, isLast)
+	data.Release()
+	if isLast {
+		record.pending.AfterSend(w.md5.Start)
 	}
 	w.inFlight = append(w.inFlight, record)
 	w.transfer.StartBuffer()
+}
+
+// appendPlaintext leaves plaintext unchanged, because its hash may be computed after the stripe is sent.
+func (w *contentWriter) appendPlaintext(plaintext *buffer.Buffer, isLast bool) *writer.PendingRecord {
+	if w.encryptor == nil {
+		return w.appendRecord(plaintext)
+	}
+	ciphertext := buffer.Get(w.encryptor.ComputeOutputSize(len(plaintext.Bytes), isLast))
+	defer ciphertext.Release()
+	ciphertext.Bytes = w.encryptor.Encrypt(ciphertext.Bytes[:0], plaintext.Bytes, isLast)
+	return w.appendRecord(ciphertext)
 }
 
 func (w *contentWriter) appendRecord(data *buffer.Buffer) *writer.PendingRecord {
 	return w.upload.Append(format.Record{Owner: w.owner, Data: data, Checksums: format.ComputeChecksums(data.Bytes)})
 }
 
-func hashRecord(digest hash.Hash, data *buffer.Buffer, previous chan struct{}) {
-	waitUntilHashed(previous)
-	digest.Write(data.Bytes)
-	data.Release()
-}
-
-func waitUntilHashed(hashed chan struct{}) {
-	if hashed != nil {
-		<-hashed
-	}
-}
-
 func (r recordInFlight) release() {
-	if r.finishHash != nil {
-		r.finishHash()
+	if r.md5Job != nil {
+		r.md5Job.Wait()
 	}
 	r.memory.Release()
 }

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/reader"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
 
@@ -19,6 +20,7 @@ type Object struct {
 	Info
 	address Address
 	row     *indexpb.Object
+	dataKey *encryption.DataKey // That of row.Envelope, or nil.
 	// prefetchDone, if not nil, is closed when a read of the first record into the cache has ended.
 	prefetchDone <-chan struct{}
 }
@@ -30,17 +32,23 @@ func (s *Store) Get(ctx context.Context, address Address) (*Object, error) {
 
 func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*indexpb.Object)) (*Object, error) {
 	var row *indexpb.Object
+	var dataKey *encryption.DataKey
+	var headers []Header
 	err := s.callIndex(ctx, address.BucketID, func(ctx context.Context) (err error) {
 		row, err = s.config.Index.GetVersionWithPeek(ctx, address.toKey(), address.toSelector(), onPeek)
+		if err == nil {
+			dataKey, headers, err = s.openHeaders(ctx, row.Envelope, row.Headers)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	version := &Object{Info: decodeInfo(row, headers), address: address, row: row, dataKey: dataKey}
 	if row.IsDeleteMarker {
-		return nil, &DeleteMarkerError{VersionID: row.FormatVersionID(), Modified: time.UnixMilli(row.ModifiedMs)}
+		return nil, &DeleteMarkerError{version}
 	}
-	return &Object{Info: decodeInfo(row), address: address, row: row}, nil
+	return version, nil
 }
 
 // WriteRange writes verified bytes of the object to w, in bounded memory. It calls w only with
@@ -50,11 +58,13 @@ func (s *Store) WriteRange(ctx context.Context, w io.Writer, object *Object, off
 	if offset < 0 || length < 0 || offset+length > object.Size {
 		return fmt.Errorf("read %d bytes at offset %d of an object of %d bytes", length, offset, object.Size)
 	}
+	ctx = flow.WithTransferSize(ctx, length)
 	if object.prefetchDone != nil {
 		<-object.prefetchDone
 	}
 	for {
-		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, offset, length))
+		decoder := s.newRangeDecoder(object, offset, length)
+		written, err := s.writeRecordRanges(ctx, w, selectRecordRanges(object.row.Locators, decoder.storedOffset, decoder.storedLength), decoder)
 		if !errors.Is(err, extent.ErrExtentDeleted) {
 			if err == nil && written != length {
 				return fmt.Errorf("locators cover %d of %d requested bytes", written, length)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
 	"github.com/tristore/tristore/internal/flow"
@@ -22,6 +21,7 @@ const shortRecordRangeSize = 256 << 10
 type recordRangeSender struct {
 	store    *Store
 	transfer *flow.Transfer
+	decoder  *rangeDecoder
 	// The bytes that remain to be sent are those of reads, followed by those of unread.
 	reads  []*recordRangeRead
 	unread []recordRange
@@ -55,10 +55,10 @@ func (s *Store) fetchRecordRange(ctx context.Context, recordRange recordRange) (
 }
 
 // writeRecordRanges returns the number of bytes that it wrote to w.
-func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange) (int64, error) {
+func (s *Store) writeRecordRanges(ctx context.Context, w io.Writer, recordRanges []recordRange, decoder *rangeDecoder) (int64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	// The initial window lets an object of one small record take one read.
-	sender := &recordRangeSender{store: s, unread: recordRanges, promptBytes: smallRecordSize}
+	sender := &recordRangeSender{store: s, decoder: decoder, unread: recordRanges, promptBytes: maxSmallRecordSize}
 	sender.transfer = s.downloadMemory.StartTransfer(sender.reclaimMemory)
 	defer func() {
 		sender.transfer.Close()
@@ -109,7 +109,7 @@ func (s *recordRangeSender) startReads(ctx context.Context) error {
 // reserveFirstRead adds a read of at most windowBytes. A large response queues only for a short record range.
 func (s *recordRangeSender) reserveFirstRead(ctx context.Context, windowBytes int) (*recordRangeRead, error) {
 	length := s.unread[0].limitLength(windowBytes)
-	if length > shortRecordRangeSize && (length > smallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
+	if length > shortRecordRangeSize && (length > maxSmallRecordSize || len(s.unread) > 1 || s.sentBytes > 0) {
 		if memory := s.store.downloadMemory.TryReserveLookahead(length); memory != nil {
 			return s.addRead(length, memory), nil
 		}
@@ -163,25 +163,28 @@ func (s *recordRangeSender) sendFirstRead(ctx context.Context, w io.Writer) erro
 func (s *recordRangeSender) sendBuffer(ctx context.Context, w io.Writer, read *recordRangeRead) error {
 	size := min(read.unsent.length, flow.ConnectionBufferBytes)
 	if size < read.unsent.length && s.promptBytes >= smallRecordSize {
-		largeSize := min(read.unsent.length, reader.WriteSize)
+		largeSize := read.unsent.limitLength(reader.WriteSize)
 		if memory := s.store.socketMemory.TryReserve(largeSize); memory != nil {
 			defer memory.Release()
 			size = largeSize
 		}
 	}
-	storage := buffer.Get(size)
-	defer storage.Release()
-	verified, err := read.download.CopyNext(ctx, storage.Bytes)
+	size = s.decoder.limitPieceLength(size)
+	plaintext, err := s.decoder.decodePiece(ctx, read.download, size)
 	if err != nil {
 		return err
 	}
-	read.unsent.skipBytes(len(verified))
+	defer plaintext.Release()
+	read.unsent.skipBytes(size)
 	if read.unsent.length == 0 {
 		read.release()
 		s.reads = s.reads[1:]
 	}
-	s.promptBytes += len(verified)
-	byteCount, err := s.transfer.WaitForClient(func() (int, error) { return w.Write(verified) })
+	s.promptBytes += size
+	if len(plaintext.Bytes) == 0 {
+		return nil
+	}
+	byteCount, err := s.transfer.WaitForClient(func() (int, error) { return w.Write(plaintext.Bytes) })
 	s.sentBytes += int64(byteCount)
 	return err
 }

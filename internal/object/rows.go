@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
 )
@@ -58,32 +57,35 @@ func encodeHeaders(headers []Header) []*indexpb.Header {
 	return encoded
 }
 
-func decodeMetadata(contentType string, headers []*indexpb.Header, tags []*clusterpb.Tag) Metadata {
-	metadata := Metadata{ContentType: contentType, Tags: tags}
-	for _, header := range headers {
-		metadata.Headers = append(metadata.Headers, Header{Name: header.Name, Value: header.Value})
+func decodeHeaders(encoded []*indexpb.Header) (headers []Header) {
+	for _, header := range encoded {
+		headers = append(headers, Header{Name: header.Name, Value: header.Value})
 	}
-	return metadata
+	return headers
 }
 
 func decodeChecksum(algorithm, checksumType uint32, digest []byte) checksum.Value {
 	return checksum.Value{Algorithm: checksum.Algorithm(algorithm), Type: checksum.Type(checksumType), Digest: digest}
 }
 
-func decodeInfo(row *indexpb.Object) Info {
+// decodeInfo takes the result of openHeaders for row.
+func decodeInfo(row *indexpb.Object, headers []Header) Info {
 	info := Info{
-		Size:      int64(row.Size),
-		ETag:      formatETag(row.Etag, row.PartCount),
-		Modified:  time.UnixMilli(row.ModifiedMs),
-		Checksum:  decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
-		Metadata:  decodeMetadata(row.ContentType, row.Headers, row.Tags),
-		VersionID: row.FormatVersionID(),
+		Size:        int64(row.Size),
+		ETag:        formatETag(row.Etag, row.PartCount),
+		Modified:    time.UnixMilli(row.ModifiedMs),
+		Checksum:    decodeChecksum(row.ChecksumAlgorithm, row.ChecksumType, row.Checksum),
+		Metadata:    Metadata{ContentType: row.ContentType, Headers: headers, Tags: row.Tags},
+		IsEncrypted: isEncrypted(row),
+		VersionID:   row.FormatVersionID(),
 	}
+	info.Metadata.Lock = row.Lock
 	for _, part := range row.Parts {
 		info.Parts = append(info.Parts, Part{
-			Number:   int(part.Number),
-			Size:     int64(part.Size),
-			Checksum: decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), part.Checksum),
+			Number:      int(part.Number),
+			Size:        int64(part.Size),
+			Checksum:    decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), part.Checksum),
+			IsEncrypted: len(part.Envelope) > 0,
 		})
 	}
 	return info
@@ -91,10 +93,11 @@ func decodeInfo(row *indexpb.Object) Info {
 
 func decodePart(row *indexpb.Part) Part {
 	return Part{
-		Number:   int(row.Number),
-		Size:     int64(row.Size),
-		ETag:     formatETag(row.Etag, 0),
-		Modified: time.UnixMilli(row.ModifiedMs),
-		Checksum: decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), row.Checksum),
+		Number:      int(row.Number),
+		Size:        int64(row.Size),
+		ETag:        formatETag(row.Etag, 0),
+		Modified:    time.UnixMilli(row.ModifiedMs),
+		Checksum:    decodeChecksum(row.ChecksumAlgorithm, uint32(checksum.FullObject), row.Checksum),
+		IsEncrypted: len(row.Envelope) > 0,
 	}
 }

@@ -5,7 +5,9 @@
 //  2. This package never deletes data. After a failure, the collector reclaims what is unreferenced.
 //  3. A mutation whose outcome is unknown is never issued again.
 //  4. Locators never cross keys: a copy writes new bytes.
-//  5. Object bytes in memory are bounded by twice Config.BufferBytes and 16 KiB per request, whatever the object sizes.
+//  5. Object bytes in memory are bounded by twice Config.BufferBytes and 32 KiB per request, whatever the object sizes.
+//     The plaintext of an encrypted record adds to that until it is hashed.
+//  6. Each upload of bytes has a new data key, which exists only in its row.
 package object
 
 import (
@@ -20,6 +22,7 @@ import (
 	"github.com/tristore/tristore/internal/checksum/md5batch"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -55,6 +58,7 @@ type Config struct {
 	Index   *index.Client
 	Writer  *writer.Writer
 	Reader  *reader.Reader
+	Keys    *keyring.Cache
 	// BufferBytes bounds the object bytes that requests hold while the cluster works. Those that wait for
 	// slow clients take up to as much again. Zero selects DefaultBufferBytes.
 	BufferBytes int64

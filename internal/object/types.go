@@ -36,6 +36,8 @@ var (
 	ErrSizeMismatch         = errors.New("parts do not add up to the declared object size")
 	ErrInvalidVersionMarker = errors.New("version marker is malformed")
 	ErrBucketVersioned      = index.ErrBucketVersioned
+	ErrLocked               = index.ErrLocked
+	ErrObjectLockDisabled   = index.ErrObjectLockDisabled
 )
 
 // Address names an object. BucketID is a clusterpb.Bucket ID.
@@ -57,6 +59,8 @@ type Metadata struct {
 	ContentType string
 	Headers     []Header
 	Tags        []*clusterpb.Tag
+	// Lock is nil for an object without one. In a write, the bucket's default retention completes it.
+	Lock *Lock
 }
 
 // Conditions are evaluated atomically with a write. The zero value always holds.
@@ -66,6 +70,8 @@ type Conditions struct {
 	IfMatch string
 	// IfCurrent requires that no write has replaced the bytes or the metadata of this version.
 	IfCurrent *Object
+	// BypassesGovernance lets the deletion of a version, or SetRetention, disregard a retention in governance mode.
+	BypassesGovernance bool
 }
 
 // Body is the content of a PUT or of a part.
@@ -99,6 +105,8 @@ type Info struct {
 	Modified  time.Time
 	Checksum  checksum.Value
 	Metadata  Metadata
+	// IsEncrypted means that all bytes and Metadata.Headers are encrypted at rest.
+	IsEncrypted bool
 	// Parts is empty unless the object came from a multipart upload. Its entries have no ETag or time.
 	Parts []Part
 }
@@ -110,6 +118,8 @@ type Part struct {
 	ETag     string
 	Modified time.Time
 	Checksum checksum.Value
+	// IsEncrypted means that the bytes are encrypted at rest.
+	IsEncrypted bool
 }
 
 // ListQuery selects one page of keys and common prefixes.
@@ -155,6 +165,8 @@ type Upload struct {
 	Metadata  Metadata
 	// Checksum has the algorithm and type that the upload declared, and no digest.
 	Checksum checksum.Value
+	// IsEncrypted means that Metadata.Headers are encrypted at rest. CreateUpload ignores it.
+	IsEncrypted bool
 }
 
 // Completion is the content of CompleteMultipartUpload.

@@ -17,10 +17,7 @@ import (
 const NullVersionID = indexpb.NullVersionID
 
 // DeleteMarkerError is ErrNoSuchKey for a version that is a delete marker.
-type DeleteMarkerError struct {
-	VersionID string
-	Modified  time.Time
-}
+type DeleteMarkerError struct{ *Object }
 
 func (e *DeleteMarkerError) Error() string { return "version " + e.VersionID + " is a delete marker" }
 
@@ -37,14 +34,19 @@ func FormatVersionID(versionID uint64) string {
 // toSelector returns nil for the current version.
 func (a Address) toSelector() *indexpb.VersionSelector { return indexpb.ParseVersionID(a.VersionID) }
 
-// SetTags replaces the tags of a version. It needs release.Versioning.
+// SetTags replaces the tags of a version.
 func (s *Store) SetTags(ctx context.Context, address Address, tags []*clusterpb.Tag) error {
+	return s.modifyVersion(ctx, address, func(ctx context.Context, epoch uint64) error {
+		return s.config.Index.SetTags(ctx, address.toKey(), epoch, address.toSelector(), tags)
+	})
+}
+
+// modifyVersion admits and commits a mutation that changes no bytes of a version.
+func (s *Store) modifyVersion(ctx context.Context, address Address, mutate func(ctx context.Context, epoch uint64) error) error {
 	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
 		return err
 	}
-	return s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
-		return nil, s.config.Index.SetTags(ctx, address.toKey(), epoch, address.toSelector(), tags)
-	})
+	return s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) { return nil, mutate(ctx, epoch) })
 }
 
 // A version marker is a version ID, optionally followed by markerSeparator and the version's number.
@@ -59,7 +61,7 @@ func (e *ListEntry) FormatVersionMarker() string {
 	return e.VersionID + markerSeparator + strconv.FormatUint(e.versionNumber, 10)
 }
 
-// ListVersions returns one page of versions and delete markers. It needs release.Versioning.
+// ListVersions returns one page of versions and delete markers.
 func (s *Store) ListVersions(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage
 	err := s.callIndex(ctx, query.BucketID, func(ctx context.Context) error {

@@ -26,16 +26,19 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			Checksum:          stored.checksum.Digest,
 			VersionId:         stored.versionID,
 			ContentType:       metadata.ContentType,
-			Headers:           encodeHeaders(metadata.Headers),
 			Tags:              metadata.Tags,
+			Lock:              metadata.Lock,
 			Locators:          stored.locators,
+		}
+		if row.Envelope, row.Headers, err = s.sealHeaders(ctx, stored.dataKey, metadata.Headers); err != nil {
+			return nil, err
 		}
 		return s.config.Index.Put(ctx, address.toKey(), epoch, row, conditions.toIndex())
 	})
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row), nil
+	return decodeInfo(row, metadata.Headers), nil
 }
 
 // ReplaceMetadata is the self-copy. It returns ErrConflict if the bytes of object were
@@ -46,13 +49,15 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 	row.Locators = nil
 	row.MetadataVersionId = rand.Uint64()
 	row.ContentType = metadata.ContentType
-	row.Headers = encodeHeaders(metadata.Headers)
 	err := s.mutateIndex(ctx, object.address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
 		if err != nil {
 			return nil, err
 		}
 		row.ModifiedMs = now.UnixMilli()
+		if row.Envelope, row.Headers, err = s.sealHeaders(ctx, object.dataKey, metadata.Headers); err != nil {
+			return nil, err
+		}
 		err = s.config.Index.ReplaceMetadata(ctx, object.address.toKey(), epoch, row.VersionId, row, conditions.toIndex())
 		if errors.Is(err, index.ErrConditionFailed) || errors.Is(err, index.ErrNotFound) {
 			return nil, fmt.Errorf("%w: version %016x was replaced", ErrConflict, row.VersionId)
@@ -62,5 +67,5 @@ func (s *Store) ReplaceMetadata(ctx context.Context, object *Object, metadata Me
 	if err != nil {
 		return Info{}, err
 	}
-	return decodeInfo(row), nil
+	return decodeInfo(row, metadata.Headers), nil
 }

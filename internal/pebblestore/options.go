@@ -7,6 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
+// minUnscaledMemTableBytes is the memtable size below which the levels shrink with it. With Pebble's default sizes,
+// every few flushes of such a memtable would rewrite the whole store.
+const minUnscaledMemTableBytes = 128 << 10
+
 // MakeOptions returns the format and the tuning of the Pebble database of a store. A program
 // that builds a store offline needs them too.
 func MakeOptions(config Config) *pebble.Options {
@@ -24,6 +28,10 @@ func MakeOptions(config Config) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	if memTableBytes := int64(config.MemTableBytes); memTableBytes > 0 && memTableBytes < minUnscaledMemTableBytes {
+		options.TargetFileSizes[0] = memTableBytes
+		options.LBaseMaxBytes = 2 * memTableBytes
+	}
 	return options
 }
 

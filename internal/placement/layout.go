@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/tristore/tristore/internal/erasure"
 )
 
 // Drive describes one data drive.
@@ -28,6 +30,8 @@ type Group struct {
 	SlotBytes uint64   // bytes stored in each slot
 	// SizePercent is the share of new data that the group receives, relative to the other groups.
 	SizePercent uint32
+	// RebuildingSlots have been replaced, and their drives still receive the shards.
+	RebuildingSlots erasure.SlotSet
 }
 
 // The sizes of new groups differ, because slots move whole. With equal sizes and a mean of 4.1 slots
@@ -49,6 +53,7 @@ func (g *Group) computeSize() float64 { return float64(g.SizePercent) / 100 }
 type failureDomain struct {
 	eligibleBytes float64
 	slotCount     int // slots of the group under consideration; zero between calls
+	rebuildCount  int // large slots that are being rebuilt on a machine
 }
 
 type driveState struct {
@@ -57,6 +62,7 @@ type driveState struct {
 	groups        []*Group
 	storedBytes   float64
 	totalSize     float64 // of groups
+	rebuildCount  int     // large slots that are being rebuilt on the drive
 	// jitter, in [0, 1), orders drives that have equal slot counts. It is redrawn after every
 	// assignment, so that two drives do not share all of their groups.
 	jitter  float64
@@ -130,6 +136,20 @@ func (l *Layout) addGroup(group Group) {
 	l.groups[group.ID] = added
 	for slot, driveID := range group.Drives {
 		l.assignSlot(added, slot, driveID)
+		if group.RebuildingSlots.Contains(slot) {
+			l.countRebuild(added, driveID)
+		}
+	}
+}
+
+// minSpreadSlotBytes is the size from which rebuilds are spread. Spreading costs a later move to the drive that
+// replaces the lost one, and a smaller slot is rebuilt at once on any drive.
+const minSpreadSlotBytes = 4 << 20
+
+func (l *Layout) countRebuild(group *Group, driveID uint64) {
+	if drive := l.drives[driveID]; drive != nil && group.SlotBytes >= minSpreadSlotBytes {
+		drive.rebuildCount++
+		drive.machine.rebuildCount++
 	}
 }
 
@@ -232,17 +252,41 @@ func (l *Layout) copyWithoutData(width int) *Layout {
 // the slot's site is outside the group and has space for the slot.
 func (l *Layout) ReplaceSlot(groupID uint32, slot int) (uint64, error) {
 	group := l.groups[groupID]
-	drive, _ := l.chooseDestination(group, slot, l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
+	return l.replaceSlot(group, slot, group.newLoadFunction(l.sites[slot%SiteCount].computeSlotReservation(reservedFill)))
+}
+
+// ReplaceLostSlot is ReplaceSlot for a slot that must be rebuilt. A rebuild is as fast as its destination, so it prefers
+// the machines and drives with the fewest other rebuilds, unless they would be almost full, and only then a low load.
+func (l *Layout) ReplaceLostSlot(groupID uint32, slot int) (uint64, error) {
+	const maxSpreadFill, almostFullCost = 0.85, 1e6
+	group := l.groups[groupID]
+	computeLoad := group.newLoadFunction(l.sites[slot%SiteCount].computeSlotReservation(reservedFill))
+	driveID, err := l.replaceSlot(group, slot, func(drive *driveState) float64 {
+		switch {
+		case drive.computeLoad(0, float64(group.SlotBytes)) > maxSpreadFill:
+			return computeLoad(drive) + almostFullCost
+		case group.SlotBytes >= minSpreadSlotBytes: // Loads differ by less than 1.
+			return computeLoad(drive) + float64(drive.rebuildCount+drive.machine.rebuildCount)
+		default:
+			return computeLoad(drive)
+		}
+	})
+	l.countRebuild(group, driveID)
+	return driveID, err
+}
+
+func (l *Layout) replaceSlot(group *Group, slot int, computeCost func(*driveState) float64) (uint64, error) {
+	drive, _ := l.chooseDrive(group, slot, computeCost)
 	if drive == nil {
-		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, groupID, slot%SiteCount, ErrNoCandidate)
+		return 0, fmt.Errorf("replace slot %d of group %d in site %d: %w", slot, group.ID, slot%SiteCount, ErrNoCandidate)
 	}
 	l.assignSlot(group, slot, drive.ID)
 	return drive.ID, nil
 }
 
-// chooseDestination returns the drive that has the lowest load after it receives the slot.
-func (l *Layout) chooseDestination(group *Group, slot int, reservedBytes float64) (*driveState, spreadPenalty) {
-	return l.chooseDrive(group, slot, func(drive *driveState) float64 {
-		return drive.computeLoad(reservedBytes, group.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
-	})
+// newLoadFunction returns a function that computes the load of a drive after it receives a slot of the group.
+func (g *Group) newLoadFunction(reservedBytes float64) func(*driveState) float64 {
+	return func(drive *driveState) float64 {
+		return drive.computeLoad(reservedBytes, g.computeWeight(reservedBytes)+reservedBytes*drive.jitter/2)
+	}
 }

@@ -61,6 +61,19 @@ func (l *Layout) PlanMoves(limit int, isMovable func(groupID uint32) bool) []Mov
 	return plan.moves
 }
 
+// MeasureImbalance returns the largest relative deviation of an eligible drive's load from the mean of its site.
+func (l *Layout) MeasureImbalance() (imbalance float64) {
+	for index := range l.sites {
+		balancer := newSiteBalancer(nil, &l.sites[index])
+		for _, drive := range balancer.drives {
+			if balancer.meanLoad > 0 {
+				imbalance = max(imbalance, math.Abs(balancer.computeDeviation(drive)))
+			}
+		}
+	}
+	return imbalance
+}
+
 // movePlan is the result of PlanMoves so far.
 type movePlan struct {
 	layout    *Layout
@@ -153,7 +166,7 @@ func (b *siteBalancer) findMove(source *driveState) (best []Move) {
 			continue
 		}
 		slot := slices.Index(group.Drives, source.ID)
-		destination, _ := b.layout.chooseDestination(group, slot, b.reservedBytes)
+		destination, _ := b.layout.chooseDrive(group, slot, group.newLoadFunction(b.reservedBytes))
 		if destination == nil {
 			continue
 		}

@@ -12,49 +12,75 @@ package release
 import "fmt"
 
 // Name is the name of this release.
-const Name = "0.3.0"
+const Name = "0.4.0"
 
 // Version identifies a set of commands, methods and formats. It has one byte in the handshake.
 type Version uint32
 
-// Baseline is the first cluster version. Nothing in it needs a gate.
-const Baseline Version = 3
+// Baseline is the cluster version of release 0.3.0. Nothing in it needs a gate. A stopped cluster of an
+// earlier release starts at this version.
+const Baseline Version = 4
 
-// LocalParity adds the geometries with local parity, and groups of more than 63 slots.
-const LocalParity Version = 4
+// Release040 is the cluster version of release 0.4.0. Each of its additions has an alias below.
+const Release040 Version = 5
 
-// Versioning adds object versions, tags and lifecycle rules.
-const Versioning = LocalParity
+// MasterKey adds the master key to the map, and the rows of recovery points that are encrypted under it.
+const MasterKey = Release040
 
-// Repacking adds repack reasons and settings, batched relocations and the repack I/O class.
-const Repacking = LocalParity
+// Encryption adds the key ring, its copies on the data drives, the envelopes of rows, and the encrypted secrets of access keys.
+const Encryption = Release040
 
-// MetadataRecovery adds recovery extents, their methods and header fields, and the setting checkpoint_period.
-const MetadataRecovery = LocalParity
+// ExtraMirroredParity adds the two-site geometry with local parity that can skip two slots of each site.
+const ExtraMirroredParity = Release040
 
-// ErasurePeriod adds the setting erasure_period, erasure requests and reports, and the erasure times of extents and stores.
-const ErasurePeriod = LocalParity
+// NameTables adds the unnamed records of repacked extents, their name tables, and the list of those in an extent's row.
+const NameTables = Release040
 
-// UsageReports adds the usage of buckets, the hot prefixes of ranges, and the index status STORE_FULL.
-const UsageReports = LocalParity
+// RecordedErasure adds the time of the last complete erasure to the map.
+const RecordedErasure = Release040
 
-// QuorumReads adds the reads that any replica of a range serves, and their replication messages.
-const QuorumReads = LocalParity
+// DeletionAttribution adds the requester's access key to deletions, and the row that carries it into the change log.
+const DeletionAttribution = Release040
 
-// ConditionalDeletion adds the start of the quarantine to the command that deletes an extent's row.
-const ConditionalDeletion = LocalParity
+// ProvisionalScrubs adds the results of scrubs to the updates of provisionally sealed extents.
+const ProvisionalScrubs = Release040
 
-// ProvisionalSeals adds the provisional seals of open extents, and the updates of their rows.
-const ProvisionalSeals = LocalParity
+// WorkBounds adds the times at which the settings shortened the bounds of background work to the map's header.
+const WorkBounds = Release040
 
-// SecondaryShards adds the rebuilding of several shards of an extent from the same source reads.
-const SecondaryShards = LocalParity
+// DurableChanges adds the stored buffer of unarchived changes, its transfer in snapshots, the times and invalidations
+// of the change log, and the markers and digests of checkpoints.
+const DurableChanges = Release040
+
+// LifecycleRoundTrip adds the parts of a lifecycle configuration that have no effect, but are returned as they were sent.
+const LifecycleRoundTrip = Release040
+
+// SplitKeys adds the first split key to the history of splits.
+const SplitKeys = Release040
+
+// PartitionedNodes adds the flag with which a node yields the background work of its placement groups.
+const PartitionedNodes = Release040
+
+// Incarnations adds abandoned replicas, and the commands that reconcile buckets after a metadata recovery.
+const Incarnations = Release040
+
+// ObjectLock adds retentions, legal holds, their bucket configuration, and the rights of access keys to versions and locks.
+const ObjectLock = Release040
+
+// BackgroundOrder adds the I/O classes of moves and of urgent rewrites.
+const BackgroundOrder = Release040
+
+// BulkRevocation adds the command that revokes access keys by their creation time.
+const BulkRevocation = Release040
+
+// SharedCheckpointMessages adds the messages of recovery extents that hold the rows or manifests of several checkpoints.
+const SharedCheckpointMessages = Release040
 
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 
 // SupportedVersions returns the versions at which this binary can run.
-func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: LocalParity} }
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release040} }
 
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }

@@ -1,15 +1,37 @@
 package replication
 
-import "github.com/tristore/tristore/internal/replication/replicationpb"
+import (
+	"github.com/tristore/tristore/internal/replication/logstore"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
 
 // Descriptor is the replicated definition of a group. It must not be modified.
 type Descriptor = replicationpb.Descriptor
 
-// MinRowKeyByte is the lowest first byte of an application's row key. The host uses the lower ones.
-const MinRowKeyByte = 0x10
+// The types through which an application reads and writes its rows, and names the owner of its store.
+type (
+	Span       = logstore.Span
+	Batch      = logstore.Batch
+	View       = logstore.View
+	Iterator   = logstore.Iterator
+	Change     = logstore.Change
+	ChangeKind = logstore.ChangeKind
+	Owner      = logstore.Owner
+)
 
-// Span is the Pebble keys in [Start, End). Both bounds are required.
-type Span struct{ Start, End []byte }
+// The constants of those types.
+const (
+	MinRowKeyByte    = logstore.MinRowKeyByte
+	ChangeSet        = logstore.ChangeSet
+	ChangeDelete     = logstore.ChangeDelete
+	ChangeDeleteSpan = logstore.ChangeDeleteSpan
+)
+
+// GetLocalRowSpan returns the keys of the group-local rows in a Change.
+func GetLocalRowSpan() Span { return logstore.GetLocalRowSpan() }
+
+// IsLocalRow reports whether key is in GetLocalRowSpan.
+func IsLocalRow(key []byte) bool { return logstore.IsLocalRow(key) }
 
 // Member is a node that should hold a voter.
 type Member struct {
@@ -39,7 +61,8 @@ type Application interface {
 // different groups apply in parallel.
 //
 // The rows present after Flush must depend only on the sequence of commands: not on the replica,
-// the clock, or where the Flush calls fall, because replicas are compared byte for byte.
+// the clock, or where the Flush calls fall, because replicas are compared byte for byte. The same holds for
+// the changes that Apply makes to rows that the observer does not omit, in every release: see ChangeDigest.
 type StateMachine interface {
 	// Apply executes command, which is immutable and may be retained, and returns the value for its
 	// proposer. A command proposed before a split can be applied after it, so Apply must check its

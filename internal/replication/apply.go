@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -23,56 +23,72 @@ type applyTask struct {
 	proposals []*proposal
 }
 
-func getPosition(entry *raftpb.Entry) logPosition {
-	return logPosition{entry.GetIndex(), entry.GetTerm()}
+// applier passes the committed entries of a replica to the apply workers, and executes its host commands.
+type applier struct {
+	replica          *replica
+	committedEntries []*raftpb.Entry
+	isApplying       bool
+	lastApplyTick    uint64
+}
+
+// applyPool runs the apply workers. A group's tasks all go to one of its queues.
+type applyPool struct {
+	host        *Host
+	applyQueues []*workQueue[*applyTask]
+}
+
+func getPosition(entry *raftpb.Entry) pb.Position {
+	return pb.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
 }
 
 // startApply hands the next committed entries to a worker. A host command changes state of the
 // event loop, so it is applied here, between two tasks; then startApply returns true.
-func (r *replica) startApply() bool {
-	if r.isApplying || r.isDiverged || len(r.committedEntries) == 0 {
+func (a *applier) startApply() bool {
+	r := a.replica
+	if a.isApplying || !r.state.has(canApply) || len(a.committedEntries) == 0 {
 		return false
 	}
-	if r.canDeferApply() {
+	if a.canDeferApply() {
 		r.wake()
 		return false
 	}
-	r.lastApplyTick = r.host.tickCount
+	a.lastApplyTick = r.host.tickCount
 	count := 0
-	for count < len(r.committedEntries) && hasApplicationCommands(r.committedEntries[count]) {
+	for count < len(a.committedEntries) && logstore.HasApplicationCommands(a.committedEntries[count]) {
 		count++
 	}
-	entries := r.committedEntries[:max(count, 1)]
-	if r.committedEntries = r.committedEntries[len(entries):]; len(r.committedEntries) == 0 {
-		r.committedEntries = nil
+	entries := a.committedEntries[:max(count, 1)]
+	if a.committedEntries = a.committedEntries[len(entries):]; len(a.committedEntries) == 0 {
+		a.committedEntries = nil
 	}
 	if count == 0 {
-		r.applyHostCommand(entries[0])
+		a.applyHostCommand(entries[0])
 		return true
 	}
 	task := &applyTask{replica: r, descriptor: r.descriptor, stateMachine: r.stateMachine, entries: entries}
-	task.applied = r.log.encodePosition(entries[count-1].GetIndex())
-	if len(r.proposals) > 0 {
+	task.applied = r.log.EncodePosition(entries[count-1].GetIndex())
+	if len(r.requests.proposals) > 0 {
 		task.proposals = make([]*proposal, count)
 		for i, entry := range entries {
-			task.proposals[i] = r.takeProposal(entry.GetTerm(), getProposalID(entry.Data))
+			task.proposals[i] = r.requests.takeProposal(entry.GetTerm(), logstore.DecodeProposalID(entry.Data))
 		}
 	}
-	r.isApplying, r.isApplyingProposals = true, task.proposals != nil
-	r.host.applyQueues[r.groupID%uint64(len(r.host.applyQueues))].push(task)
+	a.isApplying, r.requests.isApplyingProposals = true, task.proposals != nil
+	r.host.applyPool.applyQueues[r.groupID%uint64(len(r.host.applyPool.applyQueues))].push(task)
 	return false
 }
 
-func (h *Host) runApplyWorker(queue *workQueue[*applyTask]) {
+func (w *applyPool) runApplyWorker(queue *workQueue[*applyTask]) {
 	for tasks := queue.takeAll(); len(tasks) > 0; tasks = queue.takeAll() {
 		for _, task := range tasks {
-			h.runApplyTask(task)
+			w.runApplyTask(task)
 		}
 	}
 }
 
-func (h *Host) runApplyTask(task *applyTask) {
-	results, err := h.applyEntries(h.ctx, task)
+func (w *applyPool) runApplyTask(task *applyTask) {
+	h := w.host
+	results, err := w.applyEntries(h.ctx, task)
 	if err != nil {
 		if h.ctx.Err() == nil {
 			h.store.Fail(fmt.Errorf("apply commands of group %d: %w", task.descriptor.GroupId, err))
@@ -85,8 +101,8 @@ func (h *Host) runApplyTask(task *applyTask) {
 	r := task.replica
 	r.appliedIndex.Store(task.entries[len(task.entries)-1].GetIndex())
 	h.inbox.postTask(func() {
-		r.isApplying, r.isApplyingProposals = false, false
-		r.finishApply(task.entries)
+		r.applier.isApplying, r.requests.isApplyingProposals = false, false
+		r.applier.finishApply(task.entries)
 	})
 	for _, p := range task.proposals {
 		if p != nil {
@@ -100,39 +116,51 @@ func (h *Host) runApplyTask(task *applyTask) {
 
 // applyEntries returns the results of the locally proposed commands. The batch is not synced: after
 // a crash the entries are applied again from the log.
-func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any, err error) {
+func (w *applyPool) applyEntries(ctx context.Context, task *applyTask) (results []any, err error) {
+	h := w.host
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	batch := newBatch(h.store.database, task.descriptor)
-	batch.filters = &h.store.filters
-	batch.skips = h.skips
-	defer batch.closeIterators()
+	batch := h.store.NewApplyBatch(task.descriptor)
+	defer batch.CloseIterators()
+	task.applied.ChangeDigest = task.replica.changeDigests.getLatest().Value
+	var digests []ChangeDigest
 	for i, entry := range task.entries {
-		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
-		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
+		batch.BeginEntry(entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil)
+		for body := entry.Data[min(len(entry.Data), logstore.EntryHeaderLength):]; len(body) > 0; {
 			var command []byte
-			if command, body, err = cutField(body); err != nil {
-				return nil, fmt.Errorf("decode entry %d: %w", batch.index, err)
+			if command, body, err = logstore.CutField(body); err != nil {
+				return nil, fmt.Errorf("decode entry %d: %w", batch.Index(), err)
 			}
 			result, err := task.stateMachine.Apply(batch, command)
 			if err != nil {
-				return nil, fmt.Errorf("entry %d: %w", batch.index, err)
+				return nil, fmt.Errorf("entry %d: %w", batch.Index(), err)
 			}
-			if batch.isProposer {
+			if batch.IsProposer() {
 				results = append(results, result)
 			}
+		}
+		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
+			task.applied.ChangeDigest = value
+			digests = append(digests, ChangeDigest{Index: entry.GetIndex(), Value: value})
 		}
 	}
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}
-	h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.iterateChanges)
-	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), task.applied)
-	return results, h.store.commit(batch, pebble.NoSync)
+	if record := h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.IterateChanges); record.Value != nil {
+		batch.SetMessage(logstore.MakeRecordKey(record.ID), record.Value)
+	}
+	batch.SetMessage(logstore.MakeStateKey(task.descriptor.GroupId, logstore.SuffixApplied), task.applied)
+	if err := h.store.Commit(batch, logstore.NoSync); err != nil {
+		return nil, err
+	}
+	task.replica.changeDigests.advance(task.applied.Index, digests...)
+	return results, nil
 }
 
-func (r *replica) finishApply(entries []*raftpb.Entry) {
+func (a *applier) finishApply(entries []*raftpb.Entry) {
+	r := a.replica
 	r.applied = getPosition(entries[len(entries)-1])
 	r.markDirty()
 	if r.node != nil {
@@ -141,10 +169,11 @@ func (r *replica) finishApply(entries []*raftpb.Entry) {
 	}
 }
 
-func (r *replica) applyHostCommand(entry *raftpb.Entry) {
-	command, proposalID, err := decodeHostCommand(entry)
+func (a *applier) applyHostCommand(entry *raftpb.Entry) {
+	r := a.replica
+	command, proposalID, err := logstore.DecodeHostCommand(entry)
 	failStoreOnError(err)
-	p := r.takeProposal(entry.GetTerm(), proposalID)
+	p := r.requests.takeProposal(entry.GetTerm(), proposalID)
 	outcome := ErrOutcomeUnknown // if the store fails
 	defer func() {
 		if p != nil {
@@ -154,47 +183,60 @@ func (r *replica) applyHostCommand(entry *raftpb.Entry) {
 		}
 	}()
 	if command.ExpectedGeneration != 0 && command.ExpectedGeneration != r.descriptor.Generation {
-		r.commitHostCommand(entry, r.newHostCommandBatch())
+		a.commitHostCommand(entry, r.host.store.NewBatch(r.descriptor))
 		outcome = ErrDescriptorChanged
 		return
 	}
 	switch operation := command.Operation.(type) {
 	case *pb.HostCommand_Split:
-		r.applySplit(entry, operation.Split)
+		a.applySplit(entry, operation.Split)
 	case *pb.HostCommand_Reconfiguration:
-		r.applyReconfiguration(entry, operation.Reconfiguration)
+		a.applyReconfiguration(entry, operation.Reconfiguration)
 	case *pb.HostCommand_SetCellId:
-		r.applyCellChange(entry, operation.SetCellId)
+		a.applyCellChange(entry, operation.SetCellId)
 	case *pb.HostCommand_Confirmation:
-		r.commitHostCommand(entry, r.newHostCommandBatch())
-		r.applyConfirmation(operation.Confirmation)
+		a.commitHostCommand(entry, r.host.store.NewBatch(r.descriptor))
+		r.voter.applyConfirmation(operation.Confirmation)
+	case *pb.HostCommand_Marker:
+		if r.changeDigests.getLatest().Value == 0 {
+			r.changeDigests.advance(entry.GetIndex(), ChangeDigest{Index: entry.GetIndex(), Value: initialChangeDigest})
+		}
+		a.commitHostCommand(entry, r.host.store.NewBatch(r.descriptor))
+		a.applyMarker(operation.Marker)
 	case *pb.HostCommand_ChecksumRequest:
-		r.commitHostCommand(entry, r.newHostCommandBatch())
-		r.startChecksum(operation.ChecksumRequest)
+		a.commitHostCommand(entry, r.host.store.NewBatch(r.descriptor))
+		r.comparer.startChecksum(operation.ChecksumRequest)
 	default:
 		failStoreOnError(fmt.Errorf("entry %d of group %d has an unknown operation", entry.GetIndex(), r.groupID))
 	}
 	outcome = nil
 }
 
-func (r *replica) newHostCommandBatch() *Batch { return newBatch(r.host.store.database, r.descriptor) }
-
 // commitHostCommand commits batch atomically with the applied position of entry and, if it is a
 // new one, with the batch's descriptor.
-func (r *replica) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
-	if batch.descriptor != r.descriptor {
-		batch.setMessage(makeStateKey(r.groupID, suffixDescriptor), batch.descriptor)
+func (a *applier) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
+	r := a.replica
+	if batch.Descriptor() != r.descriptor {
+		batch.SetMessage(logstore.MakeStateKey(r.groupID, logstore.SuffixDescriptor), batch.Descriptor())
 	}
-	batch.setMessage(makeStateKey(r.groupID, suffixApplied), r.log.encodePosition(entry.GetIndex()))
-	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
-	r.descriptor = batch.descriptor
+	batch.SetMessage(logstore.MakeStateKey(r.groupID, logstore.SuffixApplied), a.encodeHostCommandPosition(entry))
+	failStoreOnError(r.host.store.Commit(batch, logstore.NoSync))
+	r.changeDigests.advance(entry.GetIndex())
+	r.descriptor = batch.Descriptor()
 	r.appliedIndex.Store(entry.GetIndex())
-	r.finishApply([]*raftpb.Entry{entry})
+	a.finishApply([]*raftpb.Entry{entry})
+}
+
+// encodeHostCommandPosition returns the applied position after entry, which changes no rows.
+func (a *applier) encodeHostCommandPosition(entry *raftpb.Entry) *pb.LogPosition {
+	position := a.replica.log.EncodePosition(entry.GetIndex())
+	position.ChangeDigest = a.replica.changeDigests.getLatest().Value
+	return position
 }
 
 // makeNextDescriptor returns a copy of the descriptor in the generation that entry produces.
-func (r *replica) makeNextDescriptor(entry *raftpb.Entry) *Descriptor {
-	descriptor := r.descriptor.CloneVT()
+func (a *applier) makeNextDescriptor(entry *raftpb.Entry) *Descriptor {
+	descriptor := a.replica.descriptor.CloneVT()
 	descriptor.Generation++
 	descriptor.EntryIndex, descriptor.EntryTerm = entry.GetIndex(), entry.GetTerm()
 	return descriptor

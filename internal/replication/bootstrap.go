@@ -7,8 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -82,18 +81,18 @@ func (h *Host) surveyMembers(ctx context.Context, spec BootstrapSpec) (descripto
 		descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{
 			ReplicaId: uint64(i) + 1, NodeId: member.NodeID, StoreId: responses[i].GetSender().GetStoreId(), Site: uint32(member.Site),
 		})
-		h.inbox.postTask(func() { h.observePeer(member.NodeID, responses[i].GetSender()) })
+		h.inbox.postTask(func() { h.peerTable.observePeer(member.NodeID, responses[i].GetSender()) })
 	}
 	return descriptor, hasExisted, errors.Join(callErrors...)
 }
 
 func (h *Host) handleBootstrapRequest(ctx context.Context, request *pb.BootstrapRequest) (*pb.BootstrapResponse, error) {
-	if err := h.checkSender(request.Sender); err != nil {
+	if err := h.config.checkSender(request.Sender); err != nil {
 		return nil, err
 	}
 	return callOnLoop(h, func() (*pb.BootstrapResponse, error) {
 		// Recording the caller's run ID rejects the snapshots that its earlier runs have in flight.
-		h.observePeer(rpc.PeerFromContext(ctx), request.Sender)
+		h.peerTable.observePeer(rpc.PeerFromContext(ctx), request.Sender)
 		return &pb.BootstrapResponse{Sender: h.identity, HasHeldGroup: h.hasHeldGroup()}, nil
 	})
 }
@@ -107,11 +106,11 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 	if h.hasHeldGroup() {
 		return nil
 	}
-	batch := newBatch(h.store.database, descriptor)
-	batch.index = initialIndex
+	batch := h.store.NewBatch(descriptor)
+	batch.BeginEntry(initialIndex, false)
 	if writeInitialRows != nil {
 		if err := writeInitialRows(batch); err != nil {
-			batch.closeIterators()
+			batch.CloseIterators()
 			return fmt.Errorf("write the initial rows of group %d: %w", descriptor.GroupId, err)
 		}
 	}
@@ -121,11 +120,11 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 
 // startCreatedGroup commits batch with the initial state of its descriptor's group, whose first replica is local and leads.
 func (h *Host) startCreatedGroup(batch *Batch) *replica {
-	descriptor := batch.descriptor
+	descriptor := batch.Descriptor()
 	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID, initialHistoryDigest)
-	failStoreOnError(h.store.commit(batch, pebble.Sync))
-	h.config.Observer.ObserveReset(descriptor, initialIndex)
+	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest})
+	failStoreOnError(h.store.Commit(batch, logstore.Sync))
+	h.config.Observer.ObserveCreation(descriptor, initialIndex)
 	r.startNewGroup(leaderID, true)
 	return r
 }

@@ -38,6 +38,23 @@ func TestBootstrapWaitsForAllMembers(t *testing.T) {
 	})
 }
 
+// Replicas in an earlier term could elect a second leader for firstLeaderTerm.
+func TestSnapshotOfANewGroupStartsInTheFirstLeadersTerm(t *testing.T) {
+	runCluster(t, clusterOptions{skipBootstrap: true}, func(t *testing.T, c *testCluster) {
+		requireNoError(t, bootstrapWithValue(t.Context(), c.Host(1), "first"))
+		for range 2000 {
+			time.Sleep(500 * time.Microsecond)
+			for _, status := range c.Host(9).ListReplicas() {
+				if status.Term == 1 {
+					t.Fatal("the replica is in term 1, expected the first leader's term 2")
+				}
+			}
+		}
+		requireEqual(t, "replica count", len(c.Host(9).ListReplicas()), 1)
+		c.requireConvergence(rootGroupID)
+	})
+}
+
 func TestBootstrapCompletesAfterCoordinatorCrash(t *testing.T) {
 	runCluster(t, clusterOptions{skipBootstrap: true}, func(t *testing.T, c *testCluster) {
 		requireNoError(t, bootstrapWithValue(t.Context(), c.Host(1), "first"))

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"cmp"
-
-	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-)
+import pb "github.com/tristore/tristore/internal/replication/replicationpb"
 
 // longerLog is the most advanced log that a term response has reported, if it is ahead of the replica's.
 //
@@ -13,32 +9,24 @@ import (
 // therefore leaves that voter time to campaign first. This is a preference; no safety rule depends on it.
 type longerLog struct {
 	nodeID uint32
-	last   logPosition
+	last   pb.Position
 	// remainingTicks counts down the deferral, because the voter may be unable to win.
 	remainingTicks int
 }
 
-func (l *raftLog) lastPosition() logPosition {
-	return logPosition{l.lastIndex(), l.findTerm(l.lastIndex())}
-}
-
-func (p logPosition) isAheadOf(other logPosition) bool { return p.compare(other) > 0 }
-
-func (p logPosition) compare(other logPosition) int {
-	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
-}
-
-func (r *replica) recordLongerLog(response *pb.Message) {
-	last := logPosition{response.Index, response.LogTerm}
-	if last.isAheadOf(r.log.lastPosition()) && !r.longerLog.last.isAheadOf(last) {
-		r.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
+func (c *campaigner) recordLongerLog(response *pb.Message) {
+	r := c.replica
+	last := pb.Position{Index: response.Index, Term: response.LogTerm}
+	if last.IsAheadOf(r.log.LastPosition()) && !c.longerLog.last.IsAheadOf(last) {
+		c.longerLog = longerLog{r.findNodeID(response.FromReplicaId), last, len(r.descriptor.Replicas) * campaignStaggerTicks}
 	}
 }
 
 // deferCampaign reports whether a campaign that is due waits for another tick.
-func (r *replica) deferCampaign() bool {
-	longer := &r.longerLog
-	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.isPeerSilent(longer.nodeID) || !longer.last.isAheadOf(r.log.lastPosition()) {
+func (c *campaigner) deferCampaign() bool {
+	r := c.replica
+	longer := &c.longerLog
+	if longer.remainingTicks == 0 || r.election.IsConfirmed() || r.host.peerTable.isPeerSilent(longer.nodeID) || !longer.last.IsAheadOf(r.log.LastPosition()) {
 		return false
 	}
 	longer.remainingTicks--

@@ -2,14 +2,17 @@ package replication
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tristore/tristore/internal/fault"
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -20,7 +23,7 @@ type Config struct {
 	// Transport also supplies the node ID.
 	Transport *rpc.Transport
 	// FS and Directory locate the Pebble store, which is created if absent.
-	FS        vfs.FS
+	FS        logstore.FS
 	Directory string
 	Owner     Owner
 	// UsesCells reports that every group has a nonzero cell ID. It tells the stores of an earlier release apart.
@@ -70,9 +73,6 @@ func (c *Config) applyDefaults() {
 	if c.Observer == nil {
 		c.Observer = nullObserver{}
 	}
-	if c.FS == nil {
-		c.FS = vfs.Default
-	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -80,7 +80,7 @@ func (c *Config) applyDefaults() {
 }
 
 // All timeouts are counted in ticks of the event loop, so that a process that is paused or starved
-// of CPU does not blame its peers.
+// of CPU does not attribute the delay to its peers.
 const (
 	tickInterval = liveness.TickInterval
 
@@ -95,3 +95,48 @@ const (
 	// sweepIntervalTicks separate the scans of all replicas for changes of their desired voters.
 	sweepIntervalTicks = 10
 )
+
+// MakeDatabaseConfig returns the settings of the host's database, also for a program that opens it offline.
+func MakeDatabaseConfig(c Config) pebblestore.Config {
+	c.applyDefaults()
+	return c.makeDatabaseConfig()
+}
+
+func (c *Config) makeDatabaseConfig() pebblestore.Config {
+	return pebblestore.Config{FS: c.FS, Directory: c.Directory, Logger: c.Logger, CacheBytes: c.CacheBytes, MemTableBytes: c.MemTableBytes}
+}
+
+func (c *Config) makeStoreConfig() logstore.Config {
+	return logstore.Config{Config: c.makeDatabaseConfig(), NodeID: c.Transport.NodeID(), Owner: c.Owner, Name: c.Name, UsesCells: c.UsesCells}
+}
+
+// checkSender returns an error unless sender speaks this protocol and belongs to this cluster.
+func (c *Config) checkSender(sender *pb.Sender) error {
+	if version := sender.GetProtocolVersion(); version != protocolVersion {
+		return fmt.Errorf("replication protocol version %d, expected %d", version, protocolVersion)
+	}
+	return c.checkClusterID("sender", sender.ClusterId)
+}
+
+func (c *Config) checkClusterID(subject string, clusterID uint64) error {
+	if expected := c.Owner.ClusterID; clusterID != expected {
+		return fmt.Errorf("the %s belongs to cluster %016x, expected %016x", subject, clusterID, expected)
+	}
+	return nil
+}
+
+// listDataSpans returns, in key order, the spans of the group-local rows and rows of descriptor.
+func (c *Config) listDataSpans(descriptor *Descriptor) []Span {
+	localRows := logstore.MakeGroupSpan(logstore.PrefixLocalRow, descriptor.GroupId)
+	return append([]Span{localRows}, c.Application.RowSpans(descriptor.StartKey, descriptor.EndKey)...)
+}
+
+// scanDataRows visits the group-local rows and the rows of view in key order.
+func (c *Config) scanDataRows(view *View, visit func(key, value []byte) error) error {
+	for _, span := range c.listDataSpans(view.Descriptor()) {
+		if err := view.Scan(span, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

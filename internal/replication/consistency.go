@@ -1,16 +1,16 @@
 package replication
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/integrity"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -37,22 +37,7 @@ type checksumResult struct {
 	digest    string
 }
 
-// localChecksum is a replica's part in its latest consistency check.
-type localChecksum struct {
-	checkID, index uint64
-	descriptor     *Descriptor
-	// Each digest is nil until it is known.
-	digest, majorityDigest []byte
-}
-
-// isRunning may be called on a nil checksum.
-func (c *localChecksum) isRunning() bool { return c != nil && c.digest == nil }
-
-func (c *localChecksum) makeResult() *pb.Message {
-	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: c.checkID, Index: c.index, Context: c.digest}
-}
-
-// CheckConsistency makes every replica hash its descriptor and rows at one log index, which also
+// CheckConsistency makes every replica hash its descriptor, rows and change digest at one log index, which also
 // verifies the checksums of the blocks that it reads, and replaces the rows of each replica that
 // differs from a majority of the voters. It must be called on the leader. It fails with the errors
 // of Propose, or if no majority agrees before ctx ends.
@@ -65,12 +50,12 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 	descriptor, checkID := status.Descriptor, newRandomID()
 	results := make(chan checksumResult, 2*len(descriptor.Replicas))
 	h.inbox.postTask(func() {
-		if r.checksumResults == nil {
-			r.checksumResults = map[uint64]chan<- checksumResult{}
+		if r.comparer.checksumResults == nil {
+			r.comparer.checksumResults = map[uint64]chan<- checksumResult{}
 		}
-		r.checksumResults[checkID] = results
+		r.comparer.checksumResults[checkID] = results
 	})
-	defer h.inbox.postTask(func() { delete(r.checksumResults, checkID) })
+	defer h.inbox.postTask(func() { delete(r.comparer.checksumResults, checkID) })
 	request := &pb.ChecksumRequest{CheckId: checkID, RequesterReplicaId: r.id, StartsHistoryDigest: true}
 	// The command expects no generation, because a replica with a wrong descriptor would skip it.
 	command := &pb.HostCommand{Operation: &pb.HostCommand_ChecksumRequest{ChecksumRequest: request}}
@@ -81,10 +66,8 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 		return ConsistencyReport{}, ErrDescriptorChanged
 	}
 	digests, index := r.collectChecksums(ctx, descriptor, checkID, results)
-	for _, digest := range digests {
-		if election.HasQuorum(descriptor, func(member *pb.Replica) bool { return digests[member.ReplicaId] == digest }) {
-			return r.announceVerdict(descriptor, digests, digest, checkID, index), nil
-		}
+	if digest, found := integrity.FindMajorityDigest(descriptor, digests); found {
+		return r.comparer.broadcastResult(descriptor, digests, digest, checkID, index), nil
 	}
 	return ConsistencyReport{}, fmt.Errorf("no majority of group %d agrees at index %d: %d of %d replicas reported",
 		groupID, index, len(digests), len(descriptor.Replicas))
@@ -94,15 +77,16 @@ func (h *Host) CheckConsistency(ctx context.Context, groupID uint64) (Consistenc
 type replicaRun struct{ replicaID, runID uint64 }
 
 // listLiveRuns runs outside the event loop, and returns nil if the host is closed.
-func (h *Host) listLiveRuns(descriptor *Descriptor) []replicaRun {
+func (s *checkScheduler) listLiveRuns(descriptor *Descriptor) []replicaRun {
+	h := s.host
 	runs, _ := callOnLoop(h, func() (runs []replicaRun, _ error) {
 		for _, member := range descriptor.Replicas {
 			switch {
-			case !h.isMemberLive(member):
+			case !h.peerTable.isMemberLive(member):
 			case member.NodeId == h.nodeID:
 				runs = append(runs, replicaRun{member.ReplicaId, h.identity.RunId})
 			default:
-				runs = append(runs, replicaRun{member.ReplicaId, h.peers[member.NodeId].runID})
+				runs = append(runs, replicaRun{member.ReplicaId, h.peerTable.peers[member.NodeId].runID})
 			}
 		}
 		return runs, nil
@@ -123,7 +107,7 @@ func (r *replica) collectChecksums(
 	digests = map[uint64]string{}
 	startTime := time.Now()
 	var graceEnd <-chan time.Time
-	initialRuns := h.listLiveRuns(descriptor)
+	initialRuns := h.checks.listLiveRuns(descriptor)
 	awaitedRuns := initialRuns
 	for slices.ContainsFunc(awaitedRuns, func(run replicaRun) bool { return digests[run.replicaID] == "" }) {
 		select {
@@ -134,7 +118,7 @@ func (r *replica) collectChecksums(
 			}
 		case <-retryTicker.C:
 			if graceEnd == nil {
-				awaitedRuns = slices.DeleteFunc(h.listLiveRuns(descriptor), func(run replicaRun) bool { return !slices.Contains(initialRuns, run) })
+				awaitedRuns = slices.DeleteFunc(h.checks.listLiveRuns(descriptor), func(run replicaRun) bool { return !slices.Contains(initialRuns, run) })
 			}
 			for _, member := range descriptor.Replicas {
 				if digests[member.ReplicaId] == "" {
@@ -154,9 +138,9 @@ func (r *replica) collectChecksums(
 	return digests, index
 }
 
-// announceVerdict sends the majority's digest to every replica, also to one that is still computing its own.
+// broadcastResult sends the majority's digest to every replica, also to one that is still computing its own.
 // It runs outside the event loop.
-func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
+func (m *comparer) broadcastResult(descriptor *Descriptor, digests map[uint64]string, expectedDigest string, checkID, index uint64) ConsistencyReport {
 	report := ConsistencyReport{Index: index}
 	for _, member := range descriptor.Replicas {
 		switch digests[member.ReplicaId] {
@@ -168,7 +152,7 @@ func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]str
 			report.DivergedNodeIDs = append(report.DivergedNodeIDs, member.NodeId)
 		}
 		verdict := &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_VERDICT, Nonce: checkID, Context: []byte(expectedDigest)}
-		r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, verdict) })
+		m.replica.host.inbox.postTask(func() { m.replica.deliver(member.ReplicaId, verdict) })
 	}
 	return report
 }
@@ -177,86 +161,92 @@ func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]str
 func (r *replica) deliver(toReplicaID uint64, message *pb.Message) {
 	if toReplicaID != r.id {
 		r.send(toReplicaID, message)
-	} else if !r.isFrozen {
+	} else if r.state.has(canRespond) {
 		message.FromReplicaId = r.id
 		r.handleMessage(message)
 	}
 }
 
-func (r *replica) startChecksum(request *pb.ChecksumRequest) {
+func (m *comparer) startChecksum(request *pb.ChecksumRequest) {
+	r := m.replica
 	h := r.host
-	if h.runningChecksumCount >= maxRunningChecksums {
+	if h.checks.runningChecksumCount >= maxRunningChecksums {
 		return
 	}
-	view, err := h.openView(r.descriptor)
+	view, err := h.store.OpenView(r.descriptor)
 	failStoreOnError(err)
-	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.index, descriptor: r.descriptor}
-	r.checksum = checksum
-	h.runningChecksumCount++
+	checksum := &integrity.Comparison{CheckID: request.CheckId, Index: r.applied.Index, Descriptor: r.descriptor}
+	m.checksum = checksum
+	changeDigest := r.changeDigests.getLatest().Value
+	h.checks.runningChecksumCount++
 	h.goroutines.Go(func() {
 		defer view.Close()
-		digest, err := h.computeDigest(view)
+		digest, err := h.checks.computeDigest(view, changeDigest)
 		h.inbox.postTask(func() {
-			h.runningChecksumCount--
+			h.checks.runningChecksumCount--
 			if err == nil { // otherwise the store has failed or is closing
-				checksum.digest = digest
-				r.deliver(request.RequesterReplicaId, checksum.makeResult())
-				r.applyVerdict(checksum)
+				checksum.RecordDigest(digest)
+				r.deliver(request.RequesterReplicaId, checksum.MakeReport())
+				m.applyComparison(checksum)
 			}
 		})
 	})
 }
 
-func (r *replica) reportChecksum(toReplicaID, checkID uint64) {
-	if c := r.checksum; c != nil && c.checkID == checkID && !c.isRunning() {
-		r.send(toReplicaID, c.makeResult())
+func (m *comparer) reportChecksum(toReplicaID, checkID uint64) {
+	if c := m.checksum; c != nil && c.CheckID == checkID && !c.IsRunning() {
+		m.replica.send(toReplicaID, c.MakeReport())
 	}
 }
 
-func (r *replica) handleChecksumVerdict(message *pb.Message) {
-	if c := r.checksum; c != nil && c.checkID == message.Nonce {
-		c.majorityDigest = bytes.Clone(message.Context)
-		r.applyVerdict(c)
+func (m *comparer) handleMajorityDigest(message *pb.Message) {
+	if c := m.checksum; c != nil && c.CheckID == message.Nonce {
+		c.RecordMajorityDigest(message.Context)
+		m.applyComparison(c)
 	}
 }
 
-// applyVerdict waits for both digests. It also marks the children that have split off since the check.
-func (r *replica) applyVerdict(checksum *localChecksum) {
-	if checksum.isRunning() || checksum.majorityDigest == nil {
+// applyComparison waits for both digests. It also marks the children that have split off since the check.
+func (m *comparer) applyComparison(checksum *integrity.Comparison) {
+	r := m.replica
+	if checksum.Result() == integrity.Undecided {
 		return
 	}
 	position, _ := r.host.replicaTable.search(r.startKey)
 	for _, owner := range r.host.replicaTable.ordered[position:] {
 		switch {
-		case !checksum.descriptor.ContainsKey(owner.startKey):
+		case !checksum.Descriptor.ContainsKey(owner.startKey):
 			return
-		case owner.isFrozen:
-		case bytes.Equal(checksum.digest, checksum.majorityDigest):
-			owner.markCompared()
+		case !owner.state.has(canRespond):
+		case checksum.Result() == integrity.Agrees:
+			owner.comparer.markCompared()
 		default:
 			owner.markDiverged()
 		}
 	}
 }
 
-func (h *Host) computeDigest(view *View) ([]byte, error) {
+func (s *checkScheduler) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 	hash := sha256.New()
-	row, err := view.descriptor.MarshalVT()
+	row, err := view.Descriptor().MarshalVT()
 	if err != nil {
 		return nil, err
 	}
+	if changeDigest != 0 { // Replicas of 0.3.0 have none.
+		row = binary.BigEndian.AppendUint64(row, changeDigest)
+	}
 	hash.Write(row)
-	err = h.scanDataRows(view, func(key, value []byte) error {
-		row = appendField(appendField(row[:0], key), value)
+	err = s.host.config.scanDataRows(view, func(key, value []byte) error {
+		row = logstore.AppendField(logstore.AppendField(row[:0], key), value)
 		hash.Write(row)
-		return h.ctx.Err()
+		return s.host.ctx.Err()
 	})
 	return hash.Sum(nil), err
 }
 
-func (r *replica) handleChecksumResult(message *pb.Message) {
+func (m *comparer) handleChecksumResult(message *pb.Message) {
 	select {
-	case r.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
+	case m.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
 	default: // the check has ended
 	}
 }
@@ -268,13 +258,13 @@ func (r *replica) markDiverged() {
 	if r.isDiverged {
 		return
 	}
-	batch := newBatch(r.host.store.database, nil)
-	batch.Set(makeStateKey(r.groupID, suffixDiverged), nil)
-	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
+	batch := r.host.store.NewBatch(nil)
+	batch.Set(logstore.MakeStateKey(r.groupID, logstore.SuffixDiverged), nil)
+	failStoreOnError(r.host.store.Commit(batch, logstore.Sync))
 	r.isDiverged, r.nextRetryTick = true, 0
 	r.host.metrics.divergedReplicas.Inc()
 	r.getLogger().Error("replica differs from the majority of its group; replacing its rows")
-	r.failReads(&NotLeaderError{GroupID: r.groupID})
+	r.requests.failReads(&NotLeaderError{GroupID: r.groupID})
 	r.publishStatus()
 	r.wake()
 }

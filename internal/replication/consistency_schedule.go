@@ -5,8 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tristore/tristore/internal/replication/logstore"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -26,6 +25,14 @@ type ConsistencySchedule struct {
 	OnOutcome func(outcome string)
 }
 
+// checkScheduler starts a store's consistency checks, and bounds how many run at once.
+type checkScheduler struct {
+	host                   *Host
+	runningChecksumCount   int
+	comparisonQueue        []*replica
+	runningComparisonCount int
+}
+
 // RunConsistencyChecks compares the replicas of every group that this store leads, one group at a time
 // and once per period, until ctx ends. A group's ID fixes its phase in the period. Every store runs it,
 // because every replica records when it last took part in a comparison: whichever replica leads after a
@@ -39,12 +46,12 @@ func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySch
 		}
 		now := schedule.Now()
 		dueGroups := make(chan []uint64, 1)
-		h.inbox.postTask(func() { dueGroups <- h.updateComparisonTimes(recordedChecks, period, now) })
+		h.inbox.postTask(func() { dueGroups <- h.checks.updateComparisonTimes(recordedChecks, period, now) })
 		select {
 		case groupIDs := <-dueGroups:
 			for _, groupID := range groupIDs {
 				if status, _ := h.Status(groupID); status.IsLeader {
-					h.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
+					h.checks.runScheduledCheck(ctx, groupID, schedule.OnOutcome)
 				}
 			}
 		case <-ctx.Done():
@@ -54,11 +61,12 @@ func (h *Host) RunConsistencyChecks(ctx context.Context, schedule ConsistencySch
 
 // updateComparisonTimes stores now as the comparison time of each replica that has none, or that has computed a
 // checksum other than the one in recordedChecks. It returns the groups that are due, and runs in the event loop.
-func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
-	prefix := []byte{prefixStore, kindComparisonTime}
+func (s *checkScheduler) updateComparisonTimes(recordedChecks map[uint64]uint64, period time.Duration, now time.Time) (dueGroupIDs []uint64) {
+	h := s.host
+	prefix := []byte{logstore.PrefixStore, logstore.KindComparisonTime}
 	comparisonTimes := map[uint64]time.Time{}
-	batch := newBatch(h.store.database, nil)
-	failStoreOnError(scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+	batch := h.store.NewBatch(nil)
+	failStoreOnError(h.store.Scan(logstore.MakePrefixSpan(prefix), func(key, value []byte) error {
 		groupID := binary.BigEndian.Uint64(key[len(prefix):])
 		comparisonTimes[groupID] = time.Unix(0, int64(binary.BigEndian.Uint64(value)))
 		if h.replicaTable.find(groupID) == nil {
@@ -70,18 +78,18 @@ func (h *Host) updateComparisonTimes(recordedChecks map[uint64]uint64, period ti
 	for _, status := range h.ListReplicas() {
 		groupID := status.Descriptor.GroupId
 		checkID := recordedChecks[groupID]
-		if checksum := h.replicaTable.find(groupID).checksum; checksum != nil && !checksum.isRunning() {
-			checkID = checksum.checkID
+		if checksum := h.replicaTable.find(groupID).comparer.checksum; checksum != nil && !checksum.IsRunning() {
+			checkID = checksum.CheckID
 		}
 		comparisonTime, isRecorded := comparisonTimes[groupID]
 		if !isRecorded || checkID != recordedChecks[groupID] {
 			recordedChecks[groupID] = checkID
-			batch.Set(makeStoreRowKey(kindComparisonTime, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
+			batch.Set(logstore.MakeStoreRowKey(logstore.KindComparisonTime, groupID), binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())))
 		} else if period > 0 && hasPhasePassed(groupID, period, comparisonTime, now) {
 			dueGroupIDs = append(dueGroupIDs, groupID)
 		}
 	}
-	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	failStoreOnError(h.store.Commit(batch, logstore.NoSync))
 	return dueGroupIDs
 }
 
@@ -90,7 +98,8 @@ func hasPhasePassed(groupID uint64, period time.Duration, from, to time.Time) bo
 	return (from.UnixNano()-phase)/int64(period) != (to.UnixNano()-phase)/int64(period)
 }
 
-func (h *Host) runScheduledCheck(ctx context.Context, groupID uint64, onOutcome func(string)) {
+func (s *checkScheduler) runScheduledCheck(ctx context.Context, groupID uint64, onOutcome func(string)) {
+	h := s.host
 	checkCtx, cancel := context.WithTimeout(ctx, consistencyCheckTimeout)
 	defer cancel()
 	outcome := "consistent"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -29,15 +30,16 @@ const (
 
 // selectSecondaryFollowers marks the followers beyond the fastest quorum. They get several rounds
 // in one envelope, so a failure in that quorum delays a commit by about secondaryInterval.
-func (r *replica) selectSecondaryFollowers() {
+func (l *leaderState) selectSecondaryFollowers() {
+	r := l.replica
 	// A follower with quorum reads needs every round at once, but holds its acknowledgments for its own polls.
 	secondaries := r.listSecondaryMembers(func(member *pb.Replica) bool {
-		follower := r.leader.getFollower(member.ReplicaId)
+		follower := l.getFollower(member.ReplicaId)
 		return follower.isCaughtUp && !follower.isRegressed && r.host.tickCount >= follower.readingEndTick
 	})
 	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaId != r.id {
-			r.leader.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
+			l.getFollower(member.ReplicaId).isSecondary = slices.Contains(secondaries, member)
 		}
 	}
 }
@@ -54,7 +56,7 @@ func (r *replica) listSecondaryMembers(isCandidate func(*pb.Replica) bool) []*pb
 	})
 	slices.SortFunc(candidates, func(a, b *pb.Replica) int {
 		// The unsigned differences give each leader another order, which spreads the syncs.
-		return cmp.Or(cmp.Compare(h.peers[a.NodeId].estimateResponseTime(), h.peers[b.NodeId].estimateResponseTime()),
+		return cmp.Or(cmp.Compare(h.peerTable.peers[a.NodeId].estimateResponseTime(), h.peerTable.peers[b.NodeId].estimateResponseTime()),
 			cmp.Compare(a.NodeId-h.nodeID, b.NodeId-h.nodeID))
 	})
 	for i := range candidates {
@@ -69,10 +71,10 @@ func (r *replica) listSecondaryMembers(isCandidate func(*pb.Replica) bool) []*pb
 }
 
 func (h *Host) isResponsiveVoter(member *pb.Replica) bool {
-	if !election.IsIncomingVoter(member) || !h.isMemberLive(member) || h.isPeerSilent(member.NodeId) {
+	if !election.IsIncomingVoter(member) || !h.peerTable.isMemberLive(member) || h.peerTable.isPeerSilent(member.NodeId) {
 		return false
 	}
-	p := h.peers[member.NodeId]
+	p := h.peerTable.peers[member.NodeId]
 	return !p.declinesLeadership && !p.HasJustReturned(h.tickCount)
 }
 
@@ -98,38 +100,40 @@ func (r *replica) canDeferRound(followerID uint64) bool {
 }
 
 func (h *Host) hasSentRecently(nodeID uint32) bool {
-	p := h.peers[nodeID]
+	p := h.peerTable.peers[nodeID]
 	return p != nil && time.Since(p.lastSendTime) < secondaryInterval
 }
 
 // canDeferReadResponse reports whether the response to a read round or a poll of nodeID can share the
 // envelope that acknowledges the entries of the same round.
-func (h *Host) canDeferReadResponse(nodeID uint32) bool {
-	p := h.peers[nodeID]
-	return p != nil && p.awaitsAcknowledgment && h.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
+func (w *logWriter) canDeferReadResponse(nodeID uint32) bool {
+	h := w.host
+	p := h.peerTable.peers[nodeID]
+	return p != nil && p.awaitsAcknowledgment && w.logStallTicks <= 1 && h.lastSyncDuration*syncsPerRoundTrip < h.slowness.MedianRoundTrip()
 }
 
 // computeSyncDelay returns the time from the envelopes of a round to the store's only sync of that round. The
 // sync should end just before the next round, whose envelopes then acknowledge the other leaders' entries
 // that have arrived meanwhile. The store's own entries can wait as long, because their commit takes a round trip.
-func (h *Host) computeSyncDelay(roundInterval time.Duration) time.Duration {
-	if h.slowness.MedianRoundTrip() < roundInterval {
+func (w *logWriter) computeSyncDelay(roundInterval time.Duration) time.Duration {
+	if w.host.slowness.MedianRoundTrip() < roundInterval {
 		return 0
 	}
-	return roundInterval - h.lastSyncDuration*3/2 - syncMargin
+	return roundInterval - w.host.lastSyncDuration*3/2 - syncMargin
 }
 
 // canDeferApply reports whether the committed entries can wait for those that follow them, or for
 // the next tick. That is so on a follower without quorum reads.
-func (r *replica) canDeferApply() bool {
-	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.lastIndex() > r.hardState.commit
-	if !isBusyFollower || len(r.proposals) > 0 || r.lastApplyTick != r.host.tickCount || r.host.tickCount < r.readingEndTick {
+func (a *applier) canDeferApply() bool {
+	r := a.replica
+	isBusyFollower := r.leader == nil && r.leaderID != 0 && r.log.LastIndex() > r.hardState.Commit
+	if !isBusyFollower || len(r.requests.proposals) > 0 || a.lastApplyTick != r.host.tickCount || r.host.tickCount < r.quorumReads.readingEndTick {
 		return false
 	}
 	byteCount := 0
-	for _, entry := range r.committedEntries {
+	for _, entry := range a.committedEntries {
 		byteCount += len(entry.Data)
-		if !hasApplicationCommands(entry) || byteCount >= maxDeferredApplyBytes {
+		if !logstore.HasApplicationCommands(entry) || byteCount >= maxDeferredApplyBytes {
 			return false
 		}
 	}

@@ -12,54 +12,63 @@ import (
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
+// voter passes term polls, votes and confirmations between Raft, the peers and the election machine.
+type voter struct {
+	replica *replica
+	// voteRequestNonce is the nonce of the last vote request that Raft was given.
+	voteRequestNonce uint64
+}
+
 // tickFollower advances the timers of a replica that does not lead, and reports whether one runs.
-func (r *replica) tickFollower() bool {
-	if r.leaderID != 0 {
-		if r.suspicionTicks == 0 {
+func (c *campaigner) tickFollower() bool {
+	if c.replica.leaderID != 0 {
+		if c.suspicionTicks == 0 {
 			return false
 		}
-		r.suspicionTicks--
-		if r.suspicionTicks == 0 {
-			r.forgetLeader()
+		c.suspicionTicks--
+		if c.suspicionTicks == 0 {
+			c.forgetLeader()
 		}
 		return true
 	}
-	if r.isCampaignUrgent {
+	if c.isCampaignUrgent {
 		return true
 	}
-	r.campaignTicks--
-	if r.campaignTicks <= 0 && !r.deferCampaign() {
-		r.campaign()
+	c.campaignTicks--
+	if c.campaignTicks <= 0 && !c.deferCampaign() {
+		c.campaign()
 	}
 	return true
 }
 
 // suspectLeader gives the leader a deadline to show that it still leads. Store liveness cannot
 // show that, so every hint to the contrary ends here.
-func (r *replica) suspectLeader() {
-	if r.leaderID != 0 && r.leader == nil && r.suspicionTicks == 0 {
-		r.suspicionTicks = liveness.TimeoutTicks
+func (c *campaigner) suspectLeader() {
+	r := c.replica
+	if r.leaderID != 0 && r.leader == nil && c.suspicionTicks == 0 {
+		c.suspicionTicks = liveness.TimeoutTicks
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
 		r.wake()
-		r.pingLeader()
+		c.pingLeader()
 	}
 }
 
-func (r *replica) forgetLeader() {
-	failStoreOnError(r.node.ForgetLeader())
-	r.drainReady()
-	r.scheduleFirstCampaign(0)
+func (c *campaigner) forgetLeader() {
+	failStoreOnError(c.replica.node.ForgetLeader())
+	c.replica.drainReady()
+	c.scheduleFirstCampaign(0)
 }
 
-func (r *replica) scheduleFirstCampaign(delayTicks int) {
-	r.campaignTicks = r.computeCampaignDelay(delayTicks)
-	r.isCampaignUrgent = false
-	r.wake()
+func (c *campaigner) scheduleFirstCampaign(delayTicks int) {
+	c.campaignTicks = c.computeCampaignDelay(delayTicks)
+	c.isCampaignUrgent = false
+	c.replica.wake()
 }
 
 // computeCampaignDelay staggers the live voters, so that votes are not split. Longer logs come first.
 // Otherwise the order depends on the group, so that the groups of a failed leader spread over the survivors.
-func (r *replica) computeCampaignDelay(delayTicks int) int {
+func (c *campaigner) computeCampaignDelay(delayTicks int) int {
+	r := c.replica
 	members := r.descriptor.Replicas
 	if r.host.declinesLeadership() {
 		return delayTicks + len(members)*campaignStaggerTicks/2
@@ -72,10 +81,10 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 			hasPassedSelf = true
 			continue
 		}
-		if order := r.compareReportedPosition(member.ReplicaId); order < 0 || order == 0 && hasPassedSelf {
+		if order := c.compareReportedPosition(member.ReplicaId); order < 0 || order == 0 && hasPassedSelf {
 			continue
 		}
-		if election.IsIncomingVoter(member) && r.host.isMemberLive(member) && !r.host.isPeerSilent(member.NodeId) && !r.host.peers[member.NodeId].declinesLeadership {
+		if election.IsIncomingVoter(member) && r.host.peerTable.isMemberLive(member) && !r.host.peerTable.isPeerSilent(member.NodeId) && !r.host.peerTable.peers[member.NodeId].declinesLeadership {
 			delayTicks += campaignStaggerTicks
 		}
 	}
@@ -83,25 +92,26 @@ func (r *replica) computeCampaignDelay(delayTicks int) int {
 }
 
 // postponeCampaign leaves time for an election that is in progress.
-func (r *replica) postponeCampaign() {
-	r.campaignTicks = retryTicks + 1 + rand.IntN(liveness.TimeoutTicks)
-	r.wake()
+func (c *campaigner) postponeCampaign() {
+	c.campaignTicks = retryTicks + 1 + rand.IntN(liveness.TimeoutTicks)
+	c.replica.wake()
 }
 
-func (r *replica) campaign() {
+func (c *campaigner) campaign() {
+	r := c.replica
 	r.successorNodeID = 0
-	if r.isDiverged || r.descriptor.FindReplica(r.id).Role == pb.Role_ROLE_LEARNER {
+	if !r.state.has(canApply) || r.descriptor.FindReplica(r.id).Role == pb.Role_ROLE_LEARNER {
 		r.probeMembers()
 	} else {
 		failStoreOnError(r.node.Campaign())
 		r.drainReady()
 	}
-	r.postponeCampaign()
-	if r.isCampaignUrgent && r.role == raft.StatePreCandidate {
-		r.campaignTicks = campaignStaggerTicks // voters ignore a request until they suspect the leader too
+	c.postponeCampaign()
+	if c.isCampaignUrgent && r.role == raft.StatePreCandidate {
+		c.campaignTicks = campaignStaggerTicks // voters ignore a request until they suspect the leader too
 	}
-	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
-		r.campaignTicks += requestTimeoutTicks // handlePeerReturn shortens it
+	if !election.HasQuorum(r.descriptor, r.host.peerTable.isMemberLive) {
+		c.campaignTicks += requestTimeoutTicks // handlePeerReturn shortens it
 	}
 }
 
@@ -113,83 +123,86 @@ func (r *replica) probeMembers() { r.broadcast(pb.MessageKind_KIND_PROBE) }
 func (r *replica) broadcastStepDown() { r.broadcast(pb.MessageKind_KIND_STEP_DOWN) }
 
 // prepareForVoteRequest decides, before Raft sees a vote request, whether to abandon the leader.
-func (r *replica) prepareForVoteRequest(request *pb.Message) {
-	r.voteRequestNonce = request.Nonce
+func (c *campaigner) prepareForVoteRequest(request *pb.Message) {
+	r := c.replica
+	r.voter.voteRequestNonce = request.Nonce
 	switch {
 	case r.leader != nil:
 		r.resynchronizeFollower(request.FromReplicaId)
 		return
-	case request.Term <= r.hardState.term:
+	case request.Term <= r.hardState.Term:
 		return
 	case r.leaderID == 0:
 	case request.FromReplicaId == r.leaderID:
 		// It has stepped down because it hears no quorum, so its campaign is not worth waiting for.
-		r.forgetLeader()
+		c.forgetLeader()
 		return
-	case r.host.isPeerSilent(r.leaderNodeID):
-		r.forgetLeader()
-		r.expediteCampaign()
+	case r.host.peerTable.isPeerSilent(r.leaderNodeID):
+		c.forgetLeader()
+		c.expediteCampaign()
 	default:
-		r.suspectLeader()
+		c.suspectLeader()
 		return
 	}
-	willRefuse := r.log.lastPosition().isAheadOf(logPosition{request.Index, request.LogTerm})
+	willRefuse := r.log.LastPosition().IsAheadOf(pb.Position{Index: request.Index, Term: request.LogTerm})
 	hasWonPreVote := raftpb.MessageType(request.RaftType) == raftpb.MsgVote
 	switch {
-	case r.isCampaignUrgent && (hasWonPreVote || !willRefuse):
-		r.postponeCampaign()
+	case c.isCampaignUrgent && (hasWonPreVote || !willRefuse):
+		c.postponeCampaign()
 	case willRefuse && r.role == raft.StateFollower:
 		// The candidate may lose, so the next one must not wait long. Two ticks show whether it has.
-		r.campaignTicks = min(r.campaignTicks, 2+r.computeCampaignDelay(0)/campaignStaggerTicks)
-	case !willRefuse && r.campaignTicks <= retryTicks:
-		r.postponeCampaign()
+		c.campaignTicks = min(c.campaignTicks, 2+c.computeCampaignDelay(0)/campaignStaggerTicks)
+	case !willRefuse && c.campaignTicks <= retryTicks:
+		c.postponeCampaign()
 	}
 }
 
-func (r *replica) getVote() election.Vote {
-	return election.Vote{Term: r.hardState.term, CandidateID: r.hardState.vote}
+func (v *voter) getVote() election.Vote {
+	return election.Vote{Term: v.replica.hardState.Term, CandidateID: v.replica.hardState.Vote}
 }
 
-func (r *replica) getLocalState() election.LocalState {
-	return election.LocalState{Descriptor: r.descriptor, Vote: r.getVote(), IsStoreProved: r.host.IsStoreProved()}
+func (v *voter) getLocalState() election.LocalState {
+	return election.LocalState{Descriptor: v.replica.descriptor, Vote: v.getVote(), IsStoreProved: v.replica.host.IsStoreProved()}
 }
 
 // handleVoteResponse passes a rejection to Raft, and a granted vote to the election machine.
-func (r *replica) handleVoteResponse(response *pb.Message) {
+func (v *voter) handleVoteResponse(response *pb.Message) {
+	r := v.replica
 	if response.Reject {
 		r.step(decodeRaftMessage(response))
 		r.drainReady()
 		return
 	}
-	r.applyTally(r.election.RecordVote(response, r.getLocalState()))
+	v.applyTally(r.election.RecordVote(response, v.getLocalState()))
 }
 
 // attachVoteNonces makes Raft's responses to a vote request repeat its nonce, which their contexts
 // hold until they are sent. Raft's output is drained after every vote request, so that a response
 // among responses belongs to the last one.
-func (r *replica) attachVoteNonces(responses []*raftpb.Message) {
+func (v *voter) attachVoteNonces(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetType() == raftpb.MsgVoteResp {
-			response.Context = binary.BigEndian.AppendUint64(nil, r.voteRequestNonce)
+			response.Context = binary.BigEndian.AppendUint64(nil, v.voteRequestNonce)
 		}
 	}
 }
 
-func (r *replica) handleVoteCheckRequest(request *pb.Message) {
-	if response := r.election.HandleVoteCheckRequest(request, r.getLocalState()); response != nil {
-		r.send(request.FromReplicaId, response)
+func (v *voter) handleVoteCheckRequest(request *pb.Message) {
+	if response := v.replica.election.HandleVoteCheckRequest(request, v.getLocalState()); response != nil {
+		v.replica.send(request.FromReplicaId, response)
 	}
 }
 
-func (r *replica) handleVoteCheckResponse(response *pb.Message) {
-	r.applyTally(r.election.HandleVoteCheckResponse(response, r.getLocalState()))
+func (v *voter) handleVoteCheckResponse(response *pb.Message) {
+	v.applyTally(v.replica.election.HandleVoteCheckResponse(response, v.getLocalState()))
 }
 
-func (r *replica) applyTally(tally election.Tally) {
+func (v *voter) applyTally(tally election.Tally) {
+	r := v.replica
 	switch {
 	case tally.IsElected:
 		for _, voterID := range tally.VoterIDs {
-			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.term)})
+			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &voterID, Term: new(r.hardState.Term)})
 		}
 		r.drainReady()
 	case tally.CheckRequest != nil:

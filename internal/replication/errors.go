@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tristore/tristore/internal/pebblestore"
+	"github.com/tristore/tristore/internal/replication/logstore"
 )
 
 // ErrOutcomeUnknown is the only error of a proposal that may have been, or may still be, applied.
@@ -13,16 +13,18 @@ var ErrOutcomeUnknown = errors.New("proposal outcome unknown")
 
 var (
 	// ErrGroupNotFound reports that this store has no replica of the group.
-	ErrGroupNotFound = errors.New("no local replica of the group")
+	ErrGroupNotFound = logstore.ErrGroupNotFound
 	// ErrOverloaded reports that the group's queue of proposals or reads is full.
 	ErrOverloaded = errors.New("group is overloaded")
 	// ErrDescriptorChanged reports that the group was split or reconfigured after a request was made.
 	ErrDescriptorChanged = errors.New("descriptor changed")
 	// ErrCorrupt reports that the store holds damaged data. The next Open moves it aside and
 	// starts empty, with a new identity.
-	ErrCorrupt = pebblestore.ErrCorrupt
+	ErrCorrupt = logstore.ErrCorrupt
+	// ErrForeignStore reports that a store belongs to another cluster, node or application.
+	ErrForeignStore = logstore.ErrForeignStore
 	// ErrClosed reports that the host was closed or that its store has failed.
-	ErrClosed = errors.New("replication host is closed")
+	ErrClosed = logstore.ErrClosed
 )
 
 // NotLeaderError reports that the local replica does not lead the group.

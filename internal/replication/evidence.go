@@ -3,307 +3,118 @@ package replication
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/integrity"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
-// ErrRolledBack is the failure of a store that is older than a witness remembers it. It wraps
-// ErrCorrupt, so the store is moved aside, and the next Open starts an empty one.
-var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrCorrupt)
+// ErrRolledBack is the failure of a store that is older than a witness remembers it. It wraps ErrCorrupt.
+var ErrRolledBack = integrity.ErrRolledBack
 
-// evidence is the state of the protocol by which a restarted store proves that it was not rolled back.
-// Except for its atomic and constant fields, it belongs to the event loop. See journal/rollback-evidence.md.
-//
-// Every log sync increments the store's sync counter in the same batch, and an idle store syncs once a
-// second. Witnesses, which are the store's peers and the node's data drives, remember the last value
-// that was durable. Each run counts in a row of its own, so a restored store cannot reach a witnessed
-// counter by running again, and a witness keeps a counter of an earlier run until the store releases it.
-//
-// A restarted store compares the witnessed counters with its rows, with one of three results:
-//
-//   - Rolled back: it lacks a witnessed counter. It is moved aside if its groups can elect leaders
-//     without it. Otherwise it stays, unproved, so that no set of restored copies can empty a group.
-//   - Proved: enough witnesses agree; see isProvedByVoters. A peer that the store had recorded as
-//     absent is no witness, because it would agree with any copy that was taken during its absence.
-//   - Unproved: neither. Elections then assume that the store has forgotten entries.
-//
-// A store that is not proved becomes current once all its replicas are confirmed. Until then it only
-// adds to its durable record of absent peers and of a rollback, so a restart cannot prove it.
-type evidence struct {
-	runNumber uint64
-	// syncCount is the last count of this run that is durable. Only the log writer changes it.
+// witness stores, sends and receives the counters of integrity.Evidence, and is its integrity.Store.
+type witness struct {
+	host     *Host
+	evidence *integrity.Evidence
+	// syncCount is the last count of this run that is durable. Only the log syncer changes it.
 	syncCount atomic.Uint64
-	isProved  atomic.Bool
-
-	state *pb.EvidenceState
-	// earlierRuns holds the last counter of each earlier run, by run number.
-	earlierRuns map[uint64]*pb.SyncCounter
-	// comparisons holds the result for each peer that has reported in this run, by store ID.
-	comparisons map[uint64]counterComparison
 	// hasCheckedDrives is set once the counters of Config.DriveWitness were compared.
 	hasCheckedDrives bool
-	// isFullyConfirmed is set once the store has had replicas that were all confirmed.
-	isFullyConfirmed bool
-	// pendingFailure is the reason to move the store aside as soon as that is safe.
-	pendingFailure error
-
-	witnessState
+	isWritingDrive   bool
 }
 
-type counterComparison int
+// startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
+func (w *witness) startRun() error {
+	state := &pb.EvidenceState{}
+	err := w.host.store.ReadMessage([]byte{logstore.PrefixStore, logstore.KindEvidenceState}, state)
+	if err != nil && !errors.Is(err, logstore.ErrNotFound) {
+		return err
+	}
+	earlierRuns := map[uint64]*pb.SyncCounter{}
+	peerCounters := map[uint64]*pb.SyncCounter{}
+	if err := errors.Join(w.loadCounters(logstore.KindOwnCounter, earlierRuns), w.loadCounters(logstore.KindPeerCounter, peerCounters)); err != nil {
+		return err
+	}
+	w.evidence = integrity.NewEvidence(w.host.store.ID(), w.host.identity.RunId, state, earlierRuns, peerCounters, w.host.hasAnyReplicaState())
+	w.hasCheckedDrives = w.host.config.DriveWitness == nil
+	return w.syncWithCounter()
+}
 
-const (
-	counterUnknown counterComparison = iota
-	counterAgrees
-	counterContradicts
-	// counterContradictsAfterService means that the store has served without knowing of the rollback.
-	counterContradictsAfterService
-)
+func (w *witness) TickCount() uint64 { return w.host.tickCount }
+
+func (w *witness) HasReplica(matches func(integrity.Replica) bool) bool {
+	return slices.ContainsFunc(w.host.replicaTable.ordered, func(r *replica) bool {
+		return matches(integrity.Replica{
+			ID: r.id, Descriptor: r.descriptor, IsConfirmed: r.election.IsConfirmed(), CanVote: r.state.has(canVote),
+			IsContradicted: r.state == stateContradicted, HasProtectedLog: r.history.conflicts.HasProtectedLog(r.hardState.Commit),
+		})
+	})
+}
+
+func (w *witness) FindPeer(nodeID uint32) integrity.Peer {
+	p := w.host.peerTable.peers[nodeID]
+	if p == nil {
+		return integrity.Peer{}
+	}
+	return integrity.Peer{NodeID: nodeID, StoreID: p.storeID, RunID: p.runID, IsLive: p.IsLive(), IsSilent: p.IsSilent(w.host.tickCount), PeerReport: &p.report}
+}
+
+func (w *witness) ListPeerNodeIDs() iter.Seq[uint32] { return maps.Keys(w.host.peerTable.peers) }
+
+func (w *witness) ReportRollback(cause error) {
+	w.host.config.Logger.Error("store is older than a witness remembers it", "error", cause)
+}
+
+func (w *witness) evaluateEvidence() {
+	failStoreOnError(w.evidence.Evaluate(w, !w.hasCheckedDrives && w.host.tickCount <= driveTimeoutTicks))
+}
+
+func (w *witness) handleEvidence(p *peer, message *pb.Evidence) {
+	sender := w.FindPeer(p.nodeID)
+	isFirstReport := w.evidence.RecordWitness(sender, message, w)
+	if isFirstReport {
+		w.evaluateEvidence()
+		w.host.sender.queueLivenessHeartbeat(p)
+	}
+	w.evidence.RecordSender(sender, message, w, w.protectLogs)
+}
+
+func (w *witness) tickEvidence() {
+	w.evaluateEvidence()
+	w.evidence.RecordConfirmations(w)
+	w.evidence.RecordAbsentPeers(w)
+	w.syncEvidence()
+}
 
 // IsStoreProved reports whether evidence from outside the store's directory, or an operator, has shown
 // that the store was not rolled back before this run.
-func (h *Host) IsStoreProved() bool { return h.evidence.isProved.Load() }
-
-func (e *evidence) isCurrent() bool { return e.isProved.Load() || e.isFullyConfirmed }
-
-// startRun loads the evidence and makes the first counter of this run durable. The replicas are loaded.
-func (h *Host) startRun() error {
-	e := &h.evidence
-	e.state = &pb.EvidenceState{}
-	e.earlierRuns = map[uint64]*pb.SyncCounter{}
-	e.comparisons = map[uint64]counterComparison{}
-	e.witnessState = newWitnessState()
-	err := h.store.readMessage([]byte{prefixStore, kindEvidenceState}, e.state)
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return err
-	}
-	if err := errors.Join(h.loadCounters(kindOwnCounter, e.earlierRuns), h.loadCounters(kindPeerCounter, e.peerCounters)); err != nil {
-		return err
-	}
-	e.runNumber = uint64(len(e.earlierRuns)) + 1
-	e.hasCheckedDrives = h.config.DriveWitness == nil
-	isNewStore := e.runNumber == 1 && !h.hasAnyReplicaState()
-	e.isProved.Store(isNewStore)
-	return h.commitWithCounter(newBatch(h.store.database, nil))
-}
+func (h *Host) IsStoreProved() bool { return h.witness.evidence.IsProved() }
 
 func (h *Host) hasAnyReplicaState() bool {
 	return len(h.replicaTable.ordered) > 0 || len(h.tombstones) > 0
 }
 
-func (h *Host) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
-	prefix := []byte{prefixStore, kind}
-	return scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
+func (w *witness) loadCounters(kind byte, counters map[uint64]*pb.SyncCounter) error {
+	prefix := []byte{logstore.PrefixStore, kind}
+	return w.host.store.Scan(logstore.MakePrefixSpan(prefix), func(key, value []byte) error {
 		counter := &pb.SyncCounter{}
 		counters[binary.BigEndian.Uint64(key[len(prefix):])] = counter
 		return counter.UnmarshalVT(value)
 	})
 }
 
-// makeSyncCounter returns the store's durable counter. It may be called from any goroutine.
-func (h *Host) makeSyncCounter() *pb.SyncCounter {
-	return &pb.SyncCounter{
-		StoreId: h.store.id, RunNumber: h.evidence.runNumber, RunId: h.identity.RunId, SyncCount: h.evidence.syncCount.Load(),
-	}
-}
-
-// commitWithCounter syncs batch together with the next sync counter.
-func (h *Host) commitWithCounter(batch *Batch) error {
-	counter := h.makeSyncCounter()
-	counter.SyncCount++
-	batch.setMessage(makeStoreRowKey(kindOwnCounter, counter.RunNumber), counter)
-	if err := h.store.commit(batch, pebble.Sync); err != nil {
+// syncWithCounter makes all earlier commits durable, together with the next sync counter.
+func (w *witness) syncWithCounter() error {
+	batch := w.host.store.NewBatch(nil)
+	counter := w.evidence.MakeCounter(w.syncCount.Load() + 1)
+	batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindOwnCounter, counter.RunNumber), counter)
+	if err := w.host.store.Commit(batch, logstore.Sync); err != nil {
 		return err
 	}
-	h.evidence.syncCount.Store(counter.SyncCount)
+	w.syncCount.Store(counter.SyncCount)
 	return nil
-}
-
-// compareCounter checks the counter that witnessName remembers, which may be nil, and records a rollback.
-func (h *Host) compareCounter(witnessed *pb.SyncCounter, witnessName string) counterComparison {
-	e := &h.evidence
-	if witnessed.GetStoreId() != h.store.id || witnessed.RunId == h.identity.RunId {
-		return counterAgrees
-	}
-	own := e.earlierRuns[witnessed.RunNumber]
-	isKnownRun := own.GetRunId() == witnessed.RunId
-	if isKnownRun && witnessed.SyncCount <= own.GetSyncCount() {
-		return counterAgrees
-	}
-	cause := fmt.Errorf("%w: %s remembers sync %d of run %d, which store %x lacks", ErrRolledBack, witnessName, witnessed.SyncCount, witnessed.RunNumber, h.store.id)
-	// This run, at the latest, started from the restored copy.
-	restoredRunNumber := min(witnessed.RunNumber, e.runNumber)
-	if isKnownRun {
-		restoredRunNumber++
-	}
-	return h.recordRollback(restoredRunNumber, cause)
-}
-
-func (h *Host) recordRollback(restoredRunNumber uint64, cause error) counterComparison {
-	e := &h.evidence
-	h.recordConfirmations()
-	hasServed := e.state.LastServingRunNumber >= restoredRunNumber
-	if hasServed && e.state.MaskedRollbackRunNumber >= restoredRunNumber {
-		return counterContradicts // a late witness of a known rollback
-	}
-	if !e.state.IsRolledBack {
-		h.config.Logger.Error("store is older than a witness remembers it", "error", cause)
-	}
-	e.isProved.Store(false)
-	e.isFullyConfirmed = false
-	e.state.IsRolledBack = true
-	e.needsSync = true
-	if hasServed {
-		return counterContradictsAfterService
-	}
-	e.state.MaskedRollbackRunNumber = e.runNumber
-	e.pendingFailure = cause
-	return counterContradicts
-}
-
-// evaluateEvidence proves the store, or fails it with ErrRolledBack, if the evidence suffices.
-func (h *Host) evaluateEvidence() {
-	e := &h.evidence
-	switch {
-	case e.pendingFailure != nil:
-		h.recordConfirmations()
-		if e.state.LastServingRunNumber == e.runNumber {
-			e.pendingFailure = nil // a leader has refilled a replica, which may now hold new commits
-		} else if !slices.ContainsFunc(h.replicaTable.ordered, (*replica).isRequiredByGroup) {
-			failStoreOnError(e.pendingFailure)
-		}
-	case !e.isProved.Load() && !e.state.IsRolledBack && (e.hasCheckedDrives || h.tickCount > driveTimeoutTicks):
-		e.isProved.Store(slices.ContainsFunc(h.replicaTable.ordered, (*replica).isProvedByVoters))
-	}
-}
-
-// isProvedByVoters reports whether the voters of r prove the store. The counter covers all groups, so
-// the voters of any one suffice. Only those that were not recorded as absent count, the store included.
-//
-// Stores that were restored together agree with each other, so one that agrees must be independent of
-// this store: in another site, or intact, which means that it is current and has no recorded rollback.
-// In addition, one of these must hold:
-//
-//   - A majority agrees.
-//   - A majority of a quorum agrees, and one of them is intact.
-//   - All agree, except those whose nodes now have other stores. A wrong proof then takes the loss or the
-//     rollback of a whole quorum, which is more than a site and a drive.
-func (r *replica) isProvedByVoters() bool {
-	h := r.host
-	ownSite := r.descriptor.FindReplica(r.id).GetSite()
-	var voterCount, presentCount, agreeingCount, replacedCount int
-	var hasRemoteWitness, hasIntactWitness bool
-	for _, member := range r.descriptor.Replicas {
-		if !election.IsIncomingVoter(member) {
-			continue
-		}
-		voterCount++
-		if slices.Contains(h.evidence.state.AbsentNodeIds, member.NodeId) {
-			continue
-		}
-		presentCount++
-		switch liveStoreID := h.findLiveStoreID(member.NodeId); {
-		case member.ReplicaId == r.id:
-			agreeingCount++
-		case h.evidence.comparisons[member.StoreId] == counterAgrees:
-			agreeingCount++
-			hasRemoteWitness = hasRemoteWitness || member.Site != ownSite
-			hasIntactWitness = hasIntactWitness || (liveStoreID == member.StoreId && h.peers[member.NodeId].isIntact)
-		case liveStoreID != 0 && liveStoreID != member.StoreId:
-			replacedCount++
-		}
-	}
-	quorumSize := voterCount/2 + 1
-	presentCount = max(presentCount, quorumSize)
-	hasEnoughWitnesses := agreeingCount > presentCount/2 ||
-		(hasIntactWitness && agreeingCount > quorumSize/2) ||
-		agreeingCount+replacedCount == presentCount
-	return agreeingCount == voterCount || (hasEnoughWitnesses && (hasRemoteWitness || hasIntactWitness))
-}
-
-// isRequiredByGroup reports whether r must be kept: it is contradicted, or the other voters that are
-// live and current are too few to elect a leader without an attestation.
-func (r *replica) isRequiredByGroup() bool {
-	h := r.host
-	for _, isVoter := range []func(*pb.Replica) bool{election.IsIncomingVoter, election.IsOutgoingVoter} {
-		var voterCount, currentCount int
-		for _, member := range r.descriptor.Replicas {
-			if !isVoter(member) {
-				continue
-			}
-			voterCount++
-			if member.NodeId != h.nodeID && h.isMemberLive(member) && h.peers[member.NodeId].isCurrent {
-				currentCount++
-			}
-		}
-		if currentCount <= voterCount/2+1 {
-			return true
-		}
-	}
-	return r.isContradicted()
-}
-
-// recordConfirmations notes that the store serves in this run, and that it has caught up.
-func (h *Host) recordConfirmations() {
-	e := &h.evidence
-	if e.isFullyConfirmed {
-		return
-	}
-	confirmedCount := 0
-	for _, r := range h.replicaTable.ordered {
-		if r.election.IsConfirmed() {
-			confirmedCount++
-		}
-	}
-	if confirmedCount == 0 {
-		return
-	}
-	e.isFullyConfirmed = confirmedCount == len(h.replicaTable.ordered)
-	isRolledBack := e.state.IsRolledBack && !e.isFullyConfirmed
-	if e.state.LastServingRunNumber != e.runNumber || e.state.IsRolledBack != isRolledBack {
-		e.state.LastServingRunNumber = e.runNumber
-		e.state.IsRolledBack = isRolledBack
-		e.needsSync = true
-	}
-}
-
-// attestEvidence proves the store on an operator's word, unless a witness has contradicted it.
-func (h *Host) attestEvidence() error {
-	if h.evidence.state.IsRolledBack {
-		return fmt.Errorf("%s %w, and may lack acknowledged writes", h.config.Name, ErrRolledBack)
-	}
-	h.evidence.isProved.Store(true)
-	return nil
-}
-
-// AcceptDataLoss records an operator's decision to continue with this store's history, although the store
-// was rolled back or its replicas were contradicted. AttestStore then no longer refuses.
-func (h *Host) AcceptDataLoss() error {
-	_, err := callOnLoop(h, func() (struct{}, error) {
-		h.evidence.state.IsRolledBack = false
-		h.evidence.state.MaskedRollbackRunNumber = 0
-		h.evidence.pendingFailure = nil
-		h.evidence.needsSync = true
-		for _, r := range h.replicaTable.ordered {
-			if r.isContradicted() {
-				r.clearContradiction()
-			}
-		}
-		h.hasContradictedReplica.Store(false)
-		return struct{}{}, nil
-	})
-	return err
-}
-
-func (h *Host) tickEvidence() {
-	h.evaluateEvidence()
-	h.recordConfirmations()
-	h.recordAbsentPeers()
-	h.syncEvidence()
 }

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -40,8 +44,7 @@ type Host struct {
 	config   Config
 	nodeID   uint32
 	identity *pb.Sender
-	store    *store
-	skips    *skipBudget
+	store    *logstore.Store
 	methods  methods
 	metrics  *metrics
 
@@ -49,20 +52,29 @@ type Host struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	// databaseUsers counts the views and other uses of the database by the application.
-	databaseUsers usageCounter
-	stopped       chan struct{}
-	closeError    error
+	stopped    chan struct{}
+	closeError error
 
 	inbox                  inbox
 	logQueue               *workQueue[logWrite]
-	applyQueues            []*workQueue[*applyTask]
+	syncQueue              *workQueue[logWrite]
 	replicaTable           replicaTable
 	peerStatuses           atomic.Pointer[[]PeerStatus]
 	livenessPayload        atomic.Pointer[[]byte]
-	evidence               evidence
+	witness                witness
 	hasContradictedReplica atomic.Bool
+	isSlow                 atomic.Bool
 
+	failover  failoverDetector
+	sender    envelopeSender
+	peerTable peerTable
+	router    messageRouter
+	logWriter logWriter
+	checks    checkScheduler
+	receiver  snapshotReceiver
+	snapshots snapshotSender
+	loop      eventLoop
+	applyPool applyPool
 	loopState
 }
 
@@ -70,24 +82,37 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	config.applyDefaults()
 	h := &Host{
-		config:        config,
-		nodeID:        config.Transport.NodeID(),
-		methods:       newMethods(config.Name, config.FirstMethod, config.Callers),
-		skips:         newSkipBudget(),
-		databaseUsers: usageCounter{drained: make(chan struct{})},
-		stopped:       make(chan struct{}),
-		inbox:         inbox{wakeup: make(chan struct{}, 1)},
-		logQueue:      newWorkQueue[logWrite](),
-		replicaTable:  replicaTable{byGroupID: map[uint64]*replica{}},
-		loopState:     newLoopState(),
+		config:       config,
+		nodeID:       config.Transport.NodeID(),
+		methods:      newMethods(config.Name, config.FirstMethod, config.Callers),
+		stopped:      make(chan struct{}),
+		inbox:        inbox{wakeup: make(chan struct{}, 1)},
+		logQueue:     newWorkQueue[logWrite](),
+		syncQueue:    newWorkQueue[logWrite](),
+		replicaTable: replicaTable{byGroupID: map[uint64]*replica{}},
+		loopState:    newLoopState(),
 	}
+	h.witness.host = h
+	h.failover = failoverDetector{host: h, pingTimer: time.NewTimer(liveness.PingTickInterval), urgentReplicas: map[*replica]struct{}{}}
+	h.sender.host = h
+	h.peerTable = peerTable{host: h, peers: map[uint32]*peer{}}
+	h.router.host = h
+	h.logWriter.host = h
+	h.checks.host = h
+	h.receiver = snapshotReceiver{host: h, snapshotSessions: map[uint64]*snapshotSession{}}
+	h.snapshots.host = h
+	h.loop.host = h
+	h.applyPool.host = h
 	var err error
-	if h.store, err = openStore(&h.config); err != nil {
+	if h.store, err = logstore.Open(config.makeStoreConfig()); err != nil {
 		return nil, err
 	}
-	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.id, RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
+	h.identity = &pb.Sender{ProtocolVersion: protocolVersion, StoreId: h.store.ID(), RunId: newRandomID(), ClusterId: config.Owner.ClusterID}
 	if err = h.loadReplicas(); err == nil {
-		err = h.startRun()
+		err = h.config.Observer.Open(h)
+	}
+	if err == nil {
+		err = h.witness.startRun()
 	}
 	if err != nil {
 		h.store.Fail(err)
@@ -97,21 +122,18 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for range min(max(runtime.GOMAXPROCS(0), minApplyWorkerCount), maxApplyWorkerCount) {
 		queue := newWorkQueue[*applyTask]()
-		h.applyQueues = append(h.applyQueues, queue)
-		h.goroutines.Go(func() { h.runApplyWorker(queue) })
+		h.applyPool.applyQueues = append(h.applyPool.applyQueues, queue)
+		h.goroutines.Go(func() { h.applyPool.runApplyWorker(queue) })
 	}
-	h.goroutines.Go(h.runLogWriter)
-	h.goroutines.Go(h.checkDriveCounters)
+	h.goroutines.Go(h.logWriter.runLogWriter)
+	h.goroutines.Go(h.logWriter.runLogSyncer)
+	h.goroutines.Go(h.witness.checkDriveCounters)
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })
-	h.goroutines.Go(func() {
-		if err := h.skips.runFlushes(h.ctx, h.store.database); err != nil {
-			h.store.Fail(err)
-		}
-	})
+	h.goroutines.Go(func() { h.store.RunFlushes(h.ctx) })
 	h.registerHandlers()
 	go func() {
-		h.runEventLoop()
+		h.loop.runEventLoop()
 		h.shutDown()
 	}()
 	return h, nil
@@ -124,8 +146,8 @@ func (h *Host) registerHandlers() {
 		h.inbox.postEnvelope(call.Peer, envelope)
 	})
 	h.methods.bootstrap.Handle(transport, h.handleBootstrapRequest)
-	h.methods.snapshotOffer.Handle(transport, h.handleSnapshotOffer)
-	h.methods.snapshotChunk.HandleInline(transport, h.handleSnapshotChunk)
+	h.methods.snapshotOffer.Handle(transport, h.receiver.handleSnapshotOffer)
+	h.methods.snapshotChunk.HandleInline(transport, h.receiver.handleSnapshotChunk)
 }
 
 // shutDown runs after the event loop, whether the host was closed or the store has failed.
@@ -142,14 +164,13 @@ func (h *Host) shutDown() {
 
 	failRequests(h.inbox.close(), ErrClosed)
 	for _, r := range h.replicaTable.ordered {
-		r.abandonRequests(ErrClosed)
+		r.requests.abandonRequests(ErrClosed)
 	}
 	h.logQueue.close()
-	for _, queue := range h.applyQueues {
+	for _, queue := range h.applyPool.applyQueues {
 		queue.close()
 	}
 	h.goroutines.Wait()
-	h.databaseUsers.drain()
 	h.closeError = h.store.Close()
 	h.metrics.unregister()
 	close(h.stopped)
@@ -170,7 +191,7 @@ func (h *Host) Failed() <-chan struct{} { return h.store.Failed() }
 func (h *Host) Err() error { return h.store.Err() }
 
 // StoreID returns the random identity that the store received when it was created.
-func (h *Host) StoreID() uint64 { return h.store.id }
+func (h *Host) StoreID() uint64 { return h.store.ID() }
 
 // IsSpaceLow reports that only the reserve of the store's drive is free. The application must then
 // refuse writes that add data, and continue to accept deletes and fences.
@@ -178,19 +199,7 @@ func (h *Host) IsSpaceLow() bool { return h.store.IsSpaceLow() }
 
 // EstimateDiskUsage returns the approximate size of the flushed rows of descriptor.
 func (h *Host) EstimateDiskUsage(descriptor *Descriptor) (uint64, error) {
-	if !h.databaseUsers.acquire() {
-		return 0, ErrClosed
-	}
-	defer h.databaseUsers.release()
-	var totalBytes uint64
-	for _, span := range h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey) {
-		byteCount, err := h.store.database.EstimateDiskUsage(span.Start, span.End)
-		if err != nil {
-			return 0, fmt.Errorf("estimate the size of group %d: %w", descriptor.GroupId, err)
-		}
-		totalBytes += byteCount
-	}
-	return totalBytes, nil
+	return h.store.EstimateDiskUsage(h.config.Application.RowSpans(descriptor.StartKey, descriptor.EndKey))
 }
 
 // callOnLoop runs task on the event loop and returns its result. It is not cancellable, because
@@ -214,32 +223,5 @@ func callOnLoop[T any](h *Host, task func() (T, error)) (T, error) {
 	}
 }
 
-// usageCounter lets Close wait for the users of the database, at one atomic operation per use.
-type usageCounter struct {
-	// count has drainingFlag added once drain was called.
-	count     atomic.Int64
-	drained   chan struct{}
-	closeOnce sync.Once
-}
-
-const drainingFlag = 1 << 40
-
-func (c *usageCounter) acquire() bool {
-	if c.count.Add(1) >= drainingFlag {
-		c.release()
-		return false
-	}
-	return true
-}
-
-func (c *usageCounter) release() {
-	if c.count.Add(-1) == drainingFlag {
-		c.closeOnce.Do(func() { close(c.drained) })
-	}
-}
-
-func (c *usageCounter) drain() {
-	if c.count.Add(drainingFlag) != drainingFlag {
-		<-c.drained
-	}
-}
+// newRandomID returns a nonzero ID that no other process, earlier or later, is expected to draw.
+func newRandomID() uint64 { return max(rand.Uint64(), 1) }

@@ -16,9 +16,12 @@ import (
 
 // leaderState is what the host keeps for the duration of one term's leadership.
 type leaderState struct {
+	replica   *replica
 	followers map[uint64]*followerState
 	// liveMatchIndex is an index that all live replicas have reached.
 	liveMatchIndex uint64
+	// isSendingStoredEntries is set while a live follower catches up from the log on disk.
+	isSendingStoredEntries bool
 	// urgentIndex is the last host command. Followers learn of its commit without delay.
 	urgentIndex uint64
 	// transferTicks, if positive, counts down a leadership transfer, which holds proposals back.
@@ -26,14 +29,19 @@ type leaderState struct {
 	needsNewTerm      bool
 	isReconfiguring   bool
 	unconfirmedNonces map[uint64]uint64
+	unstoredAppends   []unstoredAppend
 }
 
 type followerState struct {
 	// matchIndex is Raft's Match at the last tick.
 	matchIndex uint64
 	// commitIndex is the follower's last report, or 0 if it must be contacted.
-	commitIndex       uint64
-	isCaughtUp        bool
+	commitIndex uint64
+	isCaughtUp  bool
+	// needsCatchUp is set if the next entry for a live follower is no longer in memory.
+	needsCatchUp bool
+	// isConfirmed is set once this run of the follower has answered a position request.
+	isConfirmed       bool
 	isRegressed       bool
 	mayGetEmptyAppend bool
 	hasFailedTransfer bool
@@ -43,8 +51,8 @@ type followerState struct {
 	readingEndTick uint64
 }
 
-func newLeaderState() *leaderState {
-	return &leaderState{followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
+func newLeaderState(r *replica) *leaderState {
+	return &leaderState{replica: r, followers: map[uint64]*followerState{}, unconfirmedNonces: map[uint64]uint64{}}
 }
 
 func (l *leaderState) getFollower(replicaID uint64) *followerState {
@@ -58,15 +66,18 @@ func (l *leaderState) getFollower(replicaID uint64) *followerState {
 
 // tickLeader reports whether the leader must stay awake. It becomes quiescent once every live
 // follower has the whole log and knows that it is committed.
-func (r *replica) tickLeader() bool {
-	if !election.HasQuorum(r.descriptor, r.host.isMemberLive) {
-		r.stepDown()
+func (l *leaderState) tickLeader() bool {
+	r := l.replica
+	if !election.HasQuorum(r.descriptor, r.host.peerTable.isMemberLive) {
+		l.stepDown()
 		return true
 	}
-	l := r.leader
-	r.updateFollowerProgress()
-	isWaiting := r.contactLaggingFollowers()
-	r.selectSecondaryFollowers()
+	l.updateFollowerProgress()
+	if !l.hasQuorumWithoutCatchUp() {
+		r.host.loop.catchUp.recordLackOfQuorum()
+	}
+	isWaiting := l.contactLaggingFollowers()
+	l.selectSecondaryFollowers()
 	if l.transferTicks > 0 {
 		if l.transferTicks--; l.transferTicks == 0 {
 			r.node.TransferLeader(r.id) // aborts the transfer
@@ -74,50 +85,64 @@ func (r *replica) tickLeader() bool {
 		}
 		return true
 	}
-	r.proposeConfirmation()
-	if l.needsNewTerm || r.isDiverged || r.historyPoll != nil || r.host.declinesLeadership() {
-		r.transferToSuccessor()
+	l.proposeConfirmation()
+	if l.needsNewTerm || !r.state.has(canLead) || r.host.declinesLeadership() {
+		l.transferToSuccessor()
 		isWaiting = true
 	}
 	if r.descriptor.IsChangingMembership() {
-		r.reconcileMembership()
+		l.reconcileMembership()
 	}
 	return isWaiting
 }
 
 // updateFollowerProgress copies Raft's progress, and schedules the snapshots that it requires.
-func (r *replica) updateFollowerProgress() {
-	l, lastIndex := r.leader, r.log.lastIndex()
+func (l *leaderState) updateFollowerProgress() {
+	r := l.replica
+	lastIndex := r.log.LastIndex()
 	r.replicatedIndex, l.liveMatchIndex = lastIndex, lastIndex
+	l.isSendingStoredEntries = false
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if replicaID == r.id {
 			return
 		}
 		follower, member := l.getFollower(replicaID), r.descriptor.FindReplica(replicaID)
 		follower.matchIndex = progress.Match
-		follower.isCaughtUp = progress.State == tracker.StateReplicate && r.isNearLogEnd(progress.Match)
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && l.isNearLogEnd(progress.Match)
 		r.replicatedIndex = min(r.replicatedIndex, progress.Match)
-		if !r.host.isMemberLive(member) {
+		if !r.host.peerTable.isMemberLive(member) {
 			follower.isCaughtUp = false
 			return
 		}
+		follower.needsCatchUp = progress.Next <= max(r.log.EvictedIndex, r.log.Truncated.Index)
 		l.liveMatchIndex = min(l.liveMatchIndex, progress.Match)
-		if progress.Next <= r.log.truncated.index {
+		if progress.Next <= r.log.Truncated.Index {
 			r.scheduleSnapshot(member)
+		} else if follower.needsCatchUp {
+			l.isSendingStoredEntries = true
 		}
 	})
 }
 
-func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
-	l, lastIndex, commitIndex := r.leader, r.log.lastIndex(), r.hardState.commit
+func (l *leaderState) hasQuorumWithoutCatchUp() bool {
+	r := l.replica
+	peers := &r.host.peerTable
+	return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
+		return member.ReplicaId == r.id || peers.isMemberLive(member) && !peers.isPeerSilent(member.NodeId) && !l.getFollower(member.ReplicaId).needsCatchUp
+	})
+}
+
+func (l *leaderState) contactLaggingFollowers() (hasLaggingFollower bool) {
+	r := l.replica
+	lastIndex, commitIndex := r.log.LastIndex(), r.hardState.Commit
 	for _, member := range r.descriptor.Replicas {
-		if member.ReplicaId == r.id || !r.host.isMemberLive(member) {
+		if member.ReplicaId == r.id || !r.host.peerTable.isMemberLive(member) {
 			continue
 		}
 		if follower := l.getFollower(member.ReplicaId); follower.matchIndex < lastIndex || follower.commitIndex < commitIndex {
 			hasLaggingFollower = true
 			if !r.isSnapshotPending(member.ReplicaId) {
-				r.sendHeartbeat(member.ReplicaId)
+				l.sendHeartbeat(member.ReplicaId)
 			}
 		}
 	}
@@ -126,16 +151,17 @@ func (r *replica) contactLaggingFollowers() (hasLaggingFollower bool) {
 
 // isNearLogEnd reports whether one round trip can bring a follower from index to the end of the
 // log. Under continuous load, a follower in a distant site never comes closer.
-func (r *replica) isNearLogEnd(index uint64) bool {
-	return index >= r.log.findSuffixStart(maxInflightBytes)
+func (l *leaderState) isNearLogEnd(index uint64) bool {
+	return index >= l.replica.log.FindSuffixStart(maxInflightBytes)
 }
 
 // sendHeartbeat contacts one follower. Raft resumes replication when the response arrives.
-func (r *replica) sendHeartbeat(replicaID uint64) {
-	follower := r.leader.getFollower(replicaID)
+func (l *leaderState) sendHeartbeat(replicaID uint64) {
+	r := l.replica
+	follower := l.getFollower(replicaID)
 	follower.mayGetEmptyAppend = true
 	heartbeat := &pb.Message{
-		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.term, Commit: min(follower.matchIndex, r.hardState.commit),
+		RaftType: int32(raftpb.MsgHeartbeat), Term: r.hardState.Term, Commit: min(follower.matchIndex, r.hardState.Commit),
 	}
 	r.describeAcknowledgedEntry(heartbeat, follower.matchIndex)
 	r.send(replicaID, heartbeat)
@@ -145,7 +171,7 @@ func (r *replica) sendHeartbeat(replicaID uint64) {
 func (r *replica) resynchronizeFollower(replicaID uint64) {
 	if r.leader != nil && r.descriptor.FindReplica(replicaID) != nil {
 		r.leader.getFollower(replicaID).commitIndex = 0
-		r.sendHeartbeat(replicaID)
+		r.leader.sendHeartbeat(replicaID)
 		r.wake()
 	}
 }
@@ -165,7 +191,8 @@ func (r *replica) admitEmptyAppend(replicaID uint64) bool {
 
 // stepDown ends the leadership of a replica that cannot hear a quorum. It then campaigns, which
 // tells the followers that can still hear it to elect another.
-func (r *replica) stepDown() {
+func (l *leaderState) stepDown() {
+	r := l.replica
 	// The first quorum check clears the followers' activity, and the second finds none.
 	for range 2 * raftElectionTimeout {
 		if r.node.BasicStatus().RaftState == raft.StateLeader {
@@ -173,23 +200,29 @@ func (r *replica) stepDown() {
 		}
 	}
 	r.drainReady()
-	r.abandonRequests(r.makeNotLeaderError())
-	r.campaign()
+	r.requests.abandonRequests(r.makeNotLeaderError())
+	r.campaigner.campaign()
 }
 
-// canLead reports whether member, another replica, is fit to become the leader.
-func (r *replica) canLead(member *pb.Replica) bool {
-	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.isMemberLive(member) &&
-		!r.host.peers[member.NodeId].declinesLeadership && !r.leader.getFollower(member.ReplicaId).isRegressed
+// isEligibleSuccessor reports whether member, another replica, is fit to become the leader.
+func (l *leaderState) isEligibleSuccessor(member *pb.Replica) bool {
+	r := l.replica
+	return member.ReplicaId != r.id && election.IsIncomingVoter(member) && r.host.peerTable.isMemberLive(member) &&
+		!r.host.peerTable.peers[member.NodeId].declinesLeadership && !l.getFollower(member.ReplicaId).isRegressed
 }
 
 // chooseSuccessor returns a replica that can lead and is caught up, or nil. The choice depends on
 // the group, to spread a store's leaderships, and avoids replicas that failed to take over.
-func (r *replica) chooseSuccessor() (successor *pb.Replica) {
-	members := slices.DeleteFunc(slices.Clone(r.descriptor.Replicas), func(member *pb.Replica) bool { return !r.canLead(member) })
-	for i := range members {
-		member := members[(r.groupID+uint64(i))%uint64(len(members))]
-		follower := r.leader.getFollower(member.ReplicaId)
+func (l *leaderState) chooseSuccessor() (successor *pb.Replica) {
+	members := slices.DeleteFunc(slices.Clone(l.replica.descriptor.Replicas), func(member *pb.Replica) bool { return !l.isEligibleSuccessor(member) })
+	if len(members) == 0 {
+		return nil
+	}
+	firstIndex := l.replica.groupID % uint64(len(members))
+	members = slices.Concat(members[firstIndex:], members[:firstIndex])
+	l.replica.orderSuccessorsOfSlowStore(members)
+	for _, member := range members {
+		follower := l.getFollower(member.ReplicaId)
 		if follower.isCaughtUp && !follower.hasFailedTransfer {
 			return member
 		}
@@ -200,20 +233,21 @@ func (r *replica) chooseSuccessor() (successor *pb.Replica) {
 	return successor
 }
 
-func (r *replica) transferToSuccessor() {
-	if successor := r.chooseSuccessor(); successor != nil {
-		r.startTransfer(successor)
+func (l *leaderState) transferToSuccessor() {
+	if successor := l.chooseSuccessor(); successor != nil {
+		l.startTransfer(successor)
 	}
 }
 
-func (r *replica) startTransfer(successor *pb.Replica) {
-	if r.leader.transferTicks > 0 {
+func (l *leaderState) startTransfer(successor *pb.Replica) {
+	r := l.replica
+	if l.transferTicks > 0 {
 		return
 	}
-	r.leader.transferTicks, r.successorNodeID = liveness.TimeoutTicks, successor.NodeId
-	r.leader.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
+	l.transferTicks, r.successorNodeID = liveness.TimeoutTicks, successor.NodeId
+	l.getFollower(successor.ReplicaId).hasFailedTransfer = true // success discards the state
 	r.node.TransferLeader(successor.ReplicaId)
-	r.host.markUrgentOutput(r.host.peers[successor.NodeId]) // the transfer waits for its deferred entries
+	r.host.sender.markUrgentOutput(r.host.peerTable.peers[successor.NodeId]) // the transfer waits for its deferred entries
 	r.markDirty()
 	r.wake()
 }
@@ -227,18 +261,19 @@ func (h *Host) TransferLeadership(groupID uint64, nodeID uint32) {
 		if r == nil || r.leader == nil {
 			return
 		}
-		r.updateFollowerProgress()
-		if member := r.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
-			r.startTransfer(member)
+		r.leader.updateFollowerProgress()
+		if member := r.leader.findSuccessorOnNode(nodeID); member != nil && r.leader.getFollower(member.ReplicaId).isCaughtUp {
+			r.leader.startTransfer(member)
 		}
 	})
 }
 
 // findSuccessorOnNode returns the replica on nodeID if it can take over without a long catch-up.
-func (r *replica) findSuccessorOnNode(nodeID uint32) *pb.Replica {
+func (l *leaderState) findSuccessorOnNode(nodeID uint32) *pb.Replica {
+	r := l.replica
 	for _, member := range r.descriptor.Replicas {
-		if member.NodeId == nodeID && r.canLead(member) && !r.isSnapshotPending(member.ReplicaId) &&
-			r.isNearLogEnd(max(r.leader.getFollower(member.ReplicaId).matchIndex, r.log.truncated.index)) {
+		if member.NodeId == nodeID && l.isEligibleSuccessor(member) && !r.isSnapshotPending(member.ReplicaId) &&
+			l.isNearLogEnd(max(l.getFollower(member.ReplicaId).matchIndex, r.log.Truncated.Index)) {
 			return member
 		}
 	}
@@ -253,7 +288,7 @@ func (h *Host) HandOffLeadership(ctx context.Context) error {
 		remainingCount, err := callOnLoop(h, func() (int, error) {
 			if !h.isDraining {
 				h.isDraining = true
-				h.sendLivenessHeartbeats()
+				h.sender.sendLivenessHeartbeats()
 			}
 			return h.drainLeaderships(), nil
 		})
@@ -275,9 +310,9 @@ func (h *Host) drainLeaderships() (remainingCount int) {
 			continue
 		}
 		r.wake()
-		r.transferToSuccessor()
+		r.leader.transferToSuccessor()
 		for _, member := range r.descriptor.Replicas {
-			if r.canLead(member) {
+			if r.leader.isEligibleSuccessor(member) {
 				remainingCount++
 				break
 			}

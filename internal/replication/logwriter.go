@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -15,9 +15,9 @@ const (
 	truncationStepBytes = 32 << 10
 	// maxCachedLogBytes bounds the applied entries that a leader keeps in memory for its followers.
 	maxCachedLogBytes = 4 << 20
-	// snapshotLogFactor multiplies Config.MaxLogBytes while a snapshot is being sent, so that its
+	// catchUpLogFactor multiplies Config.MaxLogBytes while a snapshot or stored entries are being sent, so that their
 	// recipient can continue from the log.
-	snapshotLogFactor = 8
+	catchUpLogFactor = 8
 )
 
 // logWrite is one change to the durable Raft state of a replica, or to the store's evidence.
@@ -28,7 +28,7 @@ type logWrite struct {
 	written chan<- struct{}
 	replica *replica
 	// hardState is written, and synced, unless its term is 0.
-	hardState hardState
+	hardState logstore.HardState
 	entries   []*raftpb.Entry
 	// The entries in (deleteAfter, deleteThrough] are deleted.
 	deleteAfter, deleteThrough uint64
@@ -40,71 +40,109 @@ type logWrite struct {
 	responses []*raftpb.Message
 }
 
-func (w logWrite) needsSync() bool { return w.hardState.term != 0 }
+// logWriter commits the log writes of all groups together. Its fields belong to the event loop.
+//
+// A write is first stored, which orders it in Pebble's WAL before all later commits, and then synced by another
+// goroutine. Its responses wait for the sync. A leader may apply a stored entry that a quorum of other voters has
+// synced: a crash loses only a suffix of the WAL, so it cannot keep the applied rows and lose the entry.
+type logWriter struct {
+	host                 *Host
+	logWrites            []logWrite
+	pendingLogWriteCount int
+	logStallTicks        int
+}
+
+func (w logWrite) needsSync() bool { return w.hardState.Term != 0 }
+
+func (w logWrite) hasEvidenceState() bool { return w.evidence != nil && w.evidence.state != nil }
 
 func (r *replica) submitWrite(write logWrite) {
 	write.replica = r
 	r.pendingWriteCount++
-	r.host.logWrites = append(r.host.logWrites, write)
+	r.submittedWriteCount++
+	r.host.logWriter.logWrites = append(r.host.logWriter.logWrites, write)
 }
 
-// runLogWriter commits the queued writes of all groups with one sync. While it waits for the disk,
-// the event loop continues and the next writes accumulate.
-func (h *Host) runLogWriter() {
+// runLogWriter stores the queued writes of all groups in one batch, and passes them to runLogSyncer.
+func (w *logWriter) runLogWriter() {
+	h := w.host
+	defer h.syncQueue.close()
 	for writes := h.logQueue.takeAll(); len(writes) > 0; writes = h.logQueue.takeAll() {
+		if h.ctx.Err() != nil || w.storeLogWrites(writes) != nil {
+			continue
+		}
+		for i := range writes {
+			if r := writes[i].replica; r != nil {
+				r.storedWriteCount.Add(1)
+			}
+		}
+		h.syncQueue.push(writes...)
+	}
+}
+
+// runLogSyncer completes all stored writes with one sync. While it waits for the disk, the next ones accumulate.
+func (w *logWriter) runLogSyncer() {
+	h := w.host
+	for writes := h.syncQueue.takeAll(); len(writes) > 0; writes = h.syncQueue.takeAll() {
 		startTime := time.Now()
-		if h.ctx.Err() == nil && h.commitLogWrites(writes) == nil {
+		if h.ctx.Err() == nil && w.syncLogWrites(writes) == nil {
 			duration := time.Since(startTime)
-			h.inbox.postTask(func() { h.completeLogWrites(writes, duration) })
+			h.inbox.postTask(func() { w.completeLogWrites(writes, duration) })
 		}
 	}
 }
 
-func (h *Host) commitLogWrites(writes []logWrite) error {
-	batch := newBatch(h.store.database, nil)
-	needsEvidenceSync := false
+func (w *logWriter) storeLogWrites(writes []logWrite) error {
+	h := w.host
+	batch := h.store.NewBatch(nil)
 	for i := range writes {
 		if evidence := writes[i].evidence; evidence != nil {
 			evidence.addRows(batch)
-			needsEvidenceSync = needsEvidenceSync || evidence.state != nil
 		}
 		if writes[i].replica == nil {
 			continue
 		}
 		write, groupID := &writes[i], writes[i].replica.groupID
 		for _, entry := range write.entries {
-			batch.setMessage(makeLogKey(groupID, entry.GetIndex()), encodeEntry(entry))
+			batch.SetMessage(logstore.MakeLogKey(groupID, entry.GetIndex()), logstore.EncodeEntry(entry))
 		}
 		for index := write.deleteAfter + 1; index <= write.deleteThrough; index++ {
-			batch.Delete(makeLogKey(groupID, index))
+			batch.Delete(logstore.MakeLogKey(groupID, index))
 		}
 		if write.truncated != nil {
-			batch.setMessage(makeStateKey(groupID, suffixTruncated), write.truncated)
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixTruncated), write.truncated)
 		}
 		if write.termHistory != nil {
-			batch.setMessage(makeStateKey(groupID, suffixTermHistory), write.termHistory)
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixTermHistory), write.termHistory)
 		}
 		if write.needsSync() {
-			batch.setMessage(makeStateKey(groupID, suffixHardState), write.hardState.encode())
+			batch.SetMessage(logstore.MakeStateKey(groupID, logstore.SuffixHardState), write.hardState.Encode())
 		}
 	}
+	h.config.FaultHook.Reach(PointLogBeforeStore)
+	return h.store.Commit(batch, logstore.NoSync)
+}
+
+func (w *logWriter) syncLogWrites(writes []logWrite) error {
+	h := w.host
 	if !slices.ContainsFunc(writes, logWrite.needsSync) {
-		if needsEvidenceSync {
-			return h.commitWithCounter(batch)
+		if slices.ContainsFunc(writes, logWrite.hasEvidenceState) {
+			return h.witness.syncWithCounter()
 		}
-		return h.store.commit(batch, pebble.NoSync)
+		return nil
 	}
 	h.config.FaultHook.Reach(PointLogBeforeSync)
 	startTime := time.Now()
-	err := h.commitWithCounter(batch)
+	err := h.witness.syncWithCounter()
 	h.metrics.logSyncSeconds.Observe(time.Since(startTime).Seconds())
 	h.config.FaultHook.Reach(PointLogAfterSync)
 	return err
 }
 
-func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
-	h.pendingLogWriteCount -= len(writes)
-	h.logStallTicks = 0
+func (w *logWriter) completeLogWrites(writes []logWrite, duration time.Duration) {
+	h := w.host
+	w.pendingLogWriteCount -= len(writes)
+	w.logStallTicks = 0
 	if slices.ContainsFunc(writes, logWrite.needsSync) {
 		h.lastSyncDuration, h.lastSyncTick = duration, h.tickCount
 	}
@@ -125,34 +163,34 @@ func (h *Host) completeLogWrites(writes []logWrite, duration time.Duration) {
 // trimLog evicts and truncates the applied entries that no replica needs. Truncation is local and
 // unsynced: it follows the applied state in the same WAL, so a crash cannot keep it and lose that.
 func (r *replica) trimLog() {
-	evictionIndex := r.applied.index
+	evictionIndex := r.applied.Index
 	if r.leader != nil {
-		evictionIndex = min(evictionIndex, max(r.leader.liveMatchIndex, r.log.findSuffixStart(maxCachedLogBytes)))
+		evictionIndex = min(evictionIndex, max(r.leader.liveMatchIndex, r.log.FindSuffixStart(maxCachedLogBytes)))
 	}
-	r.log.evict(evictionIndex)
+	r.log.Evict(evictionIndex)
 
 	maxLogBytes := r.host.config.MaxLogBytes
-	if r.runningSnapshotCount > 0 {
-		maxLogBytes *= snapshotLogFactor
+	if r.runningSnapshotCount > 0 || r.leader != nil && r.leader.isSendingStoredEntries {
+		maxLogBytes *= catchUpLogFactor
 	}
-	index := r.log.findSuffixStart(maxLogBytes)
-	if r.historyPoll == nil { // A poll needs the digests of replicated entries too.
+	index := r.log.FindSuffixStart(maxLogBytes)
+	if r.history.historyPoll == nil { // A poll needs the digests of replicated entries too.
 		index = max(index, r.replicatedIndex)
 	}
-	index = min(index, r.applied.index)
-	if r.log.getEndOffset(index)-r.log.truncatedOffset >= min(truncationStepBytes, maxLogBytes) {
+	index = min(index, r.applied.Index)
+	if r.log.EndOffset(index)-r.log.EndOffset(r.log.Truncated.Index) >= min(truncationStepBytes, maxLogBytes) {
 		r.truncateLog(index)
 	}
 }
 
 // truncateLog discards the entries up to index, which are applied.
 func (r *replica) truncateLog(index uint64) {
-	previousIndex := r.log.truncated.index
-	previousHistory := r.log.termHistory
-	r.log.truncate(index)
-	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.encodePosition(index)}
-	if r.log.termHistory != previousHistory {
-		write.termHistory = r.log.termHistory
+	previousIndex := r.log.Truncated.Index
+	previousHistory := r.log.TermHistory
+	r.log.Truncate(index)
+	write := logWrite{deleteAfter: previousIndex, deleteThrough: index, truncated: r.log.EncodePosition(index)}
+	if r.log.TermHistory != previousHistory {
+		write.termHistory = r.log.TermHistory
 	}
 	r.submitWrite(write)
 }

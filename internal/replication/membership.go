@@ -17,47 +17,66 @@ func (h *Host) SetCell(ctx context.Context, descriptor *Descriptor, cellID uint3
 		&pb.HostCommand{ExpectedGeneration: descriptor.Generation, Operation: &pb.HostCommand_SetCellId{SetCellId: cellID}})
 }
 
-func (r *replica) applyCellChange(entry *raftpb.Entry, cellID uint32) {
-	batch := r.newHostCommandBatch()
-	batch.descriptor = r.makeNextDescriptor(entry)
-	batch.descriptor.CellId = cellID
-	r.commitHostCommand(entry, batch)
+func (a *applier) applyCellChange(entry *raftpb.Entry, cellID uint32) {
+	r := a.replica
+	next := a.makeNextDescriptor(entry)
+	next.CellId = cellID
+	a.commitHostCommand(entry, r.host.store.NewBatch(next))
 	r.publishStatus()
 	if r.leader != nil {
-		r.reconcileMembership()
+		r.leader.reconcileMembership()
 	}
 }
 
 // reconcileMembership proposes the next step towards the desired voters: add learners, swap them
 // with voters of their sites in a joint configuration, leave it. It keeps no state between steps,
 // so any leader can continue.
-func (r *replica) reconcileMembership() {
-	l := r.leader
+func (l *leaderState) reconcileMembership() {
+	r := l.replica
 	// Raft refuses a configuration change until the entries of earlier terms are applied.
-	if l.isReconfiguring || l.transferTicks > 0 || r.applied.term != r.hardState.term || !r.isVerified() {
+	if l.isReconfiguring || l.transferTicks > 0 || r.applied.Term != r.hardState.Term || !r.state.has(canServe) {
 		return
 	}
 	var next *pb.Reconfiguration
 	switch {
 	case !isJoint(r.descriptor):
-		next = planReconfiguration(r.descriptor, r.findDesiredVoters(), r.host.findLiveStoreID,
-			func(learner *pb.Replica) bool { return l.getFollower(learner.ReplicaId).isCaughtUp })
+		next = planReconfiguration(r.descriptor, l.findDesiredVoters(), r.host.peerTable.findLiveStoreID, l.canPromote)
 	case election.IsIncomingVoter(r.descriptor.FindReplica(r.id)):
 		next = planJointExit(r.descriptor)
 	default:
 		r.wake()
-		r.transferToSuccessor()
+		l.transferToSuccessor()
 	}
+	l.pollUnconfirmedLearners()
 	if next != nil {
 		l.isReconfiguring = true
 		command := &pb.HostCommand{ExpectedGeneration: r.descriptor.Generation, Operation: &pb.HostCommand_Reconfiguration{Reconfiguration: next}}
-		r.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
+		r.requests.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
+	}
+}
+
+// canPromote requires a confirmed learner. With a site and one more voter down, an election needs five
+// confirmed voters in both halves of the joint configuration, and only a leader can confirm one.
+func (l *leaderState) canPromote(learner *pb.Replica) bool {
+	follower := l.getFollower(learner.ReplicaId)
+	return follower.isCaughtUp && follower.isConfirmed
+}
+
+// pollUnconfirmedLearners sends the request of a quorum read, which only a confirmed replica answers.
+func (l *leaderState) pollUnconfirmedLearners() {
+	r := l.replica
+	for _, member := range r.descriptor.Replicas {
+		if member.Role == pb.Role_ROLE_LEARNER && r.host.peerTable.isMemberLive(member) && !l.getFollower(member.ReplicaId).isConfirmed {
+			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_POSITION_REQUEST})
+			r.wake()
+		}
 	}
 }
 
 // findDesiredVoters returns the application's choice if it is valid, and otherwise the nodes of the
 // present voters, whose stores may still need to be replaced.
-func (r *replica) findDesiredVoters() []Member {
+func (l *leaderState) findDesiredVoters() []Member {
+	r := l.replica
 	desired := r.host.config.Application.DesiredVoters(r.descriptor)
 	present := make([]Member, 0, len(r.descriptor.Replicas))
 	for _, member := range r.descriptor.Replicas {
@@ -69,7 +88,7 @@ func (r *replica) findDesiredVoters() []Member {
 		return present
 	}
 	for _, member := range desired {
-		r.host.subscribeToPeer(member.NodeID)
+		r.host.peerTable.subscribeToPeer(member.NodeID)
 	}
 	return desired
 }
@@ -99,7 +118,7 @@ func hasSameSiteCounts(first, second []Member) bool {
 // planReconfiguration returns the next configuration of a group that is not joint, or nil.
 // findLiveStoreID returns 0 for a node that is not live.
 func planReconfiguration(
-	descriptor *Descriptor, desired []Member, findLiveStoreID func(nodeID uint32) uint64, isCaughtUp func(learner *pb.Replica) bool,
+	descriptor *Descriptor, desired []Member, findLiveStoreID func(nodeID uint32) uint64, canPromote func(learner *pb.Replica) bool,
 ) *pb.Reconfiguration {
 	isDesired := func(member *pb.Replica) bool {
 		storeID := findLiveStoreID(member.NodeId)
@@ -131,7 +150,7 @@ func planReconfiguration(
 	var learners []*pb.Replica
 	for _, member := range next.Replicas {
 		if member.Role == pb.Role_ROLE_LEARNER && isLive(member) {
-			if !isCaughtUp(member) {
+			if !canPromote(member) {
 				return nil
 			}
 			learners = append(learners, member)
@@ -205,19 +224,18 @@ func makeConfChange(before, after []*pb.Replica) *raftpb.ConfChangeV2 {
 	return change
 }
 
-func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.Reconfiguration) {
-	previous, next := r.descriptor, r.makeNextDescriptor(entry)
+func (a *applier) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.Reconfiguration) {
+	r := a.replica
+	previous, next := r.descriptor, a.makeNextDescriptor(entry)
 	next.Replicas, next.NextReplicaId = reconfiguration.Replicas, reconfiguration.NextReplicaId
 	if r.leader != nil {
-		r.announceRemovals(next)
+		r.leader.announceRemovals(next)
 	}
 	if next.HasRemoved(r.id) {
 		r.retire(next)
 		return
 	}
-	batch := r.newHostCommandBatch()
-	batch.descriptor = next
-	r.commitHostCommand(entry, batch)
+	a.commitHostCommand(entry, r.host.store.NewBatch(next))
 	if change := makeConfChange(previous.Replicas, next.Replicas); isJoint(previous) || isJoint(next) {
 		r.node.ApplyConfChange(change)
 	} else {
@@ -231,7 +249,7 @@ func (r *replica) applyReconfiguration(entry *raftpb.Entry, reconfiguration *pb.
 	r.subscribeToMembers()
 	r.drainReady()
 	if next.HasRemoved(r.leaderID) {
-		r.forgetLeader()
+		r.campaigner.forgetLeader()
 	}
 	if r.leader != nil {
 		r.getLogger().Debug("membership changed", "generation", next.Generation, "voter_node_ids", next.VoterNodeIDs())

@@ -39,6 +39,19 @@ func TestDeadVoterIsSwappedWhileAnotherSiteIsDown(t *testing.T) {
 	})
 }
 
+// The incoming half then has five live voters, of which three are new.
+func TestLeaderFailsJustAfterASwapWhileASiteIsDown(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 18}, func(t *testing.T, c *testCluster) {
+		c.Crash(3, 6, 9)
+		c.setDesiredVoters(1, 11, 3, 4, 14, 6, 7, 17, 9)
+		for !slices.Contains(c.getStatus(1, rootGroupID).Descriptor.VoterNodeIDs(), 11) {
+			time.Sleep(time.Millisecond)
+		}
+		c.Crash(1)
+		c.put("key", "a")
+	})
+}
+
 func TestLeaderIsSwappedOut(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 10}, func(t *testing.T, c *testCluster) {
 		c.setDesiredVoters(10, 2, 3, 4, 5, 6, 7, 8, 9)

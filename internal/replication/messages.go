@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/integrity"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -19,6 +20,13 @@ type earlyMessage struct {
 	nodeID     uint32
 	message    *pb.Message
 	expiryTick uint64
+}
+
+// messageRouter delivers received messages, and holds those whose replica a split is about to create.
+type messageRouter struct {
+	host          *Host
+	earlyMessages []earlyMessage
+	earlyBytes    int
 }
 
 // findNodeID returns the node of replicaID, or 0.
@@ -40,17 +48,17 @@ func (r *replica) rememberNode(replicaID uint64, nodeID uint32) {
 
 func (r *replica) send(toReplicaID uint64, message *pb.Message) {
 	if nodeID := r.findNodeID(toReplicaID); nodeID != 0 {
-		r.host.queueMessage(nodeID, r.addressMessage(toReplicaID, message))
+		r.host.sender.queueMessage(nodeID, r.addressMessage(toReplicaID, message))
 		if r.leaderID == 0 {
-			r.host.hasUrgentOutput = true
+			r.host.sender.hasUrgentOutput = true
 		}
 	}
 }
 
 // sendDeferred is send for a message that waits for the next envelope to its recipient's store.
 func (r *replica) sendDeferred(toReplicaID uint64, message *pb.Message) {
-	if p := r.host.peers[r.findNodeID(toReplicaID)]; p != nil {
-		r.host.addToOutbox(p, r.addressMessage(toReplicaID, message))
+	if p := r.host.peerTable.peers[r.findNodeID(toReplicaID)]; p != nil {
+		r.host.sender.addToOutbox(p, r.addressMessage(toReplicaID, message))
 	}
 }
 
@@ -68,9 +76,9 @@ func (r *replica) broadcast(kind pb.MessageKind) {
 	}
 }
 
-func (h *Host) reply(nodeID uint32, request, response *pb.Message) {
+func (s *envelopeSender) reply(nodeID uint32, request, response *pb.Message) {
 	response.GroupId, response.FromReplicaId, response.ToReplicaId = request.GroupId, request.ToReplicaId, request.FromReplicaId
-	h.queueMessage(nodeID, response)
+	s.queueMessage(nodeID, response)
 }
 
 // expectsReply reports whether the sender repeats message until its recipient exists or is removed.
@@ -87,7 +95,8 @@ func expectsReply(message *pb.Message) bool {
 	return false
 }
 
-func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
+func (m *messageRouter) routeMessage(nodeID uint32, message *pb.Message) {
+	h := m.host
 	switch message.Kind {
 	case pb.MessageKind_KIND_SUCCESSOR_REQUEST:
 		h.handleSuccessorRequest(nodeID, message)
@@ -97,9 +106,9 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 		return
 	}
 	r := h.replicaTable.byGroupID[message.GroupId]
-	isMember := r != nil && r.retirement == nil
+	isMember := r != nil && r.state != stateRetiring
 	if isMember && r.id == message.ToReplicaId && !r.descriptor.HasRemoved(message.FromReplicaId) {
-		if !r.isFrozen {
+		if r.state.has(canRespond) {
 			r.rememberNode(message.FromReplicaId, nodeID)
 			r.handleMessage(message)
 		}
@@ -114,110 +123,110 @@ func (h *Host) routeMessage(nodeID uint32, message *pb.Message) {
 	}
 	switch {
 	case descriptor != nil && (descriptor.HasRemoved(message.FromReplicaId) || descriptor.HasRemoved(message.ToReplicaId)):
-		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor})
+		h.sender.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: descriptor})
 	case r != nil || len(h.replicaTable.ordered) == 0:
-		h.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
-	case h.earlyBytes < maxEarlyMessageBytes:
-		h.earlyMessages = append(h.earlyMessages, earlyMessage{nodeID, message, h.tickCount + earlyMessageTicks})
-		h.earlyBytes += estimateMessageSize(message)
+		h.sender.reply(nodeID, message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
+	case m.earlyBytes < maxEarlyMessageBytes:
+		m.earlyMessages = append(m.earlyMessages, earlyMessage{nodeID, message, h.tickCount + earlyMessageTicks})
+		m.earlyBytes += estimateMessageSize(message)
 	}
 }
 
 // takeEarlyMessages removes and returns the early messages that match.
-func (h *Host) takeEarlyMessages(matches func(earlyMessage) bool) (taken []earlyMessage) {
-	h.earlyMessages = slices.DeleteFunc(h.earlyMessages, func(early earlyMessage) bool {
+func (m *messageRouter) takeEarlyMessages(matches func(earlyMessage) bool) (taken []earlyMessage) {
+	m.earlyMessages = slices.DeleteFunc(m.earlyMessages, func(early earlyMessage) bool {
 		if !matches(early) {
 			return false
 		}
 		taken = append(taken, early)
-		h.earlyBytes -= estimateMessageSize(early.message)
+		m.earlyBytes -= estimateMessageSize(early.message)
 		return true
 	})
 	return taken
 }
 
-func (h *Host) deliverEarlyMessages() {
-	deliverable := h.takeEarlyMessages(func(early earlyMessage) bool { return h.replicaTable.byGroupID[early.message.GroupId] != nil })
+func (m *messageRouter) deliverEarlyMessages() {
+	deliverable := m.takeEarlyMessages(func(early earlyMessage) bool { return m.host.replicaTable.byGroupID[early.message.GroupId] != nil })
 	for _, early := range deliverable {
-		h.routeMessage(early.nodeID, early.message)
+		m.routeMessage(early.nodeID, early.message)
 	}
 	// They do not prove that their sender still leads: a later step-down was not kept.
 	for _, early := range deliverable {
-		h.replicaTable.byGroupID[early.message.GroupId].suspectLeader()
+		m.host.replicaTable.byGroupID[early.message.GroupId].campaigner.suspectLeader()
 	}
 }
 
-func (h *Host) expireEarlyMessages() {
-	h.deliverEarlyMessages()
-	for _, early := range h.takeEarlyMessages(func(early earlyMessage) bool { return early.expiryTick <= h.tickCount }) {
-		h.reply(early.nodeID, early.message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
+func (m *messageRouter) expireEarlyMessages() {
+	m.deliverEarlyMessages()
+	for _, early := range m.takeEarlyMessages(func(early earlyMessage) bool { return early.expiryTick <= m.host.tickCount }) {
+		m.host.sender.reply(early.nodeID, early.message, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
 	}
 }
 
 func (r *replica) handleMessage(message *pb.Message) {
 	switch message.Kind {
 	case pb.MessageKind_KIND_RAFT:
-		if r.node != nil {
+		if r.state.has(canVote) {
 			r.handleRaftMessage(message)
 		}
 	case pb.MessageKind_KIND_PROBE:
-		r.recordReportedPosition(message)
+		r.campaigner.recordReportedPosition(message)
 		r.resynchronizeFollower(message.FromReplicaId)
 	case pb.MessageKind_KIND_POSITION_REQUEST:
-		r.handlePositionRequest(message)
+		r.quorumReads.handlePositionRequest(message)
 	case pb.MessageKind_KIND_POSITION_RESPONSE:
-		r.handlePositionResponse(message)
+		r.quorumReads.handlePositionResponse(message)
 	case pb.MessageKind_KIND_TERM_REQUEST:
-		r.handleTermRequest(message)
+		r.voter.handleTermRequest(message)
 	case pb.MessageKind_KIND_TERM_RESPONSE:
-		r.handleTermResponse(message)
+		r.voter.handleTermResponse(message)
 	case pb.MessageKind_KIND_CONFIRMATION_REQUEST:
-		r.handleConfirmationRequest(message.FromReplicaId, message.Nonce)
+		r.voter.handleConfirmationRequest(message.FromReplicaId, message.Nonce)
 	case pb.MessageKind_KIND_VOTE_CHECK_REQUEST:
-		r.handleVoteCheckRequest(message)
+		r.voter.handleVoteCheckRequest(message)
 	case pb.MessageKind_KIND_VOTE_CHECK_RESPONSE:
-		r.handleVoteCheckResponse(message)
+		r.voter.handleVoteCheckResponse(message)
 	case pb.MessageKind_KIND_LOG_REGRESSED:
 		r.handleRegressedLog(message)
 	case pb.MessageKind_KIND_COMMIT_MISSING:
-		r.handleMissingCommit(message)
+		r.history.handleMissingCommit(message)
 	case pb.MessageKind_KIND_SNAPSHOT_REQUEST:
-		r.recordHistory(message.FromReplicaId, nil)
+		r.history.recordHistory(message)
 		r.handleSnapshotRequest(message.FromReplicaId)
 	case pb.MessageKind_KIND_DESCRIPTOR_NOTICE:
 		r.learnDescriptor(message.GroupDescriptor)
 	case pb.MessageKind_KIND_CHECKSUM_RESULT:
-		r.handleChecksumResult(message)
+		r.comparer.handleChecksumResult(message)
 	case pb.MessageKind_KIND_CHECKSUM_VERDICT:
-		r.handleChecksumVerdict(message)
+		r.comparer.handleMajorityDigest(message)
 	case pb.MessageKind_KIND_COMPARISON_REQUEST:
-		r.handleComparisonRequest()
+		r.comparer.handleComparisonRequest()
 	case pb.MessageKind_KIND_HISTORY_REQUEST:
-		r.handleHistoryRequest(message)
+		r.send(message.FromReplicaId, integrity.AnswerHistoryRequest(message, r.history.getIntegrityState()))
 	case pb.MessageKind_KIND_HISTORY_RESPONSE:
-		r.handleHistoryResponse(message)
+		r.history.recordHistory(message)
 	case pb.MessageKind_KIND_STEP_DOWN:
 		if message.FromReplicaId == r.leaderID {
-			r.suspectLeader()
+			r.campaigner.suspectLeader()
 		}
 	case pb.MessageKind_KIND_CHECKSUM_REMINDER:
-		r.reportChecksum(message.FromReplicaId, message.Nonce)
+		r.comparer.reportChecksum(message.FromReplicaId, message.Nonce)
 	}
 }
 
 func (r *replica) handleRaftMessage(message *pb.Message) {
 	// In the steady state a message cannot change the role, so its output can wait for the rest of
 	// the input.
-	isSteady := message.Term == r.hardState.term && (r.leader != nil || message.FromReplicaId == r.leaderID)
+	isSteady := message.Term == r.hardState.Term && (r.leader != nil || message.FromReplicaId == r.leaderID)
 	switch messageType := raftpb.MessageType(message.RaftType); messageType {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if message.Term >= r.hardState.term {
-			if !r.checkLeaderMessage(message) {
+		if message.Term >= r.hardState.Term {
+			if !r.history.checkLeaderMessage(message) {
 				return
 			}
-			r.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
+			r.campaigner.suspicionTicks, r.replicatedIndex = 0, message.ReplicatedIndex
 			if len(message.Entries) > 0 || len(message.Context) > 0 {
-				r.recordLeaderActivity(r.findNodeID(message.FromReplicaId))
+				r.campaigner.recordLeaderActivity(r.findNodeID(message.FromReplicaId))
 			}
 			if messageType == raftpb.MsgHeartbeat {
 				r.detectRegressedLog(message)
@@ -225,19 +234,19 @@ func (r *replica) handleRaftMessage(message *pb.Message) {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if isSteady && r.leader != nil {
-			if !r.checkFollowerCommit(message) {
+			if !r.history.checkFollowerCommit(message) {
 				return
 			}
 			r.leader.getFollower(message.FromReplicaId).commitIndex = message.Commit
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.prepareForVoteRequest(message)
+		r.campaigner.prepareForVoteRequest(message)
 		isSteady = false
 	case raftpb.MsgVoteResp:
-		r.handleVoteResponse(message)
+		r.voter.handleVoteResponse(message)
 		return
 	case raftpb.MsgTimeoutNow:
-		if r.isDiverged {
+		if !r.state.has(canApply) {
 			return
 		}
 		isSteady = false

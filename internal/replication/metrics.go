@@ -13,7 +13,7 @@ type metrics struct {
 	leaderships, installedSnapshots, regressedLogs             prometheus.Counter
 	divergedReplicas, slowPeriods                              prometheus.Counter
 
-	logSyncSeconds prometheus.Histogram
+	logSyncSeconds, commitSeconds prometheus.Histogram
 
 	registerer prometheus.Registerer
 	collectors []prometheus.Collector
@@ -33,6 +33,13 @@ func newMetrics(config *Config) *metrics {
 		m.collectors = append(m.collectors, counter)
 		return counter
 	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		histogram := factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + name, Help: help, ConstLabels: labels, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		})
+		m.collectors = append(m.collectors, histogram)
+		return histogram
+	}
 	m.replicas = newGauge("replicas", "Local replicas.")
 	m.leaders = newGauge("leaders", "Local replicas that lead their group.")
 	m.awakeReplicas = newGauge("awake_replicas", "Local replicas that are not quiescent.")
@@ -50,11 +57,8 @@ func newMetrics(config *Config) *metrics {
 	m.regressedLogs = newCounter("regressed_logs", "Times that a follower was found to have lost acknowledged entries.")
 	m.divergedReplicas = newCounter("diverged_replicas", "Local replicas that failed a consistency check.")
 	m.slowPeriods = newCounter("slow_periods", "Times that the store handed off its leaderships because it was slower than its peers.")
-	m.logSyncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
-		Name: prefix + "log_sync_seconds", Help: "Duration of synced log writes.", ConstLabels: labels,
-		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
-	})
-	m.collectors = append(m.collectors, m.logSyncSeconds)
+	m.logSyncSeconds = newHistogram("log_sync_seconds", "Duration of log syncs.")
+	m.commitSeconds = newHistogram("commit_seconds", "Time from the proposal of an entry until its leader starts to apply it.")
 	return m
 }
 

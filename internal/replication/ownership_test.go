@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/replication/replicationtest"
@@ -59,7 +60,7 @@ func TestLegacyStoreGetsClusterIDOnlyFromItsOwner(t *testing.T) {
 		legacyIdentity, err := (&pb.StoreIdentity{FormatVersion: 1, NodeId: 5, StoreId: c.Host(5).StoreID()}).MarshalVT()
 		requireNoError(t, err)
 		c.Stop(5)
-		options := replication.MakeDatabaseOptions(replication.Config{FS: c.Disk(5), CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+		options := pebblestore.MakeOptions(replication.MakeDatabaseConfig(replication.Config{FS: c.Disk(5), CacheBytes: 1 << 20, MemTableBytes: 1 << 20}))
 		database, err := pebble.Open(replicationtest.Directory+"/database", options)
 		requireNoError(t, err)
 		requireNoError(t, errors.Join(database.Set([]byte{0x01}, legacyIdentity, pebble.Sync), database.Close()))

@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -15,32 +14,41 @@ import (
 // truncationDelay lets the live followers receive the entries that a purge truncates, so that they need no snapshot.
 const truncationDelay = time.Second
 
+// Purger removes deleted rows from the files of a host's store, and records how far that has come.
+type Purger struct{ host *Host }
+
+// Purger returns the purger of the host's store.
+func (h *Host) Purger() Purger { return Purger{h} }
+
 // Purge removes from the store's logs and files whatever was deleted or overwritten up to commitIndexes, which
 // the leaders have reported, by group ID. It fails before it changes anything if a local replica has not
 // applied those entries. That includes a removed or contradicted replica, which must keep its rows (I13).
 // A follower that is down and lacks the truncated entries needs a snapshot when it returns.
-func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error {
+func (p Purger) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(h.ctx, cancel)()
+	defer context.AfterFunc(p.host.ctx, cancel)()
 	if !timing.Sleep(ctx, truncationDelay) {
 		return ctx.Err()
 	}
-	written, err := callOnLoop(h, func() (<-chan struct{}, error) { return h.truncateLogs(commitIndexes) })
+	written, err := callOnLoop(p.host, func() (<-chan struct{}, error) { return p.truncateLogs(commitIndexes) })
 	if err != nil {
 		return err
 	}
 	select {
 	case <-written:
-		return h.useDatabase(func() error { return h.store.Purge(ctx) })
+		if err := p.host.config.Observer.DrainRecords(ctx, p.host); err != nil {
+			return err
+		}
+		return p.host.store.Use(func() error { return p.host.store.Purge(ctx) })
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
 // truncateLogs returns a channel that is closed once the store has the truncations.
-func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
-	for _, r := range h.replicaTable.ordered {
+func (p Purger) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, error) {
+	for _, r := range p.host.replicaTable.ordered {
 		commitIndex, hasLeader := commitIndexes[r.groupID]
 		switch reason := r.findUnreadyReason(); {
 		case r.retirement != nil:
@@ -49,51 +57,47 @@ func (h *Host) truncateLogs(commitIndexes map[uint64]uint64) (<-chan struct{}, e
 			return nil, fmt.Errorf("the replica of group %016x is %s", r.groupID, reason)
 		case !hasLeader:
 			return nil, fmt.Errorf("no leader reported the commit index of group %016x", r.groupID)
-		case r.applied.index < commitIndex:
-			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.index, commitIndex)
+		case r.applied.Index < commitIndex:
+			return nil, fmt.Errorf("the replica of group %016x has applied entry %d, expected %d", r.groupID, r.applied.Index, commitIndex)
 		case r.runningSnapshotCount > 0:
 			return nil, fmt.Errorf("the recipient of a snapshot of group %016x needs its log", r.groupID)
 		}
 	}
-	for _, r := range h.replicaTable.ordered {
-		if index := commitIndexes[r.groupID]; index > r.log.truncated.index {
+	for _, r := range p.host.replicaTable.ordered {
+		if index := commitIndexes[r.groupID]; index > r.log.Truncated.Index {
 			r.truncateLog(index)
 		}
 	}
 	written := make(chan struct{})
-	h.logWrites = append(h.logWrites, logWrite{written: written})
+	p.host.logWriter.logWrites = append(p.host.logWriter.logWrites, logWrite{written: written})
 	return written, nil
 }
 
-func (h *Host) useDatabase(use func() error) error {
-	if !h.databaseUsers.acquire() {
-		return ErrClosed
-	}
-	defer h.databaseUsers.release()
-	return use()
-}
-
 // ReadErasureTimes returns what WriteErasureTimes has stored, or an empty message.
-func (h *Host) ReadErasureTimes() (*pb.ErasureTimes, error) {
+func (p Purger) ReadErasureTimes() (*pb.ErasureTimes, error) {
 	times := &pb.ErasureTimes{}
-	err := h.useDatabase(func() error { return h.store.readMessage([]byte{prefixStore, kindErasureTimes}, times) })
-	if errors.Is(err, pebble.ErrNotFound) {
+	err := p.host.store.Use(func() error {
+		return p.host.store.ReadMessage([]byte{logstore.PrefixStore, logstore.KindErasureTimes}, times)
+	})
+	if errors.Is(err, logstore.ErrNotFound) {
 		return times, nil
 	}
 	return times, err
 }
 
 // WriteErasureTimes stores times durably.
-func (h *Host) WriteErasureTimes(times *pb.ErasureTimes) error {
-	return h.useDatabase(func() error {
-		batch := newBatch(h.store.database, nil)
-		batch.setMessage([]byte{prefixStore, kindErasureTimes}, times)
-		return h.store.commit(batch, pebble.Sync)
+func (p Purger) WriteErasureTimes(times *pb.ErasureTimes) error {
+	return p.host.store.Use(func() error {
+		batch := p.host.store.NewBatch(nil)
+		batch.SetMessage([]byte{logstore.PrefixStore, logstore.KindErasureTimes}, times)
+		return p.host.store.Commit(batch, logstore.Sync)
 	})
 }
 
 // ListSetAsideStores returns the directories of the earlier stores that were moved aside.
-func (h *Host) ListSetAsideStores() ([]string, error) { return h.store.ListSetAsideDatabases() }
+func (p Purger) ListSetAsideStores() ([]string, error) { return p.host.store.ListSetAsideDatabases() }
 
 // DeleteSetAsideStores deletes them. The caller has proved that none holds the only copy of a row (I13).
-func (h *Host) DeleteSetAsideStores() error { return h.useDatabase(h.store.DeleteSetAsideDatabases) }
+func (p Purger) DeleteSetAsideStores() error {
+	return p.host.store.Use(p.host.store.DeleteSetAsideDatabases)
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -17,7 +18,7 @@ const (
 	readingFollowerTicks = 5
 )
 
-// quorumReadState lets a replica that does not lead serve linearizable reads in one round trip.
+// quorumReader lets a replica that does not lead serve linearizable reads in one round trip.
 //
 //  1. After a read has arrived, the replica polls the voters for the last positions of their logs.
 //     Only confirmed voters respond, because the others may have lost entries.
@@ -30,7 +31,8 @@ const (
 //     until the last such command is applied or overwritten. Only this step and step 3 need a leader.
 //
 // See docs/replication.md for the argument, and journal/quorum-reads.md.
-type quorumReadState struct {
+type quorumReader struct {
+	replica         *replica
 	positionPolls   []*positionPoll
 	blockedReads    []blockedRead
 	quorumReadCount int
@@ -49,7 +51,7 @@ type positionPoll struct {
 
 // logEnd identifies the whole log of a voter.
 type logEnd struct {
-	logPosition
+	pb.Position
 	historyDigest uint64
 	// isPrefix keeps the result of a comparison with the local log, which may be truncated afterwards.
 	isPrefix bool
@@ -59,7 +61,7 @@ type logEnd struct {
 type blockedRead struct {
 	request
 	startTick uint64
-	position  logPosition
+	position  pb.Position
 }
 
 // ReadSet describes the rows that a read depends on. Its methods run on the event loop.
@@ -93,9 +95,10 @@ func (h *Host) ReadAnyReplicaAsync(groupID uint64, readSet ReadSet, done func(er
 }
 
 // startQuorumReads takes the queued requests that need no leader.
-func (r *replica) startQuorumReads() {
+func (q *quorumReader) startQuorumReads() {
+	r := q.replica
 	var reads []request
-	r.queuedRequests = slices.DeleteFunc(r.queuedRequests, func(queued request) bool {
+	r.requests.queuedRequests = slices.DeleteFunc(r.requests.queuedRequests, func(queued request) bool {
 		if queued.readSet != nil {
 			reads = append(reads, queued)
 		}
@@ -103,24 +106,25 @@ func (r *replica) startQuorumReads() {
 	})
 	switch {
 	case len(reads) == 0:
-	case r.node == nil || !r.election.IsConfirmed() || !r.isVerified():
+	case !r.election.IsConfirmed() || !r.state.has(canServe):
 		failRequests(reads, r.makeNotLeaderError())
-	case r.quorumReadCount >= maxQueuedRequests:
+	case q.quorumReadCount >= maxQueuedRequests:
 		failRequests(reads, ErrOverloaded)
 	default:
-		r.startPositionPoll(reads)
+		q.startPositionPoll(reads)
 	}
 }
 
-func (r *replica) startPositionPoll(reads []request) {
+func (q *quorumReader) startPositionPoll(reads []request) {
+	r := q.replica
 	h := r.host
 	h.lastRequestID++
 	h.metrics.readRounds.Inc()
 	poll := &positionPoll{id: h.lastRequestID, startTick: h.tickCount, startTime: time.Now(), reads: reads}
 	poll.logEnds = map[uint64]logEnd{r.id: {isPrefix: true}}
-	r.positionPolls = append(r.positionPolls, poll)
-	r.quorumReadCount += len(reads)
-	r.readingEndTick = h.tickCount + readingFollowerTicks
+	q.positionPolls = append(q.positionPolls, poll)
+	q.quorumReadCount += len(reads)
+	q.readingEndTick = h.tickCount + readingFollowerTicks
 	r.wake()
 
 	// The leader's response brings the commit index and the entries that it has deferred.
@@ -135,57 +139,63 @@ func (r *replica) startPositionPoll(reads []request) {
 	}
 }
 
-func (r *replica) handlePositionRequest(request *pb.Message) {
+func (q *quorumReader) handlePositionRequest(request *pb.Message) {
+	r := q.replica
 	if !r.election.IsConfirmed() {
 		return
 	}
-	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(r.log.lastIndex())}
+	response := &pb.Message{Kind: pb.MessageKind_KIND_POSITION_RESPONSE, Nonce: request.Nonce, History: r.log.EncodePosition(r.log.LastIndex())}
 	if r.leader != nil {
-		response.Term = r.hardState.term
-		response.Commit = r.hardState.commit
+		response.Term = r.hardState.Term
+		response.Commit = r.hardState.Commit
 		follower := r.leader.getFollower(request.FromReplicaId)
 		follower.isSecondary = false
 		follower.readingEndTick = r.host.tickCount + readingFollowerTicks
 	}
-	if r.host.canDeferReadResponse(r.findNodeID(request.FromReplicaId)) {
+	if r.host.logWriter.canDeferReadResponse(r.findNodeID(request.FromReplicaId)) {
 		r.sendDeferred(request.FromReplicaId, response)
 	} else {
 		r.send(request.FromReplicaId, response)
 	}
 }
 
-func (r *replica) handlePositionResponse(response *pb.Message) {
-	for _, poll := range r.positionPolls {
+func (q *quorumReader) handlePositionResponse(response *pb.Message) {
+	r := q.replica
+	if r.leader != nil {
+		r.leader.getFollower(response.FromReplicaId).isConfirmed = true
+	}
+	for _, poll := range q.positionPolls {
 		if poll.id == response.Nonce {
-			poll.logEnds[response.FromReplicaId] = logEnd{logPosition: decodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
+			poll.logEnds[response.FromReplicaId] = logEnd{Position: pb.DecodePosition(response.History), historyDigest: response.History.GetHistoryDigest()}
 			r.markDirty()
 		}
 	}
 	// A log that ends in the leader's term is a prefix of the leader's log.
-	last := r.log.lastPosition()
-	isLeaderPrefix := response.FromReplicaId == r.leaderID && response.Term == r.hardState.term && response.Term == last.term
-	if commitIndex := min(response.Commit, last.index); isLeaderPrefix && commitIndex > r.hardState.commit {
+	last := r.log.LastPosition()
+	isLeaderPrefix := response.FromReplicaId == r.leaderID && response.Term == r.hardState.Term && response.Term == last.Term
+	if commitIndex := min(response.Commit, last.Index); isLeaderPrefix && commitIndex > r.hardState.Commit {
 		r.stepLocalHeartbeat(r.leaderID, commitIndex)
 	}
 }
 
 // completeQuorumReads runs steps 2 to 4.
-func (r *replica) completeQuorumReads() {
-	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
-		if !r.hasCurrentLog(poll) || !r.canScanUnappliedEntries() {
+func (q *quorumReader) completeQuorumReads() {
+	q.positionPolls = slices.DeleteFunc(q.positionPolls, func(poll *positionPoll) bool {
+		if !q.hasCurrentLog(poll) || !q.canScanUnappliedEntries() {
 			return false
 		}
-		r.host.recordRoundLatency(time.Since(poll.startTime))
-		r.blockReads(poll)
+		q.replica.host.loop.recordRoundLatency(time.Since(poll.startTime))
+		q.blockReads(poll)
 		return true
 	})
 	// An entry is also obsolete once an earlier index is applied in a later term.
-	r.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.isAheadOf(r.applied) })
+	q.finishBlockedReads(nil, func(read blockedRead) bool { return !read.position.IsAheadOf(q.replica.applied) })
 }
 
-func (r *replica) hasCurrentLog(poll *positionPoll) bool {
+func (q *quorumReader) hasCurrentLog(poll *positionPoll) bool {
+	r := q.replica
 	for replicaID, end := range poll.logEnds {
-		if !end.isPrefix && r.log.contains(end.logPosition) && !r.log.hasOtherHistory(end.index, end.historyDigest) {
+		if !end.isPrefix && r.log.Contains(end.Position) && !r.log.HasOtherHistory(end.Index, end.historyDigest) {
 			poll.logEnds[replicaID] = logEnd{isPrefix: true}
 		}
 	}
@@ -193,12 +203,13 @@ func (r *replica) hasCurrentLog(poll *positionPoll) bool {
 }
 
 // canScanUnappliedEntries reports whether those entries are few, in memory, and free of host commands.
-func (r *replica) canScanUnappliedEntries() bool {
-	if r.applied.index < max(r.log.evictedIndex, r.log.findSuffixStart(maxScannedLogBytes)) {
+func (q *quorumReader) canScanUnappliedEntries() bool {
+	r := q.replica
+	if r.applied.Index < max(r.log.EvictedIndex, r.log.FindSuffixStart(maxScannedLogBytes)) {
 		return false
 	}
-	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
-		if !hasApplicationCommands(r.log.getRecord(index).entry) {
+	for index := r.applied.Index + 1; index <= r.log.LastIndex(); index++ {
+		if !logstore.HasApplicationCommands(r.log.Entry(index)) {
 			return false
 		}
 	}
@@ -207,36 +218,37 @@ func (r *replica) canScanUnappliedEntries() bool {
 
 // blockReads makes each read of poll wait for the last unapplied entry that affects it. Only the few
 // commands that affect any of the reads are compared with each one.
-func (r *replica) blockReads(poll *positionPoll) {
+func (q *quorumReader) blockReads(poll *positionPoll) {
 	readSets := make([]ReadSet, len(poll.reads))
 	for i, read := range poll.reads {
 		readSets[i] = read.readSet
 	}
-	commands := r.listAffectingCommands(uniteReadSets(readSets))
+	commands := q.listAffectingCommands(uniteReadSets(readSets))
 	for _, read := range poll.reads {
-		position := r.applied
+		position := q.replica.applied
 		for _, command := range slices.Backward(commands) {
 			if command.isMalformed || read.readSet.IsAffectedBy(command.data) {
 				position = command.position
 				break
 			}
 		}
-		r.blockedReads = append(r.blockedReads, blockedRead{read, poll.startTick, position})
+		q.blockedReads = append(q.blockedReads, blockedRead{read, poll.startTick, position})
 	}
 }
 
 type unappliedCommand struct {
-	position    logPosition
+	position    pb.Position
 	data        []byte
 	isMalformed bool
 }
 
 // listAffectingCommands returns the unapplied commands that affect readSet or are malformed, in log order.
-func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
-	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
-		entry := r.log.getRecord(index).entry
-		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
-			data, remainder, err := cutField(body)
+func (q *quorumReader) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
+	r := q.replica
+	for index := r.applied.Index + 1; index <= r.log.LastIndex(); index++ {
+		entry := r.log.Entry(index)
+		for body := entry.Data[min(len(entry.Data), logstore.EntryHeaderLength):]; len(body) > 0; {
+			data, remainder, err := logstore.CutField(body)
 			if err != nil {
 				commands = append(commands, unappliedCommand{position: getPosition(entry), isMalformed: true})
 				break
@@ -250,25 +262,25 @@ func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCo
 	return commands
 }
 
-func (r *replica) finishBlockedReads(err error, matches func(blockedRead) bool) {
-	r.blockedReads = slices.DeleteFunc(r.blockedReads, func(read blockedRead) bool {
+func (q *quorumReader) finishBlockedReads(err error, matches func(blockedRead) bool) {
+	q.blockedReads = slices.DeleteFunc(q.blockedReads, func(read blockedRead) bool {
 		if !matches(read) {
 			return false
 		}
-		r.quorumReadCount--
+		q.quorumReadCount--
 		read.onRead(err)
 		return true
 	})
 }
 
 // failQuorumReads fails the reads that are at least ageTicks old.
-func (r *replica) failQuorumReads(err error, ageTicks uint64) {
-	r.finishBlockedReads(err, func(read blockedRead) bool { return r.host.tickCount >= read.startTick+ageTicks })
-	r.positionPolls = slices.DeleteFunc(r.positionPolls, func(poll *positionPoll) bool {
-		if r.host.tickCount < poll.startTick+ageTicks {
+func (q *quorumReader) failQuorumReads(err error, ageTicks uint64) {
+	q.finishBlockedReads(err, func(read blockedRead) bool { return q.replica.host.tickCount >= read.startTick+ageTicks })
+	q.positionPolls = slices.DeleteFunc(q.positionPolls, func(poll *positionPoll) bool {
+		if q.replica.host.tickCount < poll.startTick+ageTicks {
 			return false
 		}
-		r.quorumReadCount -= len(poll.reads)
+		q.quorumReadCount -= len(poll.reads)
 		failRequests(poll.reads, err)
 		return true
 	})

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -13,33 +15,33 @@ import (
 func (r *replica) drainReady() {
 	for r.node != nil && r.node.HasReady() {
 		ready := r.node.Ready()
-		previous, previousLastIndex := r.hardState, r.log.lastIndex()
+		previous, previousLastIndex := r.hardState, r.log.LastIndex()
 		if state := ready.HardState; !raft.IsEmptyHardState(state) {
-			r.hardState = hardState{state.GetTerm(), state.GetVote(), state.GetCommit()}
+			r.hardState = logstore.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
 		}
 		if len(ready.Entries) > 0 {
-			r.log.append(ready.Entries)
+			r.log.Append(ready.Entries)
 		}
 		if ready.SoftState != nil {
 			r.changeRole(ready.RaftState, ready.Lead)
-		} else if r.hardState.term != previous.term {
+		} else if r.hardState.Term != previous.Term {
 			r.changeRole(r.role, r.leaderID)
 		}
-		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.commit != previous.commit) {
+		if r.leader != nil && (len(ready.Entries) > 0 || r.hardState.Commit != previous.Commit) {
 			r.wake()
 		}
-		r.committedEntries = append(r.committedEntries, ready.CommittedEntries...)
-		r.confirmReads(ready.ReadStates)
+		r.applier.committedEntries = append(r.applier.committedEntries, ready.CommittedEntries...)
+		r.requests.confirmReads(ready.ReadStates)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				r.attachVoteNonces(message.Responses)
+				r.voter.attachVoteNonces(message.Responses)
 				r.persist(message, previous, previousLastIndex)
 			case raftpb.MsgStorageApply: // answered by finishApply
 			case raftpb.MsgApp, raftpb.MsgHeartbeat:
 				r.sendRaftMessage(message, r.canDeferRound(message.GetTo()))
 			case raftpb.MsgHeartbeatResp:
-				r.sendRaftMessage(message, r.host.canDeferReadResponse(r.findNodeID(message.GetTo())))
+				r.sendRaftMessage(message, r.host.logWriter.canDeferReadResponse(r.findNodeID(message.GetTo())))
 			default:
 				r.sendRaftMessage(message, false)
 			}
@@ -49,17 +51,44 @@ func (r *replica) drainReady() {
 
 // persist queues the write of a MsgStorageAppend. A change of the commit index alone is not
 // written: it is stored with the next entries, and the applied index is a lower bound.
-func (r *replica) persist(message *raftpb.Message, previous hardState, previousLastIndex uint64) {
+func (r *replica) persist(message *raftpb.Message, previous logstore.HardState, previousLastIndex uint64) {
 	switch {
-	case len(message.Entries) > 0 || r.hardState.term != previous.term || r.hardState.vote != previous.vote:
+	case len(message.Entries) > 0 || r.hardState.Term != previous.Term || r.hardState.Vote != previous.Vote:
 		r.submitWrite(logWrite{
 			hardState: r.hardState, entries: message.Entries, responses: message.Responses,
-			deleteAfter: r.log.lastIndex(), deleteThrough: previousLastIndex,
+			deleteAfter: r.log.LastIndex(), deleteThrough: previousLastIndex,
 		})
+		r.awaitStoredEntries(message.Responses)
 	case r.pendingWriteCount == 0:
 		r.deliverResponses(message.Responses)
 	case len(message.Responses) > 0:
 		r.submitWrite(logWrite{responses: message.Responses})
+	}
+}
+
+// unstoredAppend holds the response that lets Raft apply the entries of a replica's log write number writeCount.
+type unstoredAppend struct {
+	writeCount uint64
+	response   *raftpb.Message
+}
+
+// awaitStoredEntries takes the responses of the last submitted write. It leaves out the leader's own
+// acknowledgment, which counts towards the quorum and therefore waits for the sync.
+func (r *replica) awaitStoredEntries(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if r.leader != nil && response.GetType() == raftpb.MsgStorageAppendResp {
+			r.leader.unstoredAppends = append(r.leader.unstoredAppends, unstoredAppend{r.submittedWriteCount, response})
+		}
+	}
+}
+
+// releaseStoredEntries lets a leader apply its stored entries once they are committed, without waiting for
+// its own sync. Raft ignores the same responses when that sync delivers them again.
+func (r *replica) releaseStoredEntries() {
+	l := r.leader
+	for l != nil && len(l.unstoredAppends) > 0 && l.unstoredAppends[0].writeCount <= r.storedWriteCount.Load() {
+		_ = r.node.Step(l.unstoredAppends[0].response) // A local message has no error.
+		l.unstoredAppends = slices.Delete(l.unstoredAppends, 0, 1)
 	}
 }
 
@@ -72,7 +101,7 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 		case response.GetTo() != r.id:
 			r.sendRaftMessage(response, false)
 		case response.GetType() == raftpb.MsgVoteResp:
-			r.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
+			r.voter.handleVoteResponse(&pb.Message{FromReplicaId: r.id, Term: response.GetTerm(), Nonce: r.election.Nonce()})
 		case response.GetType() == raftpb.MsgPreVoteResp:
 			r.step(response)
 			r.drainReady()
@@ -93,27 +122,27 @@ func (r *replica) changeRole(role raft.StateType, leaderID uint64) {
 	hadLeader, wasLeader := r.leaderID != 0, r.leader != nil
 	r.role, r.leaderID, r.leaderNodeID = role, leaderID, r.findNodeID(leaderID)
 	r.leader = nil
-	r.suspicionTicks = 0
-	r.host.hasUrgentOutput = true
+	r.campaigner.suspicionTicks = 0
+	r.host.sender.hasUrgentOutput = true
 	r.election.EndCandidacy()
 	switch {
 	case role == raft.StateLeader:
-		r.leader = newLeaderState()
+		r.leader = newLeaderState(r)
 		r.host.metrics.leaderships.Inc()
 	case role == raft.StateCandidate:
-		r.election.StartCandidacy(r.hardState.term)
-		r.postponeCampaign()
+		r.election.StartCandidacy(r.hardState.Term)
+		r.campaigner.postponeCampaign()
 	case leaderID == 0 && hadLeader:
-		r.postponeCampaign()
+		r.campaigner.postponeCampaign()
 	}
 	if leaderID != 0 {
 		r.successorNodeID, r.nextRetryTick = 0, 0
-		r.isCampaignUrgent = false
-		r.lastLeaderTerm = r.hardState.term
+		r.campaigner.isCampaignUrgent = false
+		r.campaigner.lastLeaderTerm = r.hardState.Term
 	}
 	if wasLeader {
 		r.broadcastStepDown()
-		r.failReads(r.makeNotLeaderError())
+		r.requests.failReads(r.makeNotLeaderError())
 	}
 	r.wake()
 	r.publishStatus()
@@ -132,12 +161,12 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 		}
 		encoded.Entries = make([]*pb.Entry, len(message.Entries))
 		for i, entry := range message.Entries {
-			encoded.Entries[i] = encodeEntry(entry)
+			encoded.Entries[i] = logstore.EncodeEntry(entry)
 		}
 		encoded.ReplicatedIndex = r.replicatedIndex
-		encoded.Nonce = r.log.findProposalID(encoded.Index)
+		encoded.Nonce = r.log.FindProposalID(encoded.Index)
 	case raftpb.MsgTimeoutNow:
-		r.host.hasUrgentOutput = true
+		r.host.sender.hasUrgentOutput = true
 	case raftpb.MsgVote:
 		encoded.Nonce = r.election.Nonce()
 	case raftpb.MsgVoteResp:
@@ -146,10 +175,10 @@ func (r *replica) sendRaftMessage(message *raftpb.Message, isDeferred bool) {
 	case raftpb.MsgHeartbeat:
 		r.describeAcknowledgedEntry(encoded, encoded.Commit)
 	case raftpb.MsgAppResp:
-		encoded.Commit = r.hardState.commit
+		encoded.Commit = r.hardState.Commit
 	case raftpb.MsgHeartbeatResp:
-		encoded.Commit = r.hardState.commit
-		encoded.Nonce = r.log.getHistoryDigest(encoded.Commit)
+		encoded.Commit = r.hardState.Commit
+		encoded.Nonce = r.log.HistoryDigest(encoded.Commit)
 	}
 	if isDeferred {
 		r.sendDeferred(message.GetTo(), encoded)
@@ -167,7 +196,7 @@ func decodeRaftMessage(message *pb.Message) *raftpb.Message {
 	if len(message.Entries) > 0 {
 		decoded.Entries = make([]*raftpb.Entry, len(message.Entries))
 		for i, entry := range message.Entries {
-			decoded.Entries[i] = decodeEntry(entry)
+			decoded.Entries[i] = logstore.DecodeEntry(entry)
 		}
 	}
 	return decoded

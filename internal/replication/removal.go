@@ -7,11 +7,12 @@ import (
 
 // announceRemovals tells the replicas that next removes; Raft no longer sends to them. One that
 // misses this is told when it next contacts a member. A leader that removes itself tells everyone.
-func (r *replica) announceRemovals(next *Descriptor) {
+func (l *leaderState) announceRemovals(next *Descriptor) {
+	r := l.replica
 	for _, member := range r.descriptor.Replicas {
 		if next.HasRemoved(member.ReplicaId) || next.HasRemoved(r.id) {
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: next})
-			delete(r.leader.followers, member.ReplicaId)
+			delete(l.followers, member.ReplicaId)
 		}
 	}
 }
@@ -19,24 +20,24 @@ func (r *replica) announceRemovals(next *Descriptor) {
 // learnDescriptor acts on a committed descriptor of the group, or nil, that a peer has reported.
 func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	switch {
-	case descriptor.GetGeneration() <= r.descriptor.Generation || r.isFrozen:
+	case descriptor.GetGeneration() <= r.descriptor.Generation || !r.state.has(canRespond):
 	case descriptor.ClusterId != r.descriptor.ClusterId:
 	case descriptor.HasRemoved(r.id):
 		r.retire(descriptor)
-	case r.election.IsPolling():
+	case !r.state.has(canVote):
 		isNewest := r.election.LearnDescriptor(descriptor)
 		if isNewest {
-			r.pollTerms()
+			r.voter.pollTerms()
 		}
 	case r.leader == nil && (r.leaderID == 0 || descriptor.HasRemoved(r.leaderID)):
 		// The outgoing voters may have retired before the incoming ones learned that the
 		// joint configuration has ended. Without this they could never elect a leader to tell them.
-		if position := (logPosition{descriptor.EntryIndex, descriptor.EntryTerm}); position.index > r.hardState.commit && r.log.contains(position) {
-			r.isCommitTermUnknown = true
-			r.stepLocalHeartbeat(election.NoCandidateID, position.index)
+		if position := (pb.Position{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}); position.Index > r.hardState.Commit && r.log.Contains(position) {
+			r.history.conflicts.RecordCommitWithoutLeader()
+			r.stepLocalHeartbeat(election.NoCandidateID, position.Index)
 		}
 		if r.leaderID != 0 {
-			r.forgetLeader()
+			r.campaigner.forgetLeader()
 		}
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -23,30 +23,29 @@ const (
 
 // replica is the local member of one group. Except for the first block of fields, it belongs to
 // the event loop.
-//
-// It is in one of three states. Recovering: it polls its peers' terms and has no RawNode yet.
-// Running: node is set. Frozen: it has no RawNode and ignores messages, because its rows are being
-// replaced or deleted, or because it is contradicted.
 type replica struct {
 	host     *Host
 	groupID  uint64
 	id       uint64
 	startKey []byte
 	// published is nil while the rows are being replaced or deleted.
-	published    atomic.Pointer[ReplicaStatus]
-	appliedIndex atomic.Uint64
+	published     atomic.Pointer[ReplicaStatus]
+	appliedIndex  atomic.Uint64
+	changeDigests changeDigestHistory
 
 	descriptor   *Descriptor
 	stateMachine StateMachine
-	log          *raftLog
-	hardState    hardState
-	applied      logPosition
+	log          *logstore.Log
+	hardState    logstore.HardState
+	applied      pb.Position
 
 	node     *raft.RawNode
 	election *election.Machine
-	isFrozen bool
+	state    replicaState
 	// onIdle runs once a frozen replica has no write or apply task in progress.
 	onIdle func()
+	// isAbandoned is set if AbandonReplicas has stopped the replica.
+	isAbandoned bool
 	// retirement is set while the replica is frozen because it was removed.
 	retirement *retirement
 
@@ -57,62 +56,58 @@ type replica struct {
 	// successorNodeID is the target of this replica's last leadership transfer.
 	successorNodeID uint32
 	leader          *leaderState
-	// voteRequestNonce is the nonce of the last vote request that Raft was given.
-	voteRequestNonce uint64
 	// unknownSenders holds the nodes of senders that are newer than the descriptor, by replica ID.
 	unknownSenders map[uint64]uint32
 
-	// campaignTicks counts down to the next campaign while there is no leader.
-	campaignTicks int
-	replicaFailoverState
-	longerLog longerLog
-	// suspicionTicks, if positive, counts down the time that the leader has to answer a probe.
-	suspicionTicks int
 	// nextRetryTick is when to repeat a term, confirmation or snapshot request.
 	nextRetryTick uint64
 
+	// isDiverged mirrors the stored mark.
 	isDiverged bool
-	// contradiction, if not empty, is why the replica is frozen for good. See contradiction.go.
-	contradiction string
-	// The entries up to protectedIndex are kept as if they were known to be committed.
-	protectedIndex uint64
-	// isCommitTermUnknown is set while only a snapshot or a descriptor, and no leader, has reported the commit index.
-	isCommitTermUnknown bool
 
-	// historyPoll is nil once the history is verified.
-	historyPoll *historyPoll
-	firstComparisonState
-
-	requestState
-	committedEntries  []*raftpb.Entry
-	isApplying        bool
-	lastApplyTick     uint64
 	pendingWriteCount int
+	// The log writer has stored the first storedWriteCount of submittedWriteCount log writes, perhaps without a sync.
+	submittedWriteCount uint64
+	storedWriteCount    atomic.Uint64
 	// replicatedIndex is an index that all replicas have reached, according to the leader.
 	replicatedIndex uint64
 
 	// snapshotRetryTicks holds, by recipient, the tick before which no snapshot is started.
 	snapshotRetryTicks   map[uint64]uint64
 	runningSnapshotCount int
-	checksumResults      map[uint64]chan<- checksumResult
-	checksum             *localChecksum
 
+	quorumReads      quorumReader
+	requests         requestTracker
+	campaigner       campaigner
+	voter            voter
+	comparer         comparer
+	history          historyChecker
+	applier          applier
 	isDirty, isAwake bool
 }
 
-// newReplica returns a recovering replica without a state machine.
-func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied logPosition, log *raftLog) (*replica, error) {
+// newReplica returns a new replica without a state machine.
+func (h *Host) newReplica(descriptor *Descriptor, state logstore.HardState, applied *pb.LogPosition, log *logstore.Log) (*replica, error) {
 	for _, member := range descriptor.Replicas {
-		if member.StoreId == h.store.id {
-			state.commit = max(state.commit, applied.index)
-			return &replica{
+		if member.StoreId == h.store.ID() {
+			state.Commit = max(state.Commit, applied.Index)
+			r := &replica{
 				host: h, groupID: descriptor.GroupId, id: member.ReplicaId, startKey: descriptor.StartKey,
-				descriptor: descriptor, log: log, hardState: state, applied: applied,
+				descriptor: descriptor, log: log, hardState: state, applied: pb.DecodePosition(applied),
 				election: election.NewMachine(member.ReplicaId, newRandomID(), descriptor),
-			}, nil
+			}
+			r.changeDigests.reset(ChangeDigest{Index: applied.Index, Value: applied.ChangeDigest})
+			r.quorumReads.replica = r
+			r.requests.replica = r
+			r.campaigner.replica = r
+			r.voter.replica = r
+			r.comparer.replica = r
+			r.history.replica = r
+			r.applier.replica = r
+			return r, nil
 		}
 	}
-	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.id)
+	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.ID())
 }
 
 func (r *replica) getLogger() *slog.Logger {
@@ -124,7 +119,7 @@ func (r *replica) startNode() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      r.id,
 		Storage: raftStorage{r},
-		Applied: r.applied.index,
+		Applied: r.applied.Index,
 		Logger:  raftLogger{},
 		// A follower is never ticked, so with CheckQuorum it refuses to vote until ForgetLeader.
 		// A leader is ticked only to make it step down.
@@ -143,34 +138,39 @@ func (r *replica) startNode() {
 	})
 	failStoreOnError(err)
 	r.node = node
+	r.updateState()
 	r.nextRetryTick = 0
-	r.scheduleFirstCampaign(retryTicks)
+	r.campaigner.scheduleFirstCampaign(retryTicks)
 	r.markDirty()
 }
 
 // freeze stops the replica, and calls onIdle once nothing else reads or writes its keys.
-func (r *replica) freeze(onIdle func()) {
+func (r *replica) freeze(state replicaState, onIdle func()) {
+	failStoreOnError(r.state.changeTo(state))
 	r.published.Store(nil)
+	if r.election.IsConfirmed() {
+		r.host.confirmedSpans.record(r.descriptor) // A snapshot or a removal can skip splits.
+	}
 	if r.leader != nil {
 		r.broadcastStepDown()
 	}
-	r.isFrozen, r.onIdle = true, onIdle
+	r.onIdle = onIdle
 	r.node = nil
 	r.leader = nil
-	r.committedEntries = nil
+	r.applier.committedEntries = nil
 	r.election.EndCandidacy()
-	r.abandonRequests(r.makeNotLeaderError())
-	r.role, r.leaderID, r.leaderNodeID, r.suspicionTicks = raft.StateFollower, 0, 0, 0
+	r.requests.abandonRequests(r.makeNotLeaderError())
+	r.role, r.leaderID, r.leaderNodeID, r.campaigner.suspicionTicks = raft.StateFollower, 0, 0, 0
 	r.markDirty()
 }
 
 func (r *replica) unfreeze() {
-	r.isFrozen = false
-	if !r.election.IsPolling() {
+	failStoreOnError(r.state.changeTo(r.listOpenChecks().selectRunningState()))
+	if r.state.has(canVote) {
 		r.startNode()
 		r.probeMembers()
 	} else {
-		r.pollTerms()
+		r.voter.pollTerms()
 	}
 	r.wake()
 	r.publishStatus()
@@ -179,7 +179,7 @@ func (r *replica) unfreeze() {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.host.dirtyReplicas = append(r.host.dirtyReplicas, r)
+		r.host.loop.dirtyReplicas = append(r.host.loop.dirtyReplicas, r)
 	}
 }
 
@@ -187,22 +187,23 @@ func (r *replica) markDirty() {
 func (r *replica) wake() {
 	if !r.isAwake {
 		r.isAwake = true
-		r.host.awakeReplicas = append(r.host.awakeReplicas, r)
+		r.host.loop.awakeReplicas = append(r.host.loop.awakeReplicas, r)
 	}
 }
 
 // processInput does all the work that the replica's recent input has made possible.
 func (r *replica) processInput() {
+	r.releaseStoredEntries()
 	r.drainReady()
-	r.dispatchRequests()
+	r.requests.dispatchRequests()
 	r.drainReady()
-	for r.startApply() {
+	for r.applier.startApply() {
 		r.drainReady()
 	}
-	r.completeReads()
-	r.completeQuorumReads()
-	r.updateBusyCount()
-	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.isApplying {
+	r.requests.completeReads()
+	r.quorumReads.completeQuorumReads()
+	r.requests.updateBusyCount()
+	if onIdle := r.onIdle; onIdle != nil && r.pendingWriteCount == 0 && !r.applier.isApplying {
 		r.onIdle = nil
 		onIdle()
 	}
@@ -210,36 +211,36 @@ func (r *replica) processInput() {
 
 // tick advances the replica's timers and reports whether it must stay awake.
 func (r *replica) tick() bool {
-	if !r.isFrozen {
-		r.tickVerification()
+	if r.state.has(canRespond) {
+		r.history.tickVerification()
 	}
 	switch {
-	case r.retirement != nil:
+	case r.state == stateRetiring:
 		if r.isRetryDue() {
 			r.pollSuccessors()
 		}
 		return true
-	case r.isFrozen:
+	case !r.state.has(canRespond):
 		return false
-	case r.election.IsPolling():
+	case !r.state.has(canVote):
 		if r.isRetryDue() {
-			r.pollTerms()
+			r.voter.pollTerms()
 		}
 		return true
 	}
-	r.expireRequests()
-	needsRepair := !r.election.IsConfirmed() || r.isDiverged
+	r.requests.expireRequests()
+	needsRepair := !r.election.IsConfirmed() || r.state == stateDiverged
 	if needsRepair && r.leaderID != 0 && r.isRetryDue() {
 		r.requestRepair()
 	}
 	var isWaiting bool
 	if r.leader != nil {
-		isWaiting = r.tickLeader()
+		isWaiting = r.leader.tickLeader()
 	} else {
-		isWaiting = r.tickFollower()
+		isWaiting = r.campaigner.tickFollower()
 	}
 	r.trimLog()
-	return isWaiting || needsRepair || !r.isVerified() || r.hasRequests()
+	return isWaiting || needsRepair || !r.state.has(canServe) || r.requests.hasRequests()
 }
 
 func (r *replica) isRetryDue() bool {
@@ -253,9 +254,9 @@ func (r *replica) isRetryDue() bool {
 // requestRepair asks the leader for what an unconfirmed or diverged replica needs.
 func (r *replica) requestRepair() {
 	if !r.election.IsConfirmed() {
-		r.requestConfirmation()
+		r.voter.requestConfirmation()
 	}
-	if r.isDiverged && r.leader == nil {
+	if r.state == stateDiverged && r.leader == nil {
 		r.send(r.leaderID, &pb.Message{Kind: pb.MessageKind_KIND_SNAPSHOT_REQUEST})
 	}
 }
@@ -267,11 +268,12 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 		for _, member := range r.descriptor.Replicas {
 			if member.NodeId == nodeID {
 				r.node.ReportUnreachable(member.ReplicaId)
+				r.leader.getFollower(member.ReplicaId).isConfirmed = false
 				r.wake()
 			}
 		}
-	case r.node != nil && r.leaderNodeID == nodeID:
-		r.forgetLeader()
+	case r.state.has(canVote) && r.leaderNodeID == nodeID:
+		r.campaigner.forgetLeader()
 	}
 }
 
@@ -279,16 +281,16 @@ func (r *replica) handlePeerLoss(nodeID uint32) {
 func (r *replica) handlePeerReturn(nodeID uint32) {
 	for _, member := range r.descriptor.Replicas {
 		if member.NodeId == nodeID {
-			r.requestHistory(member)
+			r.history.requestHistory(member)
 		}
 		switch {
-		case member.NodeId != nodeID || r.isFrozen:
-		case r.election.IsPolling():
-			r.pollMember(member)
+		case member.NodeId != nodeID || !r.state.has(canRespond):
+		case !r.state.has(canVote):
+			r.voter.pollMember(member)
 		case r.leader != nil:
 			r.resynchronizeFollower(member.ReplicaId)
 		case r.leaderID == 0:
-			r.campaignTicks = min(r.campaignTicks, r.computeCampaignDelay(retryTicks))
+			r.campaigner.campaignTicks = min(r.campaigner.campaignTicks, r.campaigner.computeCampaignDelay(retryTicks))
 			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_PROBE})
 		}
 	}

@@ -45,11 +45,11 @@ func (r *replica) collectEvidence() replicaEvidence {
 		return evidence
 	}
 	// Before its first commit, a new leader may not know of all commits of its predecessor.
-	if r.log.findTerm(r.hardState.commit) == r.hardState.term {
-		evidence.commitIndex = r.hardState.commit
+	if r.log.FindTerm(r.hardState.Commit) == r.hardState.Term {
+		evidence.commitIndex = r.hardState.Commit
 	}
 	for index, member := range r.descriptor.Replicas {
-		if member.ReplicaId == r.id || r.isFollowerCurrent(member) {
+		if member.ReplicaId == r.id || r.leader.isFollowerCurrent(member) {
 			evidence.caughtUpMembers |= 1 << index
 		}
 	}
@@ -77,12 +77,12 @@ func (r *replica) findUnreadyReason() pb.UnreadyReplicas_Reason {
 
 // isFollowerCurrent reports whether the current run of member's store has answered this leader and
 // has acknowledged nearly all of its log.
-func (r *replica) isFollowerCurrent(member *pb.Replica) bool {
-	follower := r.leader.getFollower(member.ReplicaId)
-	if !r.host.isMemberLive(member) || follower.isRegressed || r.isSnapshotPending(member.ReplicaId) {
+func (l *leaderState) isFollowerCurrent(member *pb.Replica) bool {
+	follower := l.getFollower(member.ReplicaId)
+	if !l.replica.host.peerTable.isMemberLive(member) || follower.isRegressed || l.replica.isSnapshotPending(member.ReplicaId) {
 		return false
 	}
-	return follower.commitIndex > 0 && follower.matchIndex > 0 && r.isNearLogEnd(follower.matchIndex)
+	return follower.commitIndex > 0 && follower.matchIndex > 0 && l.isNearLogEnd(follower.matchIndex)
 }
 
 func aggregateReplicaSets(replicas []replicaEvidence, request *pb.ReportRequest) []*pb.ReplicaSetReport {

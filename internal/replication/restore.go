@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -19,6 +20,11 @@ const (
 
 // GetIncarnation returns the number of the recovery from which a descriptor with that generation descends, or zero.
 func GetIncarnation(generation uint64) uint64 { return generation >> incarnationGenerationShift }
+
+// IsInitialPosition reports whether a bootstrapped or recovered group begins at that generation and log index.
+func IsInitialPosition(generation, index uint64) bool {
+	return index == initialIndex && generation == max(1, GetIncarnation(generation)<<incarnationGenerationShift)
+}
 
 // AssignIncarnation sets the generation and the replica IDs of the first descriptor of a recovered group.
 func AssignIncarnation(descriptor *Descriptor, incarnation uint64) {
@@ -34,9 +40,9 @@ func (r *replica) isSupersededBy(descriptor *Descriptor) bool {
 	return GetIncarnation(descriptor.Generation) > GetIncarnation(r.descriptor.Generation)
 }
 
-// retireIfSuperseded starts the retirement of r if descriptor, of another group, was recovered in its place.
+// retireIfSuperseded starts the retirement of r if descriptor was recovered in its place.
 func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
-	if r.isFrozen || !r.isSupersededBy(descriptor) {
+	if !r.state.has(canRespond) && r.state != stateContradicted || !r.isSupersededBy(descriptor) {
 		return
 	}
 	// The tombstone removes no replica: if r has missed a split, its group may still serve other keys.
@@ -70,34 +76,38 @@ type RestoreSpec struct {
 }
 
 // RestoreGroup creates a group with the given rows. This store leads it, and the other members receive it
-// as a snapshot. It refuses to replace rows: no local replica may overlap the descriptor.
+// as a snapshot. The only local replicas that may overlap the descriptor are abandoned or retiring ones, which it replaces.
 func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	descriptor := spec.Descriptor
-	if err := h.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
+	if err := h.config.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
 		return err
 	}
-	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.id {
-		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.id)
+	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.ID() {
+		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.ID())
 	}
-	if !h.databaseUsers.acquire() {
-		return ErrClosed
+	return h.store.Use(func() error { return h.restoreGroup(spec) })
+}
+
+func (h *Host) restoreGroup(spec RestoreSpec) error {
+	descriptor := spec.Descriptor
+	if err := h.replaceStoppedReplicas(descriptor); err != nil {
+		return err
 	}
-	defer h.databaseUsers.release()
 	// The session keeps snapshots and other restorations out of the span.
 	session := &snapshotSession{offer: &pb.SnapshotOffer{SessionId: newRandomID(), GroupDescriptor: descriptor}}
-	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.reserveSpan(session) }); err != nil {
+	if _, err := callOnLoop(h, func() (struct{}, error) { return struct{}{}, h.receiver.reserveSpan(session) }); err != nil {
 		return err
 	}
-	defer h.inbox.postTask(func() { h.endSnapshotSession(session) })
+	defer h.inbox.postTask(func() { h.receiver.endSnapshotSession(session) })
 	if err := h.ingestRows(session.offer.SessionId, spec); err != nil {
 		return err
 	}
-	batch := newBatch(h.store.database, descriptor)
-	batch.index = initialIndex
+	batch := h.store.NewBatch(descriptor)
+	batch.BeginEntry(initialIndex, false)
 	err := spec.Finish(batch)
-	batch.closeIterators()
+	batch.CloseIterators()
 	if err != nil {
-		return errors.Join(err, batch.writes.Close())
+		return errors.Join(err, batch.Discard())
 	}
 	_, err = callOnLoop(h, func() (struct{}, error) {
 		h.startCreatedGroup(batch).getLogger().Warn("restored a group from a recovery point", "voter_node_ids", descriptor.VoterNodeIDs())
@@ -106,24 +116,24 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	return err
 }
 
-func (h *Host) reserveSpan(session *snapshotSession) error {
+func (s *snapshotReceiver) reserveSpan(session *snapshotSession) error {
 	descriptor := session.offer.GroupDescriptor
-	if other := cmp.Or(h.replicaTable.byGroupID[descriptor.GroupId], h.replicaTable.findOverlapping(descriptor)); other != nil {
+	if other := cmp.Or(s.host.replicaTable.byGroupID[descriptor.GroupId], s.host.replicaTable.findOverlapping(descriptor)); other != nil {
 		return fmt.Errorf("recovered group %d overlaps the replica of group %d", descriptor.GroupId, other.groupID)
 	}
-	return h.addSnapshotSession(session)
+	return s.addSnapshotSession(session)
 }
 
 // ingestRows stores rows that no replica owns yet. If the restoration then fails, the next owner replaces them.
 func (h *Host) ingestRows(sessionID uint64, spec RestoreSpec) error {
 	ingestion := h.store.NewIngestion(sessionID)
 	defer ingestion.Discard()
-	for _, span := range h.listDataSpans(spec.Descriptor) {
+	for _, span := range h.config.listDataSpans(spec.Descriptor) {
 		ingestion.BeginSpan(span.Start, span.End)
 		if IsLocalRow(span.Start) {
 			span = GetLocalRowSpan()
 		}
-		err := spec.ScanRows(span, func(key, value []byte) { ingestion.Set(makeStoreKey(spec.Descriptor.GroupId, key), value) })
+		err := spec.ScanRows(span, func(key, value []byte) { ingestion.Set(logstore.MakeStoreKey(spec.Descriptor.GroupId, key), value) })
 		if err != nil {
 			return err
 		}
@@ -138,7 +148,7 @@ func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 		switch r := h.replicaTable.byGroupID[groupID]; {
 		case r == nil:
 			return nil, ErrGroupNotFound
-		case r.isDiverged || r.isContradicted():
+		case r.isDiverged || r.state == stateContradicted && !r.isAbandoned:
 			return nil, fmt.Errorf("the replica of group %d has diverged or is contradicted", groupID)
 		default:
 			return r.descriptor, nil
@@ -147,5 +157,5 @@ func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.openView(descriptor)
+	return h.store.OpenView(descriptor)
 }

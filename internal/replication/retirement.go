@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -34,6 +33,8 @@ type retirement struct {
 	successor *Descriptor
 	// holderStoreIDs have answered that they hold a verified replica of successor.
 	holderStoreIDs []uint64
+	// incarnation is the highest among the proved successors.
+	incarnation uint64
 	// nodeIDs are asked in every round.
 	nodeIDs []uint32
 }
@@ -43,7 +44,7 @@ type retirement struct {
 func (r *replica) retire(descriptor *Descriptor) {
 	r.getLogger().Info("replica was removed; keeping its rows until a quorum of its successors holds them",
 		"generation", descriptor.Generation, "voter_node_ids", descriptor.VoterNodeIDs())
-	r.freeze(nil)
+	r.freeze(stateRetiring, nil)
 	r.host.tombstones[r.groupID] = descriptor
 	r.retirement = &retirement{key: r.startKey, successor: descriptor}
 	r.retirement.addNodes(r.descriptor)
@@ -66,7 +67,7 @@ func (t *retirement) addNodes(descriptor *Descriptor) {
 
 func (r *replica) pollSuccessors() {
 	for _, nodeID := range r.retirement.nodeIDs {
-		r.host.queueMessage(nodeID, &pb.Message{
+		r.host.sender.queueMessage(nodeID, &pb.Message{
 			Kind: pb.MessageKind_KIND_SUCCESSOR_REQUEST, GroupId: r.groupID, FromReplicaId: r.id, Context: r.retirement.key,
 		})
 	}
@@ -89,9 +90,9 @@ func (h *Host) handleSuccessorRequest(nodeID uint32, request *pb.Message) {
 	response := &pb.Message{Kind: pb.MessageKind_KIND_SUCCESSOR_RESPONSE, GroupDescriptor: descriptor, Reject: !isHolder}
 	if found && descriptor.GroupId == request.GroupId {
 		r := h.replicaTable.byGroupID[request.GroupId]
-		response.TermHistory = r.log.extendTermHistory(r.hardState.commit)
+		response.TermHistory = r.log.ExtendTermHistory(r.hardState.Commit)
 	}
-	h.reply(nodeID, request, response)
+	h.sender.reply(nodeID, request, response)
 }
 
 // checkSuccessorHistory reports whether the responder's log can hold the committed entries of r. If not,
@@ -102,7 +103,7 @@ func (r *replica) checkSuccessorHistory(nodeID uint32, response *pb.Message) boo
 		return true
 	}
 	applied := &pb.LogPosition{Index: descriptor.EntryIndex, Term: descriptor.EntryTerm}
-	if r.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: applied, TermHistory: response.TermHistory}) {
+	if r.history.checkSnapshotOffer(nodeID, &pb.SnapshotOffer{Applied: applied, TermHistory: response.TermHistory}) {
 		return true
 	}
 	r.retirement = nil
@@ -115,7 +116,7 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	if r == nil || r.retirement == nil || descriptor.GetGeneration() <= r.descriptor.Generation || !descriptor.ContainsKey(r.retirement.key) {
 		return
 	}
-	if !r.checkSuccessorHistory(nodeID, response) {
+	if isDeleting := r.onIdle != nil; isDeleting || !r.checkSuccessorHistory(nodeID, response) {
 		return
 	}
 	t := r.retirement
@@ -127,36 +128,43 @@ func (h *Host) handleSuccessorResponse(nodeID uint32, response *pb.Message) {
 	if response.Reject || descriptor.Generation != t.successor.Generation {
 		return
 	}
-	if storeID := h.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
+	if storeID := h.peerTable.findLiveStoreID(nodeID); !slices.Contains(t.holderStoreIDs, storeID) {
 		t.holderStoreIDs = append(t.holderStoreIDs, storeID)
 	}
 	isHolder := func(member *pb.Replica) bool { return slices.Contains(t.holderStoreIDs, member.StoreId) }
 	isMember := descriptor.FindReplica(r.id) != nil || r.isSupersededBy(descriptor) &&
 		slices.ContainsFunc(descriptor.Replicas, func(member *pb.Replica) bool {
-			return member.StoreId == h.store.id && member.Role == pb.Role_ROLE_VOTER
+			return member.StoreId == h.store.ID() && member.Role == pb.Role_ROLE_VOTER
 		})
 	awaitsSnapshot := isMember && slices.ContainsFunc(descriptor.Replicas, isHolder)
 	if !awaitsSnapshot && !election.HasQuorum(descriptor, isHolder) {
 		return
 	}
+	t.incarnation = max(t.incarnation, GetIncarnation(descriptor.Generation))
 	if len(descriptor.EndKey) == 0 || !r.descriptor.ContainsKey(descriptor.EndKey) {
-		r.freeze(r.deleteRows)
+		r.freeze(stateRetiring, r.deleteRows)
 		return
 	}
-	r.retirement = &retirement{key: bytes.Clone(descriptor.EndKey), nodeIDs: t.nodeIDs}
+	r.retirement = &retirement{key: bytes.Clone(descriptor.EndKey), nodeIDs: t.nodeIDs, incarnation: t.incarnation}
 	r.pollSuccessors()
 }
 
 // deleteRows ends a retirement.
 func (r *replica) deleteRows() {
 	h := r.host
-	batch := newBatch(h.store.database, nil)
-	for _, span := range append(h.listDataSpans(r.descriptor), makeGroupSpan(prefixState, r.groupID), makeGroupSpan(prefixLog, r.groupID)) {
-		batch.clearSpan(span)
+	if incarnation := r.retirement.incarnation; incarnation > GetIncarnation(r.descriptor.Generation) {
+		failStoreOnError(h.store.KeepReplacedRows(incarnation))
 	}
-	batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), h.tombstones[r.groupID])
-	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	batch := h.store.NewBatch(nil)
+	for _, span := range append(h.config.listDataSpans(r.descriptor), logstore.MakeGroupSpan(logstore.PrefixState, r.groupID), logstore.MakeGroupSpan(logstore.PrefixLog, r.groupID)) {
+		batch.ClearSpan(span)
+	}
+	batch.SetMessage(logstore.MakeGroupPrefix(logstore.PrefixTombstone, r.groupID), h.tombstones[r.groupID])
+	failStoreOnError(h.store.Commit(batch, logstore.NoSync))
 	h.replicaTable.remove(r)
+	h.hasContradictedReplica.Store(slices.ContainsFunc(h.replicaTable.ordered, func(other *replica) bool { return other.state == stateContradicted }))
+	failStoreOnError(r.state.changeTo(stateDeleted))
+	h.config.Observer.ObserveDeletion(r.groupID)
 	r.retirement = nil
 	r.getLogger().Info("deleted the rows of a removed replica")
 }

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tristore/tristore/internal/replication"
@@ -135,4 +136,24 @@ func TestRemovedParentDoesNotBlockQuorumOfItsChild(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The group has moved away and is lost, so the retirement cannot end. A survey does not list the replica.
+func TestRecoveredGroupReplacesARetiringReplica(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "a")
+		peers := newScriptedPeers(c)
+		peers.send(&pb.Message{Kind: pb.MessageKind_KIND_DESCRIPTOR_NOTICE, GroupDescriptor: peers.makeRemoval()}, 1)
+		peers.await(isKind(pb.MessageKind_KIND_SUCCESSOR_REQUEST))
+		recovered := peers.descriptor.CloneVT()
+		recovered.GroupId = 2
+		recovered.Replicas = slices.Concat(recovered.Replicas[subjectNodeID-1:], recovered.Replicas[:subjectNodeID-1])
+		replication.AssignIncarnation(recovered, 1)
+		requireNoError(t, c.Host(subjectNodeID).RestoreGroup(replication.RestoreSpec{
+			Descriptor: recovered,
+			ScanRows:   func(replication.Span, func(key, value []byte)) error { return nil },
+			Finish:     func(*replication.Batch) error { return nil },
+		}))
+		requireEqual(t, "generation", c.getStatus(subjectNodeID, recovered.GroupId).Descriptor.Generation, recovered.Generation)
+	})
 }

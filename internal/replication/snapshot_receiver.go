@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/replication/snapshot"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -38,7 +40,7 @@ type snapshotDelivery struct {
 // installPlan is what the event loop knows about the frozen replica that a snapshot replaces.
 type installPlan struct {
 	replica   *replica
-	hardState hardState
+	hardState logstore.HardState
 	// previousEndKey exceeds the snapshot's end key if the snapshot skips a split.
 	previousEndKey []byte
 	// keepsLogSuffix is set if the log continues the snapshot, so that it may hold acknowledged entries.
@@ -46,7 +48,13 @@ type installPlan struct {
 	err            error
 }
 
-func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer) (*pb.SnapshotOfferResponse, error) {
+// snapshotReceiver admits and installs snapshots. Its sessions reserve their key spans.
+type snapshotReceiver struct {
+	host             *Host
+	snapshotSessions map[uint64]*snapshotSession
+}
+
+func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer) (*pb.SnapshotOfferResponse, error) {
 	if offer.GroupDescriptor == nil || offer.Applied.GetIndex() == 0 {
 		return nil, errors.New("snapshot offer lacks a descriptor or an applied position")
 	}
@@ -54,8 +62,8 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer)
 		nodeID: rpc.PeerFromContext(ctx), offer: offer,
 		chunks: make(chan snapshotDelivery, 1), abandoned: make(chan struct{}),
 	}
-	return callOnLoop(h, func() (*pb.SnapshotOfferResponse, error) {
-		err := h.admitSnapshot(session)
+	return callOnLoop(s.host, func() (*pb.SnapshotOfferResponse, error) {
+		err := s.admitSnapshot(session)
 		if errors.Is(err, errReplicaUpToDate) {
 			return &pb.SnapshotOfferResponse{IsUpToDate: true}, nil
 		}
@@ -63,39 +71,39 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *pb.SnapshotOffer)
 	})
 }
 
-func (h *Host) admitSnapshot(session *snapshotSession) error {
-	if err := h.validateSnapshot(session); err != nil {
+func (s *snapshotReceiver) admitSnapshot(session *snapshotSession) error {
+	if err := s.validateSnapshot(session); err != nil {
 		return err
 	}
-	if len(h.snapshotSessions) >= maxReceivingSnapshots {
-		return fmt.Errorf("store is receiving %d snapshots", len(h.snapshotSessions))
+	if len(s.snapshotSessions) >= maxReceivingSnapshots {
+		return fmt.Errorf("store is receiving %d snapshots", len(s.snapshotSessions))
 	}
-	if err := h.addSnapshotSession(session); err != nil {
+	if err := s.addSnapshotSession(session); err != nil {
 		return err
 	}
-	h.goroutines.Go(func() {
-		h.receiveSnapshot(session)
-		h.inbox.postTask(func() { h.endSnapshotSession(session) })
+	s.host.goroutines.Go(func() {
+		s.receiveSnapshot(session)
+		s.host.inbox.postTask(func() { s.endSnapshotSession(session) })
 	})
 	return nil
 }
 
-func (h *Host) addSnapshotSession(session *snapshotSession) error {
-	for _, other := range h.snapshotSessions {
+func (s *snapshotReceiver) addSnapshotSession(session *snapshotSession) error {
+	for _, other := range s.snapshotSessions {
 		if other.offer.GroupDescriptor.Overlaps(session.offer.GroupDescriptor) {
 			return fmt.Errorf("store is receiving an overlapping snapshot of group %d", other.offer.GroupDescriptor.GroupId)
 		}
 	}
-	if h.IsSpaceLow() {
+	if s.host.IsSpaceLow() {
 		return errors.New("store is low on space")
 	}
-	h.snapshotSessions[session.offer.SessionId] = session
+	s.snapshotSessions[session.offer.SessionId] = session
 	return nil
 }
 
 // abandonSnapshots ends the sessions of a dead sender, which would block other senders.
-func (h *Host) abandonSnapshots(nodeID uint32) {
-	for _, session := range h.snapshotSessions {
+func (s *snapshotReceiver) abandonSnapshots(nodeID uint32) {
+	for _, session := range s.snapshotSessions {
 		if session.nodeID == nodeID && !session.isAbandoned {
 			session.isAbandoned = true
 			close(session.abandoned)
@@ -104,15 +112,16 @@ func (h *Host) abandonSnapshots(nodeID uint32) {
 }
 
 // validateSnapshot is called when the snapshot is offered, and again before it is installed.
-func (h *Host) validateSnapshot(session *snapshotSession) error {
+func (s *snapshotReceiver) validateSnapshot(session *snapshotSession) error {
+	h := s.host
 	offer, descriptor := session.offer, session.offer.GroupDescriptor
-	if err := h.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
+	if err := h.config.checkClusterID("snapshot", descriptor.ClusterId); err != nil {
 		return err
 	}
-	if p := h.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
+	if p := h.peerTable.peers[session.nodeID]; p == nil || p.runID != offer.Sender.GetRunId() {
 		return fmt.Errorf("snapshot is not from the current run of node %d", session.nodeID)
 	}
-	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.id {
+	if descriptor.FindReplica(offer.ToReplicaId).GetStoreId() != h.store.ID() {
 		return fmt.Errorf("replica %d belongs to another store", offer.ToReplicaId)
 	}
 	if tombstone := h.tombstones[descriptor.GroupId]; tombstone != nil && tombstone.HasRemoved(offer.ToReplicaId) {
@@ -120,7 +129,7 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	}
 	if other := h.replicaTable.findOverlapping(descriptor); other != nil {
 		// It is a parent that has yet to apply a split, or that was removed and has not been told.
-		other.suspectLeader()
+		other.campaigner.suspectLeader()
 		other.retireIfSuperseded(descriptor)
 		if other.retirement != nil {
 			other.retirement.addNodes(descriptor)
@@ -131,10 +140,11 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 	case r == nil:
 	case r.id != offer.ToReplicaId:
 		r.learnDescriptor(descriptor)
+		r.retireIfSuperseded(descriptor)
 		return fmt.Errorf("store holds replica %d, not %d", r.id, offer.ToReplicaId)
-	case r.isFrozen:
+	case !r.state.has(canRespond):
 		return errors.New("replica is contradicted, or is being replaced or deleted")
-	case !r.checkSnapshotOffer(session.nodeID, offer):
+	case !r.history.checkSnapshotOffer(session.nodeID, offer):
 		return errors.New("snapshot contradicts committed entries of the replica")
 	default:
 		return r.validateSnapshotIndex(offer.Applied.Index)
@@ -144,18 +154,18 @@ func (h *Host) validateSnapshot(session *snapshotSession) error {
 
 func (r *replica) validateSnapshotIndex(index uint64) error {
 	switch {
-	case !r.isDiverged && index <= r.applied.index:
+	case !r.isDiverged && index <= r.applied.Index:
 		return errReplicaUpToDate
-	case index < r.applied.index || r.leader != nil:
+	case index < r.applied.Index || r.leader != nil:
 		return fmt.Errorf("replica leads, or is ahead of snapshot index %d", index)
 	}
 	return nil
 }
 
-func (h *Host) handleSnapshotChunk(chunk *pb.SnapshotChunk, call rpc.ServerCall[*rpc.Empty]) {
+func (s *snapshotReceiver) handleSnapshotChunk(chunk *pb.SnapshotChunk, call rpc.ServerCall[*rpc.Empty]) {
 	delivery := snapshotDelivery{chunk, call}
-	h.inbox.postTask(func() {
-		session := h.snapshotSessions[chunk.SessionId]
+	s.host.inbox.postTask(func() {
+		session := s.snapshotSessions[chunk.SessionId]
 		if session == nil || session.nodeID != call.Peer || len(session.chunks) > 0 {
 			delivery.finish(errSessionEnded)
 			return
@@ -173,15 +183,16 @@ func (d snapshotDelivery) finish(err error) {
 	}
 }
 
-func (h *Host) endSnapshotSession(session *snapshotSession) {
-	delete(h.snapshotSessions, session.offer.SessionId)
+func (s *snapshotReceiver) endSnapshotSession(session *snapshotSession) {
+	delete(s.snapshotSessions, session.offer.SessionId)
 	if len(session.chunks) > 0 {
 		(<-session.chunks).finish(errSessionEnded)
 	}
 }
 
-func (h *Host) receiveSnapshot(session *snapshotSession) {
-	var stager *snapshotStager
+func (s *snapshotReceiver) receiveSnapshot(session *snapshotSession) {
+	h := s.host
+	var stager *snapshot.Stager
 	for sequence := uint64(0); ; sequence++ {
 		var delivery snapshotDelivery
 		select {
@@ -195,17 +206,16 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 		}
 		chunk, payload := delivery.chunk, delivery.call.Payload.Bytes
 		if stager == nil {
-			stager = h.newSnapshotStager(session.offer, chunk.IsLast)
-			defer stager.discard()
+			stager = snapshot.NewStager(h.store.NewReplacer(session.offer.SessionId, chunk.IsLast), session.offer, h.config.listDataSpans(session.offer.GroupDescriptor))
+			defer stager.Discard()
 		}
-		var err error
+		err := snapshot.CheckChunk(chunk, payload, sequence)
 		switch {
-		case chunk.Sequence != sequence || chunk.PayloadCrc32C != computeChunkChecksum(payload):
-			err = fmt.Errorf("snapshot chunk %d is damaged or is not the expected chunk %d", chunk.Sequence, sequence)
+		case err != nil:
 		case chunk.IsLast:
-			err = h.installSnapshot(session, stager, payload)
+			err = s.installSnapshot(session, stager, payload)
 		default:
-			err = stager.addRows(payload)
+			err = stager.AddRows(payload)
 		}
 		delivery.finish(err)
 		if err != nil || chunk.IsLast {
@@ -214,9 +224,10 @@ func (h *Host) receiveSnapshot(session *snapshotSession) {
 	}
 }
 
-func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager, lastPayload []byte) error {
+func (s *snapshotReceiver) installSnapshot(session *snapshotSession, stager *snapshot.Stager, lastPayload []byte) error {
+	h := s.host
 	plans := make(chan installPlan, 1)
-	h.inbox.postTask(func() { h.planInstall(session, plans) })
+	h.inbox.postTask(func() { s.planInstall(session, plans) })
 	var plan installPlan
 	select {
 	case plan = <-plans:
@@ -230,8 +241,8 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 		return plan.err
 	}
 	h.config.FaultHook.Reach(PointSnapshotBeforeInstall)
-	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
-	stateMachine, err := h.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
+	descriptor, applied := session.offer.GroupDescriptor, pb.DecodePosition(session.offer.Applied)
+	stateMachine, err := s.commitSnapshot(stager, lastPayload, descriptor, applied, plan)
 	if err != nil {
 		// It is unknown whether the frozen replica's state is still in the store.
 		if h.ctx.Err() == nil {
@@ -243,17 +254,17 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	h.inbox.postTask(func() {
 		r := plan.replica
 		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
-		h.config.Observer.ObserveReset(descriptor, applied.index)
-		r.historyPoll = nil
-		r.needsComparison = false
-		r.checksum = nil
-		r.isCommitTermUnknown = true
+		r.changeDigests.reset(ChangeDigest{Index: applied.Index, Value: session.offer.Applied.ChangeDigest})
+		r.history.historyPoll = nil
+		r.comparer.needsComparison = false
+		r.comparer.checksum = nil
+		r.history.conflicts.RecordCommitWithoutLeader()
 		if !plan.keepsLogSuffix {
-			r.log = newRaftLog(h.store, r.groupID, session.offer.Applied)
-		} else if applied.index > r.log.truncated.index {
-			r.log.truncate(applied.index)
+			r.log = logstore.NewLog(h.store, r.groupID, session.offer.Applied)
+		} else if applied.Index > r.log.Truncated.Index {
+			r.log.Truncate(applied.Index)
 		}
-		r.log.termHistory = session.offer.TermHistory
+		r.log.TermHistory = session.offer.TermHistory
 		r.election.LearnDescriptor(descriptor)
 		h.metrics.installedSnapshots.Inc()
 		r.subscribeToMembers()
@@ -263,53 +274,59 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 }
 
 // planInstall freezes the replica, creating it if necessary to reserve its span, and sends one plan.
-func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
-	if err := h.validateSnapshot(session); err != nil {
+func (s *snapshotReceiver) planInstall(session *snapshotSession, plans chan<- installPlan) {
+	h := s.host
+	if err := s.validateSnapshot(session); err != nil {
 		plans <- installPlan{err: err}
 		return
 	}
-	descriptor, applied := session.offer.GroupDescriptor, decodePosition(session.offer.Applied)
+	descriptor, applied := session.offer.GroupDescriptor, pb.DecodePosition(session.offer.Applied)
 	r := h.replicaTable.byGroupID[descriptor.GroupId]
 	isNew := r == nil
 	if isNew {
-		// It starts as a recovering replica: the store may have held it before a rollback.
+		// It starts with a term poll: the store may have held it before a rollback.
 		var err error
-		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
+		r, err = h.newReplica(descriptor, logstore.HardState{}, session.offer.Applied, logstore.NewLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
+		r.confirmSkippedChild()
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
-	r.freeze(func() {
-		if err := r.validateSnapshotIndex(applied.index); err != nil && !isNew {
+	r.freeze(stateSuspended, func() {
+		if err := r.validateSnapshotIndex(applied.Index); err != nil && !isNew {
 			r.unfreeze() // its last apply task has overtaken the snapshot
 			plans <- installPlan{err: err}
 			return
 		}
 		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey}
-		plan.keepsLogSuffix = r.log.contains(applied) && r.log.getHistoryDigest(applied.index) == session.offer.Applied.HistoryDigest
-		plan.hardState.commit = max(plan.hardState.commit, applied.index)
-		if plan.hardState.term < applied.term {
-			plan.hardState.term, plan.hardState.vote = applied.term, election.NoCandidateID
+		plan.keepsLogSuffix = r.log.Contains(applied) && r.log.HistoryDigest(applied.Index) == session.offer.Applied.HistoryDigest
+		plan.hardState.Commit = max(plan.hardState.Commit, applied.Index)
+		// The snapshot of a new group precedes firstLeaderTerm, whose leader has already counted this replica's vote.
+		if term := max(applied.Term, firstLeaderTerm); plan.hardState.Term < term {
+			plan.hardState.Term, plan.hardState.Vote = term, election.NoCandidateID
 		}
 		plans <- plan
 	})
 }
 
-func (h *Host) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
-	if err := stager.addRows(lastPayload); err != nil {
+func (s *snapshotReceiver) commitSnapshot(stager *snapshot.Stager, lastPayload []byte, descriptor *Descriptor, applied pb.Position, plan installPlan) (StateMachine, error) {
+	if err := stager.AddRows(lastPayload); err != nil {
 		return nil, err
 	}
-	obsoleteLog := makeGroupSpan(prefixLog, descriptor.GroupId)
+	if err := s.importObserverState(stager.Offer(), stager.ObserverParts); err != nil {
+		return nil, err
+	}
+	obsoleteLog := logstore.MakeGroupSpan(logstore.PrefixLog, descriptor.GroupId)
 	if plan.keepsLogSuffix {
-		obsoleteLog.End = makeLogKey(descriptor.GroupId, applied.index+1)
+		obsoleteLog.End = logstore.MakeLogKey(descriptor.GroupId, applied.Index+1)
 	}
 	obsoleteSpans := []Span{obsoleteLog}
 	if !bytes.Equal(plan.previousEndKey, descriptor.EndKey) {
 		// The children of the skipped splits arrive as snapshots of their own.
-		obsoleteSpans = append(obsoleteSpans, h.config.Application.RowSpans(descriptor.EndKey, plan.previousEndKey)...)
+		obsoleteSpans = append(obsoleteSpans, s.host.config.Application.RowSpans(descriptor.EndKey, plan.previousEndKey)...)
 	}
-	if err := stager.commit(obsoleteSpans, plan.hardState); err != nil {
+	if err := stager.Install(obsoleteSpans, plan.hardState); err != nil {
 		return nil, err
 	}
-	return h.newStateMachine(descriptor)
+	return s.host.newStateMachine(descriptor)
 }

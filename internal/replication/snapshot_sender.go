@@ -4,19 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"iter"
 	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/replication/snapshot"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
 const (
 	maxSendingSnapshots = 9
-	snapshotChunkBytes  = 2 << 20
 	snapshotCallTimeout = 20 * time.Second
 	// snapshotPendingTick is the retry tick of a snapshot that is queued or being sent.
 	snapshotPendingTick = math.MaxUint64
@@ -27,8 +28,11 @@ type snapshotJob struct {
 	recipient *pb.Replica
 }
 
-func computeChunkChecksum(payload []byte) uint32 {
-	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
+// snapshotSender streams the queued snapshots, at most maxSendingSnapshots at once.
+type snapshotSender struct {
+	host                 *Host
+	snapshotQueue        []snapshotJob
+	sendingSnapshotCount int
 }
 
 // handleSnapshotRequest serves a replica that does not exist yet or has diverged. A snapshot holds
@@ -46,33 +50,36 @@ func (r *replica) isSnapshotPending(replicaID uint64) bool {
 
 func (r *replica) scheduleSnapshot(recipient *pb.Replica) {
 	h := r.host
-	if !h.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
+	if !h.peerTable.isMemberLive(recipient) || h.tickCount < r.snapshotRetryTicks[recipient.ReplicaId] {
 		return
 	}
 	if r.snapshotRetryTicks == nil {
 		r.snapshotRetryTicks = map[uint64]uint64{}
 	}
 	r.snapshotRetryTicks[recipient.ReplicaId] = snapshotPendingTick
-	h.snapshotQueue = append(h.snapshotQueue, snapshotJob{r, recipient})
-	h.startQueuedSnapshots()
+	h.snapshots.snapshotQueue = append(h.snapshots.snapshotQueue, snapshotJob{r, recipient})
+	h.snapshots.startQueuedSnapshots()
 }
 
-func (h *Host) startQueuedSnapshots() {
-	for len(h.snapshotQueue) > 0 && h.sendingSnapshotCount < maxSendingSnapshots {
-		r, recipient := h.snapshotQueue[0].replica, h.snapshotQueue[0].recipient
-		h.snapshotQueue = h.snapshotQueue[1:]
-		if r.isFrozen || !r.isVerified() || !h.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
+func (s *snapshotSender) startQueuedSnapshots() {
+	h := s.host
+	for len(s.snapshotQueue) > 0 && s.sendingSnapshotCount < maxSendingSnapshots {
+		r, recipient := s.snapshotQueue[0].replica, s.snapshotQueue[0].recipient
+		s.snapshotQueue = s.snapshotQueue[1:]
+		if !r.state.has(canServe) || !h.peerTable.isMemberLive(recipient) || r.descriptor.FindReplica(recipient.ReplicaId) == nil {
 			delete(r.snapshotRetryTicks, recipient.ReplicaId)
 			continue
 		}
-		view, err := h.openView(r.descriptor)
+		view, err := h.store.OpenView(r.descriptor)
 		failStoreOnError(err)
-		h.sendingSnapshotCount++
+		observerParts := h.config.Observer.ExportState(r.groupID)
+		s.sendingSnapshotCount++
 		r.runningSnapshotCount++
-		history := r.log.extendTermHistory(r.hardState.commit)
+		history := r.log.ExtendTermHistory(r.hardState.Commit)
+		isLeader := r.leader != nil
 		h.goroutines.Go(func() {
 			defer view.Close()
-			index, err := h.sendSnapshot(view, history, recipient)
+			index, err := s.sendSnapshot(view, observerParts, history, recipient, isLeader)
 			h.inbox.postTask(func() { r.finishSnapshot(recipient, index, err) })
 		})
 	}
@@ -80,7 +87,7 @@ func (h *Host) startQueuedSnapshots() {
 
 func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error) {
 	h := r.host
-	h.sendingSnapshotCount--
+	h.snapshots.sendingSnapshotCount--
 	r.runningSnapshotCount--
 	// The delay also lets requests that were sent before the snapshot arrived expire.
 	r.snapshotRetryTicks[recipient.ReplicaId] = h.tickCount + retryTicks
@@ -88,19 +95,22 @@ func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error)
 		r.getLogger().Debug("snapshot not delivered", "peer_node_id", recipient.NodeId, "error", err)
 	} else if r.leader != nil {
 		// The recipient durably has the committed entries up to index, which is what this response says.
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.term), Index: &index})
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), Term: new(r.hardState.Term), Index: &index})
+		r.leader.updateFollowerProgress() // The log must now be retained for the recipient.
 		r.wake()
 	}
-	h.startQueuedSnapshots()
+	h.snapshots.startQueuedSnapshots()
 }
 
-// sendSnapshot streams view, one chunk at a time, and returns its applied index.
-func (h *Host) sendSnapshot(view *View, history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
+// sendSnapshot streams observerParts and view, one chunk at a time, and returns its applied index.
+// Only a leader paces it: a group without one may need the recipient's vote.
+func (s *snapshotSender) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica, isLeader bool) (uint64, error) {
+	h := s.host
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
-		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{}, TermHistory: history,
+		GroupDescriptor: view.Descriptor(), Applied: &pb.LogPosition{}, TermHistory: history,
 	}
-	value, _, err := view.Get(makeStateKey(view.descriptor.GroupId, suffixApplied))
+	value, _, err := view.Get(logstore.MakeStateKey(view.Descriptor().GroupId, logstore.SuffixApplied))
 	if err = errors.Join(err, offer.Applied.UnmarshalVT(value)); err != nil {
 		return 0, fmt.Errorf("read the applied position: %w", err)
 	}
@@ -111,36 +121,23 @@ func (h *Host) sendSnapshot(view *View, history *pb.TermHistory, recipient *pb.R
 		return offer.Applied.Index, err
 	}
 
-	chunk, payload := &pb.SnapshotChunk{SessionId: offer.SessionId}, []byte(nil)
-	sendChunk := func() error {
+	encoder := snapshot.Encoder{SessionID: offer.SessionId, Send: func(chunk *pb.SnapshotChunk, payload []byte) error {
+		if isLeader && !chunk.IsLast { // The move of a small range does not wait.
+			h.loop.catchUp.waitForSnapshotChunk(h.ctx, len(payload))
+		}
 		ctx, cancel := context.WithTimeout(h.ctx, snapshotCallTimeout)
 		defer cancel()
-		chunk.PayloadCrc32C = computeChunkChecksum(payload)
 		_, reply, err := h.methods.snapshotChunk.CallWithPayload(ctx, h.config.Transport, recipient.NodeId, rpc.LaneRepair, chunk, rpc.Payload{Bytes: payload})
 		reply.Release()
-		chunk.Sequence++
-		payload = payload[:0] // a reply proves that the transport has finished with it
-		return err
-	}
-	err = h.scanDataRows(view, func(key, value []byte) error {
-		if payload = appendField(appendField(payload, key), value); len(payload) < snapshotChunkBytes {
-			return nil
+		return err // A reply proves that the transport has finished with payload.
+	}}
+	for part := range observerParts {
+		if err := encoder.AddObserverPart(part); err != nil {
+			return 0, err
 		}
-		return sendChunk()
-	})
-	if err != nil {
+	}
+	if err := h.config.scanDataRows(view, encoder.AddRow); err != nil {
 		return 0, err
 	}
-	chunk.IsLast = true
-	return offer.Applied.Index, sendChunk()
-}
-
-// scanDataRows visits the group-local rows and the rows of view in key order.
-func (h *Host) scanDataRows(view *View, visit func(key, value []byte) error) error {
-	for _, span := range h.listDataSpans(view.descriptor) {
-		if err := view.Scan(span, visit); err != nil {
-			return err
-		}
-	}
-	return nil
+	return offer.Applied.Index, encoder.Finish()
 }

@@ -8,9 +8,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-
+	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // A new group starts as if its log had been truncated after entry initialIndex of initialTerm, and
@@ -65,7 +66,7 @@ func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Spl
 			return nil, fmt.Errorf("child group ID %d of group %d is zero or in use", child.GroupID, r.groupID)
 		}
 		leaderID := r.id
-		if member := r.findSuccessorOnNode(child.LeaderNodeID); member != nil {
+		if member := r.leader.findSuccessorOnNode(child.LeaderNodeID); member != nil {
 			leaderID = member.ReplicaId
 		}
 		split.Children = append(split.Children, &pb.Split_Child{GroupId: child.GroupID, StartKey: child.StartKey, LeaderReplicaId: leaderID})
@@ -76,28 +77,28 @@ func (h *Host) planSplit(descriptor *Descriptor, children []SplitChild) (*pb.Spl
 
 // applySplit creates the children in one batch with the parent's new descriptor. No child can exist
 // yet, or can have voted: it would have overlapped the parent.
-func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
+func (a *applier) applySplit(entry *raftpb.Entry, split *pb.Split) {
+	r := a.replica
 	h := r.host
 	h.config.FaultHook.Reach(PointSplitBeforeApply)
-	batch := r.newHostCommandBatch()
-	parent := r.makeNextDescriptor(entry)
+	parent := a.makeNextDescriptor(entry)
+	batch := h.store.NewBatch(parent)
 	children := make([]*replica, len(split.Children))
 	for i, child := range slices.Backward(split.Children) {
 		descriptor := parent.CloneVT()
 		descriptor.GroupId, descriptor.StartKey = child.GroupId, child.StartKey
 		parent.EndKey = child.StartKey
-		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.log.getHistoryDigest(entry.GetIndex()))
+		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, a.encodeHostCommandPosition(entry))
 		children[i].inheritVerification(r, batch)
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
-	failStoreOnError(scanLocalRows(h.store.newIterator, r.groupID, nil, func(key, value []byte) error {
+	failStoreOnError(h.store.ScanLocal(r.groupID, func(key, value []byte) error {
 		for _, child := range children {
-			batch.Set(makeLocalRowKey(child.groupID, key), value)
+			batch.Set(logstore.MakeLocalRowKey(child.groupID, key), value)
 		}
 		return nil
 	}))
-	batch.descriptor = parent
-	r.commitHostCommand(entry, batch)
+	a.commitHostCommand(entry, batch)
 	if slices.ContainsFunc(split.Children, func(child *pb.Split_Child) bool { return child.LeaderReplicaId == r.id }) {
 		// The batch holds this replica's vote for itself, which must be durable before it leads.
 		failStoreOnError(h.store.Sync())
@@ -112,16 +113,17 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		child.startNewGroup(split.Children[i].LeaderReplicaId, r.election.IsConfirmed())
 	}
 	r.publishStatus()
-	h.deliverEarlyMessages()
+	h.router.deliverEarlyMessages()
 }
 
-// writeNewGroup adds the initial state of a group to batch, and returns its local replica.
-func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID, historyDigest uint64) *replica {
+// writeNewGroup adds the initial state of a group to batch, and returns its local replica. The group continues
+// the digests of origin.
+func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64, origin *pb.LogPosition) *replica {
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
-	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
-	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: historyDigest}
-	writeReplicaState(batch.setMessage, descriptor, state, position)
-	r, err := h.newReplica(descriptor, state, decodePosition(position), newRaftLog(h.store, descriptor.GroupId, position))
+	state := logstore.HardState{Term: firstLeaderTerm, Vote: leaderID, Commit: initialIndex}
+	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
+	logstore.WriteReplicaState(batch.SetMessage, descriptor, state, position)
+	r, err := h.newReplica(descriptor, state, position, logstore.NewLog(h.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r
 }
@@ -144,12 +146,12 @@ func (r *replica) startNewGroup(leaderID uint64, isFirstRun bool) {
 	default:
 		r.startNode()
 		r.stepLocalHeartbeat(leaderID, initialIndex)
-		r.suspicionTicks = liveness.TimeoutTicks
+		r.campaigner.suspicionTicks = liveness.TimeoutTicks
 	}
 }
 
 func (r *replica) leadFirstTerm() {
-	r.hardState.term, r.hardState.vote = initialTerm, 0
+	r.hardState.Term, r.hardState.Vote = initialTerm, 0
 	r.startNode()
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()}) // skips the pre-vote
 	for _, member := range r.descriptor.Replicas {
@@ -161,6 +163,40 @@ func (r *replica) leadFirstTerm() {
 // stepLocalHeartbeat makes the replica follow leaderID in its current term, and commit up to
 // commitIndex, whose entry it has.
 func (r *replica) stepLocalHeartbeat(leaderID, commitIndex uint64) {
-	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.term), Commit: &commitIndex})
+	r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(r.hardState.Term), Commit: &commitIndex})
 	r.drainReady()
+}
+
+// confirmedSpans holds, by group ID, a descriptor that a local replica had while it was confirmed in this run.
+//
+// That replica had applied every split that was committed before the run. A group that starts strictly
+// inside its span was therefore created during the run, and no earlier run can have voted or acknowledged
+// an entry in it. This is the argument of applySplit, for a child that arrives as a snapshot instead.
+type confirmedSpans map[uint64]*Descriptor
+
+// record keeps the first descriptor of each group, which is the widest.
+func (s confirmedSpans) record(descriptor *Descriptor) {
+	if known := s[descriptor.GroupId]; known == nil || GetIncarnation(known.Generation) != GetIncarnation(descriptor.Generation) {
+		s[descriptor.GroupId] = descriptor
+	}
+}
+
+func (s confirmedSpans) isCreatedInThisRun(child *Descriptor) bool {
+	for _, ancestor := range s {
+		isInside := ancestor.ContainsKey(child.StartKey) && !bytes.Equal(ancestor.StartKey, child.StartKey)
+		if isInside && GetIncarnation(ancestor.Generation) == GetIncarnation(child.Generation) {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmSkippedChild gives a replica that a snapshot creates the vote and the confirmation that
+// applySplit would have given it, unless the store may have held its group before.
+func (r *replica) confirmSkippedChild() {
+	if r.host.tombstones[r.groupID] == nil && r.host.confirmedSpans.isCreatedInThisRun(r.descriptor) {
+		r.hardState.Term = firstLeaderTerm
+		r.hardState.Vote = election.NoCandidateID
+		r.election.Confirm()
+	}
 }

@@ -76,13 +76,14 @@ func (r *replica) getStatus() (ReplicaStatus, bool) {
 
 // storeStatus makes the replica's state visible to other goroutines.
 func (r *replica) storeStatus() {
-	if !r.isApplying {
-		r.appliedIndex.Store(r.applied.index)
+	r.updateState()
+	if !r.applier.isApplying {
+		r.appliedIndex.Store(r.applied.Index)
 	}
 	r.published.Store(&ReplicaStatus{
-		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(),
-		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
-		IsVerified: r.isVerified(),
+		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.state == stateContradicted,
+		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.Term, IsConfirmed: r.election.IsConfirmed(),
+		IsVerified: r.listOpenChecks().isVerified(),
 	})
 }
 

@@ -102,7 +102,7 @@ func (t *TwoSiteReader[Query, Result]) Read(ctx context.Context, groupID uint64,
 			return none, err
 		}
 		descriptor := view.Descriptor()
-		appliedIndex, indexErr := view.loadAppliedIndex()
+		_, appliedIndex, indexErr := view.ReadPosition()
 		first, err := t.definition.Evaluate(view, query)
 		view.Close()
 		if err := errors.Join(indexErr, err); err != nil {
@@ -230,17 +230,6 @@ func (h *Host) fetchCommitIndex(ctx context.Context, groupID uint64) {
 	}
 }
 
-// loadAppliedIndex returns the index of the last entry that the view's rows include.
-func (v *View) loadAppliedIndex() (uint64, error) {
-	value, _, err := v.Get(makeStateKey(v.descriptor.GroupId, suffixApplied))
-	if err != nil {
-		return 0, err
-	}
-	position := &pb.LogPosition{}
-	err = position.UnmarshalVT(value)
-	return position.Index, err
-}
-
 func encodeQueryMessage(message rpc.Message) ([]byte, error) {
 	encoded := make([]byte, message.SizeVT())
 	_, err := message.MarshalToSizedBufferVT(encoded)
@@ -265,7 +254,7 @@ func (t *TwoSiteReader[Query, Result]) checkDisputedGroups(ctx context.Context) 
 	for {
 		select {
 		case groupID := <-t.disputes:
-			t.host.runScheduledCheck(ctx, groupID, nil)
+			t.host.checks.runScheduledCheck(ctx, groupID, nil)
 			t.disputedGroups.Delete(groupID)
 		case <-ctx.Done():
 			return

@@ -156,3 +156,18 @@ func TestSplitCausesNoDisagreement(t *testing.T) {
 		}
 	})
 }
+
+func TestDisagreementStartsTheRepairOfTheLeader(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.put("key", "value")
+		c.requireConvergence(rootGroupID)
+		leaderID := c.WaitForLeader(rootGroupID)
+		requireNoError(t, c.Host(leaderID).InjectRowLoss(replication.Span{Start: makeRowKey("key"), End: makeRowKey("kez")}))
+		reader := c.startTwoSiteReaders(func(first, second *pb.Replica) bool { return first.Site == second.Site })[leaderID]
+		if _, err := reader.Read(t.Context(), rootGroupID, &rpc.Empty{}); !errors.Is(err, replication.ErrReplicasDisagree) {
+			t.Fatalf("the error is %v, expected %v", err, replication.ErrReplicasDisagree)
+		}
+		time.Sleep(5 * time.Second)
+		c.requireConvergence(rootGroupID)
+	})
+}

@@ -1,161 +1,80 @@
 package replication
 
 import (
-	"encoding/binary"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tristore/tristore/internal/replication/election"
+	"github.com/tristore/tristore/internal/replication/integrity"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 // initialHistoryDigest starts the history of a bootstrapped group. A child continues its parent's.
 const initialHistoryDigest = 1
 
-// extendHistoryDigest returns the digest of the history that ends with entry. In a group from before
-// 0.3.0 it is 0 up to an entry that no such release has written, so all replicas start it at one index.
-func extendHistoryDigest(previous uint64, entry *raftpb.Entry) uint64 {
-	if previous == 0 {
-		if hasApplicationCommands(entry) {
-			return 0
-		}
-		command, _, _ := decodeHostCommand(entry) // applyHostCommand reports the error.
-		if !command.GetChecksumRequest().GetStartsHistoryDigest() {
-			return 0
-		}
-	}
-	var link [24]byte
-	binary.BigEndian.PutUint64(link[0:], previous)
-	binary.BigEndian.PutUint64(link[8:], entry.GetTerm())
-	binary.BigEndian.PutUint64(link[16:], xxhash.Sum64(entry.Data))
-	return max(xxhash.Sum64(link[:]), 1)
-}
-
-// historyPoll verifies a replica that was loaded from its store, without reading its rows.
-//
-// The store's ledger has shown that no commit is missing, so the rows are the result of the log up to the
-// applied index. The replica asks the other voters for their history digests at that index, and is
-// verified once a majority, itself included, agrees. Until then it votes, appends and applies, but returns
-// no result, sends no snapshot and hands off any leadership. A child of its splits starts a poll of its
-// own, and a snapshot ends the poll, because its sender is verified.
-//
-// The poll needs no leader and no commit, because both can depend on a snapshot from this replica. So a
-// voter answers for the nearest index that it knows. If it is ahead, the comparison waits until this replica
-// reaches that index. If it is behind, the two compare the history that they share. A voter that needs a
-// snapshot shares none, and cannot disagree.
-//
-// If a majority disagrees, the replica has applied committed entries that the others have lost. It is then
-// contradicted, and keeps its rows. See journal/replica-verification.md.
-type historyPoll struct {
-	nonce         uint64
-	nextRetryTick uint64
-	// startIndex is the applied index at the start of the poll.
-	startIndex uint64
-	// pendingResponses and isAgreeing are indexed by replica ID.
-	pendingResponses map[uint64]*pb.LogPosition
-	isAgreeing       map[uint64]bool
-}
-
-func (r *replica) isVerified() bool {
-	return r.historyPoll == nil && !r.needsComparison && !r.isDiverged
-}
-
-func (r *replica) startHistoryPoll() {
-	r.historyPoll = &historyPoll{
-		nonce: newRandomID(), startIndex: r.applied.index,
-		pendingResponses: map[uint64]*pb.LogPosition{}, isAgreeing: map[uint64]bool{r.id: true},
-	}
+// historyChecker compares a replica's log with those of its peers, and stops the replica if they conflict.
+type historyChecker struct {
+	replica   *replica
+	conflicts integrity.ConflictDetector
+	// historyPoll is nil once the history is verified.
+	historyPoll *integrity.HistoryPoll
 }
 
 // inheritVerification gives a new child the state of verification of the rows that it takes from parent.
 func (r *replica) inheritVerification(parent *replica, batch *Batch) {
-	if parent.historyPoll != nil {
-		r.startHistoryPoll()
+	if parent.history.historyPoll != nil {
+		r.history.startHistoryPoll()
 	}
-	if parent.needsComparison {
-		r.needsComparison = true
-		batch.Delete(makeStateKey(r.groupID, suffixCompared))
+	if parent.comparer.needsComparison {
+		r.comparer.needsComparison = true
+		batch.Delete(logstore.MakeStateKey(r.groupID, logstore.SuffixCompared))
 	}
 }
 
 // tickVerification repeats the requests of an unverified replica.
-func (r *replica) tickVerification() {
-	if poll := r.historyPoll; poll != nil && r.host.tickCount >= poll.nextRetryTick {
-		poll.nextRetryTick = r.host.tickCount + retryTicks
+func (c *historyChecker) tickVerification() {
+	r := c.replica
+	if poll := c.historyPoll; poll != nil && poll.StartRound(r.host.tickCount, retryTicks) {
 		for _, member := range r.descriptor.Replicas {
-			r.requestHistory(member)
+			c.requestHistory(member)
 		}
-		r.compareHistories()
+		c.applyHistoryResult(poll.Compare(c.getIntegrityState()))
 	}
-	if r.needsComparison {
-		r.requestComparison()
-	}
-}
-
-func (r *replica) requestHistory(member *pb.Replica) {
-	if poll := r.historyPoll; poll != nil && !r.isFrozen && !poll.isAgreeing[member.ReplicaId] && r.host.isMemberLive(member) {
-		r.send(member.ReplicaId, &pb.Message{
-			Kind: pb.MessageKind_KIND_HISTORY_REQUEST, Nonce: poll.nonce, Index: r.applied.index, LogTerm: r.applied.term,
-		})
+	if r.comparer.needsComparison {
+		r.comparer.requestComparison()
 	}
 }
 
-// handleHistoryRequest answers even while unverified, so that a group can restart everywhere at once.
-func (r *replica) handleHistoryRequest(request *pb.Message) {
-	index := request.Index
-	if !r.log.contains(logPosition{index, request.LogTerm}) {
-		index = min(max(index, r.log.truncated.index), r.applied.index)
-	}
-	r.send(request.FromReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_HISTORY_RESPONSE, Nonce: request.Nonce, History: r.log.encodePosition(index)})
+func (c *historyChecker) getIntegrityState() integrity.LocalState {
+	r := c.replica
+	return integrity.LocalState{Descriptor: r.descriptor, Log: r.log, TruncatedIndex: r.log.Truncated.Index, CommitIndex: r.hardState.Commit, Applied: r.applied}
 }
 
-func (r *replica) handleHistoryResponse(response *pb.Message) {
-	if r.historyPoll != nil && response.Nonce == r.historyPoll.nonce {
-		r.recordHistory(response.FromReplicaId, response.History)
-	}
+func (c *historyChecker) startHistoryPoll() {
+	c.historyPoll = integrity.NewHistoryPoll(c.replica.id, newRandomID(), c.replica.applied.Index)
 }
 
-// recordHistory takes the answer of a voter, which is nil if that has no replica. It keeps the lower of
-// two pending responses, because a voter that stays ahead would otherwise never be compared.
-func (r *replica) recordHistory(replicaID uint64, response *pb.LogPosition) {
-	poll := r.historyPoll
-	if poll == nil {
-		return
-	}
-	if pending := poll.pendingResponses[replicaID]; pending == nil || response.GetIndex() < pending.Index {
-		poll.pendingResponses[replicaID] = response
-	}
-	r.compareHistories()
-}
-
-// compareHistories compares the answers whose index this replica has reached, and may end the poll.
-func (r *replica) compareHistories() {
-	poll := r.historyPoll
-	for replicaID, response := range poll.pendingResponses {
-		switch position := decodePosition(response); {
-		case position.index > r.applied.index && !r.log.contains(position):
-			continue
-		case position.index >= r.log.truncated.index:
-			poll.isAgreeing[replicaID] = r.log.getHistoryDigest(position.index) == response.HistoryDigest
-		case position.index < poll.startIndex:
-			poll.isAgreeing[replicaID] = true // The voter needs a snapshot.
+func (c *historyChecker) requestHistory(member *pb.Replica) {
+	r := c.replica
+	if c.historyPoll != nil && r.state.has(canRespond) && r.host.peerTable.isMemberLive(member) {
+		if request := c.historyPoll.MakeRequest(member.ReplicaId, r.applied); request != nil {
+			r.send(member.ReplicaId, request)
 		}
-		delete(poll.pendingResponses, replicaID)
 	}
-	isMajority := func(expected bool) bool {
-		return election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
-			isAgreeing, hasResponded := poll.isAgreeing[member.ReplicaId]
-			return hasResponded && isAgreeing == expected
-		})
+}
+
+func (c *historyChecker) recordHistory(answer *pb.Message) {
+	if c.historyPoll != nil {
+		c.applyHistoryResult(c.historyPoll.RecordAnswer(answer, c.getIntegrityState()))
 	}
-	switch {
-	case isMajority(true):
-		r.historyPoll = nil
-		r.publishStatus()
-	case isMajority(false):
-		r.startHistoryPoll() // It resumes if an operator keeps this history.
-		r.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", r.applied.index))
+}
+
+func (c *historyChecker) applyHistoryResult(result integrity.Result) {
+	switch result {
+	case integrity.Agrees:
+		c.historyPoll = nil
+		c.replica.publishStatus()
+	case integrity.Differs:
+		c.startHistoryPoll() // It resumes if an operator keeps this history.
+		c.markContradicted(fmt.Sprintf("a majority of the voters has another history than the local log up to entry %d", c.replica.applied.Index))
 	}
 }

@@ -17,7 +17,7 @@ import (
 // editStore changes the database of a stopped node without an entry in its ledger.
 func (c *testCluster) editStore(nodeID uint32, edit func(*pebble.DB) error) {
 	config := replication.Config{FS: c.Disk(nodeID), CacheBytes: 1 << 20, MemTableBytes: 1 << 20}
-	database, err := pebble.Open(databaseDirectory, replication.MakeDatabaseOptions(config))
+	database, err := pebble.Open(databaseDirectory, pebblestore.MakeOptions(replication.MakeDatabaseConfig(config)))
 	requireNoError(c.t, err)
 	requireNoError(c.t, errors.Join(edit(database), database.Close()))
 }

@@ -1,20 +1,15 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/tristore/tristore/internal/replication/election"
-	"github.com/tristore/tristore/internal/replication/liveness"
+	"github.com/tristore/tristore/internal/replication/logstore"
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
 const (
 	// evidenceIntervalTicks separate the writes to the data drives, and the syncs of an idle store.
 	evidenceIntervalTicks = 10
-	// witnessTimeoutTicks without an advance of its witnessed counter make a live peer absent: it does
-	// not hear this store.
-	witnessTimeoutTicks = 5 * evidenceIntervalTicks
 	// driveTimeoutTicks after the start, a data drive that has not answered is no witness, like a failed one.
 	driveTimeoutTicks = 50
 )
@@ -27,30 +22,6 @@ type DriveWitness interface {
 	WriteRecord(storeID uint64, record []byte)
 }
 
-// witnessState is what a store remembers for its peers, and what it has yet to write. See evidence.
-type witnessState struct {
-	// peerCounters and unwrittenCounters are indexed by store ID. Their values are immutable.
-	peerCounters      map[uint64]*pb.SyncCounter
-	unwrittenCounters map[uint64]*pb.SyncCounter
-	// needsSync requests a synced write of the evidence at the next tick.
-	needsSync      bool
-	isWritingDrive bool
-}
-
-func newWitnessState() witnessState {
-	return witnessState{peerCounters: map[uint64]*pb.SyncCounter{}, unwrittenCounters: map[uint64]*pb.SyncCounter{}}
-}
-
-// peerEvidence is what a live peer has last reported.
-type peerEvidence struct {
-	isCurrent              bool
-	isIntact               bool
-	hasServedAfterRollback bool
-	witnessedSyncCount     uint64
-	// witnessedTick is when witnessedSyncCount changed, or when the peer became live.
-	witnessedTick uint64
-}
-
 // evidenceWrite is the part of a logWrite that holds evidence.
 type evidenceWrite struct {
 	// state is written, and synced, unless it is nil.
@@ -60,161 +31,74 @@ type evidenceWrite struct {
 
 func (w *evidenceWrite) addRows(batch *Batch) {
 	if w.state != nil {
-		batch.setMessage([]byte{prefixStore, kindEvidenceState}, w.state)
+		batch.SetMessage([]byte{logstore.PrefixStore, logstore.KindEvidenceState}, w.state)
 	}
 	for storeID, counter := range w.peerCounters {
-		batch.setMessage(makeStoreRowKey(kindPeerCounter, storeID), counter)
+		batch.SetMessage(logstore.MakeStoreRowKey(logstore.KindPeerCounter, storeID), counter)
 	}
-}
-
-func (h *Host) makeEvidenceMessage(p *peer) *pb.Evidence {
-	e := &h.evidence
-	comparison := e.comparisons[p.storeID]
-	return &pb.Evidence{
-		Counter: h.makeSyncCounter(), WitnessedCounter: e.peerCounters[p.storeID], RecipientRunId: p.runID,
-		ReleasesCounter:        comparison != counterUnknown && !e.state.IsRolledBack,
-		HasServedAfterRollback: comparison == counterContradictsAfterService,
-		IsCurrent:              e.isCurrent(),
-		IsIntact:               e.isCurrent() && e.state.MaskedRollbackRunNumber == 0,
-	}
-}
-
-func (h *Host) handleEvidence(p *peer, message *pb.Evidence) {
-	e := &h.evidence
-	p.isCurrent = message.GetIsCurrent()
-	if message.GetRecipientRunId() != h.identity.RunId {
-		return // the peer may have yet to receive the last counter of this store's previous run
-	}
-	p.isIntact = message.IsIntact
-	witnessed := message.WitnessedCounter
-	if p.witnessedSyncCount != witnessed.GetSyncCount() {
-		p.witnessedSyncCount = witnessed.GetSyncCount()
-		p.witnessedTick = h.tickCount
-	}
-	switch comparison := e.comparisons[p.storeID]; {
-	case comparison == counterUnknown:
-		e.comparisons[p.storeID] = h.compareCounter(witnessed, fmt.Sprintf("node %d", p.nodeID))
-		h.evaluateEvidence()
-		h.queueLivenessHeartbeat(p)
-	case comparison == counterContradictsAfterService && witnessed.GetRunId() == h.identity.RunId:
-		e.comparisons[p.storeID] = counterContradicts // the peer has checked its logs
-	}
-
-	isNewRollback := message.HasServedAfterRollback && !p.hasServedAfterRollback
-	p.hasServedAfterRollback = message.HasServedAfterRollback
-	if isNewRollback {
-		h.protectLogs()
-	}
-	// While a log is protected the counter stays, so that a restart of this store protects the log again.
-	isRetained := p.hasServedAfterRollback && slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasProtectedLog)
-	if message.ReleasesCounter && !isRetained && e.peerCounters[p.storeID].GetRunId() != p.runID {
-		h.rememberCounter(message.Counter)
-		e.needsSync = true
-	}
-}
-
-// observeSyncCount follows the count that each envelope carries, within the run that the store remembers.
-func (h *Host) observeSyncCount(p *peer, syncCount uint64) {
-	if known := h.evidence.peerCounters[p.storeID]; known.GetRunId() == p.runID && syncCount > known.GetSyncCount() {
-		h.rememberCounter(&pb.SyncCounter{StoreId: p.storeID, RunNumber: known.GetRunNumber(), RunId: p.runID, SyncCount: syncCount})
-	}
-}
-
-func (h *Host) rememberCounter(counter *pb.SyncCounter) {
-	h.evidence.peerCounters[counter.GetStoreId()] = counter
-	h.evidence.unwrittenCounters[counter.GetStoreId()] = counter
-}
-
-func (h *Host) isPeerWitnessing(p *peer) bool {
-	return p.IsLive() && h.tickCount-p.witnessedTick <= witnessTimeoutTicks
-}
-
-// recordAbsentPeers updates the absent peers while the store can acknowledge entries. Without a quorum
-// the record stays as it is, so a power loss during a recovery does not cost the store its witnesses.
-func (h *Host) recordAbsentPeers() {
-	e := &h.evidence
-	var lostNodeIDs, returnedNodeIDs []uint32
-	for nodeID, p := range h.peers {
-		isRecorded := slices.Contains(e.state.AbsentNodeIds, nodeID)
-		switch isWitnessing := h.isPeerWitnessing(p); {
-		case !isWitnessing && !isRecorded && h.tickCount > liveness.TimeoutTicks:
-			lostNodeIDs = append(lostNodeIDs, nodeID)
-		case isWitnessing && isRecorded && e.isCurrent():
-			returnedNodeIDs = append(returnedNodeIDs, nodeID)
-		}
-	}
-	if len(lostNodeIDs)+len(returnedNodeIDs) == 0 || !slices.ContainsFunc(h.replicaTable.ordered, (*replica).hasWitnessedQuorum) {
-		return
-	}
-	e.state.AbsentNodeIds = slices.DeleteFunc(e.state.AbsentNodeIds, func(nodeID uint32) bool { return slices.Contains(returnedNodeIDs, nodeID) })
-	e.state.AbsentNodeIds = append(e.state.AbsentNodeIds, lostNodeIDs...)
-	e.needsSync = true
-}
-
-// hasWitnessedQuorum ignores peers that are about to time out, because peers that fail together do not
-// time out in the same tick.
-func (r *replica) hasWitnessedQuorum() bool {
-	h := r.host
-	return r.node != nil && election.HasQuorum(r.descriptor, func(member *pb.Replica) bool {
-		if member.NodeId == h.nodeID {
-			return member.ReplicaId == r.id
-		}
-		return h.isMemberLive(member) && !h.isPeerSilent(member.NodeId) && h.isPeerWitnessing(h.peers[member.NodeId])
-	})
 }
 
 // syncEvidence makes a changed state durable, and advances the counter of an idle store.
-func (h *Host) syncEvidence() {
-	isDue := h.tickCount%evidenceIntervalTicks == 0
-	isIdle := h.tickCount-h.lastSyncTick >= evidenceIntervalTicks && h.pendingLogWriteCount == 0
-	if h.evidence.needsSync || (isDue && isIdle) {
-		h.evidence.needsSync = false
-		h.submitEvidence(h.evidence.state.CloneVT())
+func (w *witness) syncEvidence() {
+	isDue := w.host.tickCount%evidenceIntervalTicks == 0
+	isIdle := w.host.tickCount-w.host.lastSyncTick >= evidenceIntervalTicks && w.host.logWriter.pendingLogWriteCount == 0
+	if w.evidence.NeedsSync() || (isDue && isIdle) {
+		w.submitEvidence(w.evidence.TakeState())
 	}
 	if isDue {
-		h.startDriveWrite()
+		w.startDriveWrite()
 	}
 }
 
 // attachEvidence adds the witnessed counters to a queued log sync.
-func (h *Host) attachEvidence() {
-	if len(h.evidence.unwrittenCounters) > 0 && slices.ContainsFunc(h.logWrites, logWrite.needsSync) {
-		h.submitEvidence(nil)
+func (w *witness) attachEvidence() {
+	if w.evidence.HasUnwrittenCounters() && slices.ContainsFunc(w.host.logWriter.logWrites, logWrite.needsSync) {
+		w.submitEvidence(nil)
 	}
 }
 
-func (h *Host) submitEvidence(state *pb.EvidenceState) {
-	h.logWrites = append(h.logWrites, logWrite{evidence: &evidenceWrite{state: state, peerCounters: h.evidence.unwrittenCounters}})
-	h.evidence.unwrittenCounters = map[uint64]*pb.SyncCounter{}
+func (w *witness) submitEvidence(state *pb.EvidenceState) {
+	w.host.logWriter.logWrites = append(w.host.logWriter.logWrites, logWrite{evidence: &evidenceWrite{state: state, peerCounters: w.evidence.TakeCounters()}})
 }
 
 // checkDriveCounters runs on its own goroutine, because a drive may hang.
-func (h *Host) checkDriveCounters() {
-	if h.config.DriveWitness == nil {
+func (w *witness) checkDriveCounters() {
+	if w.host.config.DriveWitness == nil {
 		return
 	}
-	h.config.DriveWitness.ReadRecords(h.store.id, func(record []byte) {
+	w.host.config.DriveWitness.ReadRecords(w.host.store.ID(), func(record []byte) {
 		counter := &pb.SyncCounter{}
 		if err := counter.UnmarshalVT(record); err == nil {
-			h.inbox.postTask(func() { h.compareCounter(counter, "a data drive") })
+			w.host.inbox.postTask(func() { w.evidence.CompareDriveCounter(counter, w) })
 		}
 	})
-	h.inbox.postTask(func() {
-		h.evidence.hasCheckedDrives = true
-		h.evaluateEvidence()
+	w.host.inbox.postTask(func() {
+		w.hasCheckedDrives = true
+		w.evaluateEvidence()
 	})
 }
 
-func (h *Host) startDriveWrite() {
-	e := &h.evidence
-	if h.config.DriveWitness == nil || !e.hasCheckedDrives || e.state.IsRolledBack || e.isWritingDrive {
+func (w *witness) startDriveWrite() {
+	if w.host.config.DriveWitness == nil || !w.hasCheckedDrives || w.evidence.IsRolledBack() || w.isWritingDrive {
 		return
 	}
-	record, err := h.makeSyncCounter().MarshalVT()
+	record, err := w.evidence.MakeCounter(w.syncCount.Load()).MarshalVT()
 	failStoreOnError(err)
-	e.isWritingDrive = true
-	h.goroutines.Go(func() {
-		h.config.DriveWitness.WriteRecord(h.store.id, record)
-		h.inbox.postTask(func() { e.isWritingDrive = false })
+	w.isWritingDrive = true
+	w.host.goroutines.Go(func() {
+		w.host.config.DriveWitness.WriteRecord(w.host.store.ID(), record)
+		w.host.inbox.postTask(func() { w.isWritingDrive = false })
 	})
+}
+
+func (w *witness) protectLogs() {
+	for _, r := range w.host.replicaTable.ordered {
+		rolledBackCount := 0
+		for _, member := range r.descriptor.Replicas {
+			if p := w.host.peerTable.peers[member.NodeId]; p != nil && p.storeID == member.StoreId && p.report.HasServedAfterRollback {
+				rolledBackCount++
+			}
+		}
+		r.history.conflicts.RecordRollbacks(rolledBackCount, r.history.getIntegrityState())
+	}
 }

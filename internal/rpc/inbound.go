@@ -69,7 +69,7 @@ func (t *Transport) serveConnection(conn net.Conn) {
 	c := newInboundConnection(ctx, cancel, t, s.peer)
 	s.socket.onReceive = c.reportProgress
 	s.enableDirectWrites(c.queue, request.lane, maxDirectReplyBytes)
-	s.run(ctx, c.queue, t.metrics.countReceivedBytes(request.lane, c.handleFrame), cancel)
+	s.run(ctx, c.queue, t.observeFrames(request.lane, c.handleFrame), cancel)
 	c.queue.close(net.ErrClosed)
 }
 

@@ -135,7 +135,7 @@ func (c *outboundConnection) runRemotely() {
 	c.mutex.Unlock()
 	c.peer.recordContact()
 	s.enableDirectWrites(c.queue, c.lane, maxDirectRequestBytes)
-	s.run(c.ctx, c.queue, t.metrics.countReceivedBytes(c.lane, c.handleFrame), c.cancel)
+	s.run(c.ctx, c.queue, t.observeFrames(c.lane, c.handleFrame), c.cancel)
 }
 
 func (c *outboundConnection) recordReceipt() {

@@ -17,7 +17,13 @@ const (
 	permissionWrite
 	// permissionPut allows uploads. A scope that can write has it too.
 	permissionPut
-	permissionAny = permissionRead | permissionWrite | permissionPut
+	// permissionVersions allows deleting and tagging a version by its ID.
+	permissionVersions
+	// permissionLock allows setting retentions and legal holds.
+	permissionLock
+	// permissionBypass allows bypassing governance retention. A key without scopes does not imply it.
+	permissionBypass
+	permissionAny = permissionRead | permissionWrite | permissionPut | permissionVersions | permissionLock
 )
 
 // target is the set of keys on which an operation requires its permission.
@@ -69,6 +75,11 @@ func (r *request) checkRequest(header http.Header) error {
 	if err := r.checkHeaders(header); err != nil {
 		return err
 	}
+	if algorithm := header.Get(encryptionHeader); algorithm != "" {
+		if err := r.confirmEncryption(algorithm, errInvalidArgument); err != nil {
+			return err
+		}
+	}
 	r.conditions = parseConditions(header)
 	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionRead) {
 		return errConditionOutOfScope
@@ -92,7 +103,11 @@ func (r *request) checkAccess(verifySignature func(secretKey string) error) erro
 		if r.accessKey == nil || r.accessKey.Revoked {
 			return errInvalidAccessKeyID
 		}
-		if err := verifySignature(r.accessKey.Secret); err != nil {
+		secret, err := r.keys.DecryptSecret(r.accessKey)
+		if err != nil {
+			return err
+		}
+		if err := verifySignature(secret); err != nil {
 			return err
 		}
 		if r.accessKey.ReadOnlyAdmin {
@@ -144,7 +159,7 @@ func allowsPrefix(accessKey *clusterpb.AccessKey, bucketName, keyPrefix string, 
 			return true
 		}
 	}
-	return len(accessKey.Scopes) == 0
+	return len(accessKey.Scopes) == 0 && (permissions != permissionBypass || accessKey.BypassGovernance)
 }
 
 // allowsAnyKey reports whether accessKey has one of permissions on some key of the bucket.
@@ -160,5 +175,6 @@ func allowsAnyKey(accessKey *clusterpb.AccessKey, bucketName string, permissions
 func coversBucket(scope *clusterpb.Scope, bucketName string, permissions permission) bool {
 	return (scope.Bucket == "" || scope.Bucket == bucketName) &&
 		(scope.Read && permissions&permissionRead != 0 || scope.Write && permissions&permissionWrite != 0 ||
-			(scope.Write || scope.Put) && permissions&permissionPut != 0)
+			(scope.Write || scope.Put) && permissions&permissionPut != 0 || scope.DeleteVersions && permissions&permissionVersions != 0 ||
+			scope.Lock && permissions&permissionLock != 0 || scope.BypassGovernance && permissions&permissionBypass != 0)
 }

@@ -34,56 +34,88 @@ func (r *request) createBucket() error {
 	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
 		return errOutOfScope
 	}
-	if err := r.readCheckedXML(maxConfigurationBytes, r.validateBucketConfiguration); err != nil {
+	requested, err := r.parseNewBucket()
+	if err != nil {
 		return err
 	}
-	if err := r.claimBucketName(); err != nil {
+	bucket, err := r.claimBucketName(requested)
+	if err != nil {
 		return err
+	}
+	if requested.ObjectLock != nil {
+		if bucket.ObjectLock == nil {
+			return errBucketAlreadyOwned
+		}
+		if err := r.store.ApplyConfiguration(r.ctx, bucket); err != nil {
+			return err
+		}
 	}
 	r.setHeader("Location", "/"+r.bucketName)
 	return r.writeEmpty(http.StatusOK)
 }
 
-// claimBucketName creates the bucket. Creating one's own bucket again succeeds and changes nothing, as in
-// S3's us-east-1.
-func (r *request) claimBucketName() error {
+// parseNewBucket returns the bucket that CreateBucket asks for.
+func (r *request) parseNewBucket() (*clusterpb.Bucket, error) {
+	bucket := &clusterpb.Bucket{Name: r.bucketName, Owner: r.accessKey.Owner}
+	err := r.readCheckedXML(maxConfigurationBytes, func(document []byte) (err error) {
+		bucket.Tags, err = r.parseBucketConfiguration(document)
+		return err
+	})
+	if err != nil || !strings.EqualFold(r.getHeader("X-Amz-Bucket-Object-Lock-Enabled"), "true") {
+		return bucket, err
+	}
+	if isScoped(r.accessKey) {
+		return nil, errScopedKey
+	}
+	bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
+	bucket.ObjectLock = new(clusterpb.ObjectLockConfiguration)
+	bucket.ConfigurationVersion = 1
+	return bucket, r.checkObjectLockSupport()
+}
+
+// claimBucketName creates the bucket. Creating one's own bucket again returns it unchanged, as in S3's us-east-1.
+func (r *request) claimBucketName(requested *clusterpb.Bucket) (*clusterpb.Bucket, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)
 	defer cancel()
 	for {
-		if _, err := r.buckets.CreateBucket(ctx, r.bucketName, r.accessKey.Owner); !errors.Is(err, cluster.ErrBucketExists) {
-			return err
+		bucket, err := r.buckets.AddBucket(ctx, requested)
+		if !errors.Is(err, cluster.ErrBucketExists) {
+			return bucket, err
 		}
 		if err := r.refreshMap(); err != nil {
-			return err
+			return nil, err
 		}
 		switch existing := r.clusterMap.FindBucket(r.bucketName); {
 		case existing == nil: // It was deleted after the refusal.
 		case existing.Owner == r.accessKey.Owner:
-			return nil
+			return existing, nil
 		default:
-			return errBucketAlreadyExists
+			return nil, errBucketAlreadyExists
 		}
 	}
 }
 
-func (r *request) validateBucketConfiguration(document []byte) error {
+// parseBucketConfiguration validates the location, and returns the tags.
+func (r *request) parseBucketConfiguration(document []byte) (tags []*clusterpb.Tag, err error) {
 	if len(document) == 0 {
-		return nil
+		return nil, nil
 	}
-	return visitXMLChildren(document, "CreateBucketConfiguration", func(name string, decode func(any) error) error {
-		if name != "LocationConstraint" {
+	err = visitXMLChildren(document, "CreateBucketConfiguration", func(name string, decode func(any) error) error {
+		if name != "LocationConstraint" && name != "Tags" {
 			return errNotImplemented.withMessage("The element %.64q of CreateBucketConfiguration is not supported.", name)
 		}
-		var location string
-		if err := decode(&location); err != nil {
-			return err
-		}
+		element, err := xmlSchema{"Tags": "Tag*", "Tag": "Key Value"}.decodeElement(name, decode)
+		switch location := element.Text; {
+		case err != nil:
+		case name == "Tags":
+			tags, err = parseTagElements(element, maxBucketTags)
 		// The AWS CLI sends "aws-global" when no region is configured.
-		if location != "" && location != "aws-global" && location != r.region {
-			return errInvalidLocation.withMessage("The location constraint is %.64q; this cluster's region is %q.", location, r.region)
+		case location != "" && location != "aws-global" && location != r.region:
+			err = errInvalidLocation.withMessage("The location constraint is %.64q; this cluster's region is %q.", location, r.region)
 		}
-		return nil
+		return err
 	})
+	return tags, err
 }
 
 // confirmBucket authorizes the request again on a refreshed map. Operations that do not reach

@@ -102,7 +102,9 @@ func (r *request) writeConditionally(write func(object.Conditions) error) error 
 	}
 	conditions := object.Conditions{IfAbsent: true}
 	current, err := r.store.Get(r.ctx, r.address())
-	if err == nil {
+	if marker, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && r.query.Has("versionId") {
+		conditions, err = r.conditions.evaluateForWrite(marker.Object)
+	} else if err == nil {
 		conditions, err = r.conditions.evaluateForWrite(current)
 	}
 	if err != nil && (!errors.Is(err, object.ErrNoSuchKey) || r.conditions.ifMatch != "") {

@@ -34,7 +34,9 @@ func (r *request) copyObject() error {
 	if sentID := r.getEarlyHeader("x-amz-version-id"); sentID != "" && sentID != info.VersionID {
 		return errInternal.withMessage("Versioning was suspended during the copy. It is stored as the null version, not as version %s.", sentID)
 	}
-	r.setCreatedVersionHeaders(&info)
+	r.setVersionHeader(&info)
+	r.setExpirationHeader(&info)
+	r.setEncryptionHeader(info.IsEncrypted)
 	document := newXMLDocument("CopyObjectResult", 0)
 	document.addTime("LastModified", info.Modified)
 	document.addETag(info.ETag)
@@ -85,26 +87,28 @@ func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Met
 	case r.getHeader("X-Amz-Website-Redirect-Location") != "":
 		return metadata, errNotImplemented.withMessage("x-amz-website-redirect-location requires x-amz-metadata-directive: REPLACE.")
 	}
-	switch {
-	case err != nil:
-	case r.replacesTags():
+	if err == nil && r.replacesTags() {
 		metadata.Tags, err = r.parseTaggingHeader(r.http.Header)
-	case r.getHeader("X-Amz-Tagging") != "":
-		err = errInvalidRequest.withMessage("x-amz-tagging on a copy requires x-amz-tagging-directive: REPLACE.")
+	}
+	if err == nil { // A copy does not inherit the lock of its source.
+		metadata.Lock, err = r.parseLockHeaders(r.http.Header)
 	}
 	return metadata, err
 }
 
 func (r *request) copyOntoSource(source *object.Object, metadata object.Metadata, algorithm checksum.Algorithm) (info object.Info, err error) {
-	keepsBytes := algorithm == source.Checksum.Algorithm && slices.EqualFunc(metadata.Tags, source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
-	if keepsBytes && !r.replacesMetadata() {
-		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm.")
+	requestsEncryption := r.getHeader(encryptionHeader) != ""
+	keepsBytes := algorithm == source.Checksum.Algorithm && slices.EqualFunc(metadata.Tags, source.Metadata.Tags, (*clusterpb.Tag).EqualVT) &&
+		metadata.Lock == nil && (source.IsEncrypted || !requestsEncryption)
+	if keepsBytes && !r.replacesMetadata() && !requestsEncryption {
+		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm, or request encryption or a lock.")
 	}
 	conditions, err := r.conditions.evaluateForWrite(source)
 	if err != nil {
 		return info, err
 	}
-	if keepsBytes {
+	// ReplaceMetadata keeps the tags that the row has at its commit, which may no longer be those of source.
+	if keepsBytes && !r.replacesTags() {
 		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata, conditions)
 		if !errors.Is(err, object.ErrBucketVersioned) {
 			return info, err
@@ -141,6 +145,7 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
+	r.setEncryptionHeader(part.IsEncrypted)
 	document := newXMLDocument("CopyPartResult", 0)
 	document.addTime("LastModified", part.Modified)
 	document.addETag(part.ETag)
@@ -192,14 +197,14 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
 	// As in S3, "+" is a space here. s5cmd relies on that.
 	path, err := url.QueryUnescape(escapedPath)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
 		return "", "", "", errInvalidArgument.withMessage("x-amz-copy-source is %.200q, expected a percent-encoded BUCKET/KEY.", header)
 	}
-	return bucketName, key, versionID, cmp.Or(validateKey(key), validateVersionID(versionID))
+	return bucketName, key, versionID, cmp.Or(validateKey(key), validateVersionID(versionID, hasVersionID))
 }
 
 // copyRange calls write with the selected bytes of source. A copy always writes new bytes (I5).
@@ -210,7 +215,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	}
 	reader := r.store.OpenRange(r.ctx, source, selected.offset, selected.length)
 	defer reader.Close()
-	body := &copyBody{request: r, source: reader, algorithm: algorithm, hash: algorithm.New()}
+	body := &copyBody{request: r, isEncrypted: r.store.CanEncrypt(), source: reader, algorithm: algorithm, hash: algorithm.New()}
 	if body.hash != nil {
 		body.source = io.TeeReader(reader, body.hash)
 	}
@@ -223,11 +228,13 @@ type copyBody struct {
 	source    io.Reader
 	algorithm checksum.Algorithm
 	hash      hash.Hash
+	// isEncrypted is true if the cluster encrypted before the write began.
+	isEncrypted bool
 }
 
 // Read implements io.Reader. It fails once the client has disconnected, which ends the copy.
 func (b *copyBody) Read(output []byte) (int, error) {
-	if err := b.request.sendKeepalive(); err != nil {
+	if err := b.request.sendKeepalive(b.isEncrypted); err != nil {
 		return 0, err
 	}
 	return b.source.Read(output)

@@ -5,19 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
 
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 func (r *request) deleteObject() error {
 	address := r.address()
-	if address.VersionID != "" {
-		if err := r.confirmClusterVersion(); err != nil {
-			return err
-		}
-	}
 	var markerID string
 	err := r.writeConditionally(func(conditions object.Conditions) (err error) {
 		markerID, err = r.deleteAddress(address, conditions)
@@ -36,21 +29,22 @@ func (r *request) deleteObject() error {
 	return r.writeEmpty(http.StatusNoContent)
 }
 
-// deleteAddress returns the ID of the delete marker that it added or removed, or "". If address has a
-// version ID, the caller has called confirmClusterVersion.
+// deleteAddress returns the ID of the delete marker that it added or removed, or "".
 func (r *request) deleteAddress(address object.Address, conditions object.Conditions) (markerID string, err error) {
-	isSupported := r.clusterMap.Supports(release.Versioning)
 	switch {
-	case address.VersionID == "" || (isSupported && !isScoped(r.accessKey)):
+	case address.VersionID == "" || allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionVersions):
 	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
 		// An ordinary deletion is equivalent, and destroys nothing if versioning has been enabled meanwhile.
 		address.VersionID = ""
-	case !isSupported:
-		return "", errClusterVersion
 	default:
-		return "", errScopedKey
+		return "", errVersionOutOfScope
 	}
-	return r.store.DeleteWithMarker(r.ctx, address, conditions)
+	if address.VersionID == "" && !allowsPrefix(r.accessKey, r.bucketName, address.Key, permissionWrite) {
+		return "", errOutOfScope
+	}
+	conditions.BypassesGovernance = address.VersionID != "" && r.bypassesGovernance(address.Key)
+	markerID, err = r.store.DeleteWithMarker(r.store.AttributeDeletions(r.ctx, r.accessKey.Id), address, conditions)
+	return markerID, r.explainLockError(err, address.Key)
 }
 
 func (r *request) logObjectDeletion(key, versionID, markerID string, err error) {
@@ -92,11 +86,6 @@ func (r *request) deleteObjects() error {
 		entries, isQuiet, err := parseDeleteRequest(body)
 		if err != nil {
 			return err
-		}
-		if slices.ContainsFunc(entries, func(entry deleteEntry) bool { return entry.fields.hasChild("VersionId") }) {
-			if err := r.confirmClusterVersion(); err != nil {
-				return err
-			}
 		}
 		// A refusal must precede the deletes.
 		size := estimateDeleteResponse(entries)
@@ -146,14 +135,14 @@ func estimateDeleteResponse(entries []deleteEntry) (size int) {
 }
 
 func (r *request) deleteEntry(entry *deleteEntry) (err error) {
-	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"))); err != nil {
+	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"), entry.fields.hasChild("VersionId"))); err != nil {
 		return err
 	}
 	etag := unquoteETag(entry.fields.getText("ETag"))
 	switch {
 	case entry.fields.hasChild("Size") || entry.fields.hasChild("LastModifiedTime"):
 		return errNotImplemented.withMessage("The conditions Size and LastModifiedTime are not supported.")
-	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionWrite):
+	case !allowsPrefix(r.accessKey, r.bucketName, entry.key, r.operation.permissions):
 		return errOutOfScope
 	case preconditions{ifMatch: etag}.revealsObject() && !allowsPrefix(r.accessKey, r.bucketName, entry.key, permissionRead):
 		return errConditionOutOfScope

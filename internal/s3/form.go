@@ -33,7 +33,7 @@ func (r *request) postObject() error {
 	if err := r.checkRequest(header); err != nil {
 		return err
 	}
-	metadata, err := r.parseMetadataAndTags(header)
+	metadata, err := r.parseNewObject(header)
 	if err != nil {
 		return err
 	}
@@ -111,14 +111,27 @@ func (r *request) readForm() (fields map[string]string, file io.Reader, err erro
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			body.N = math.MaxInt64
-			fields["key"] = strings.ReplaceAll(fields["key"], "${filename}", part.FileName())
-			return fields, part, nil
+			return fields, part, substituteFileName(fields, part.FileName())
 		}
 		if _, isRepeated := fields[name]; isRepeated {
 			return nil, nil, errInvalidArgument.withMessage("The form has the field %.64q twice.", name)
 		}
 		fields[name] = string(value)
 	}
+}
+
+// substituteFileName expands ${filename} in every field, within the limit of the unexpanded fields.
+func substituteFileName(fields map[string]string, fileName string) error {
+	const variable = "${filename}"
+	addedBytes := 0
+	for name, value := range fields {
+		addedBytes += strings.Count(value, variable) * len(fileName)
+		if addedBytes > maxFormFieldBytes {
+			return errFormFieldsTooLarge.withMessage("The substitutions of %s exceed %d bytes.", variable, maxFormFieldBytes)
+		}
+		fields[name] = strings.ReplaceAll(value, variable, fileName)
+	}
+	return nil
 }
 
 // admitForm authenticates and authorizes a form, and returns its policy.

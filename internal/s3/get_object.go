@@ -150,6 +150,8 @@ func (o *objectResponse) writeHeaders() {
 	r.setMetadataHeaders(o.info.Metadata, o.overrides)
 	r.setVersionHeader(o.info)
 	r.setExpirationHeader(o.info)
+	r.setEncryptionHeader(o.info.IsEncrypted)
+	r.setLockHeaders(o.info.Metadata.Lock)
 	if tagCount := len(o.info.Metadata.Tags); tagCount > 0 {
 		r.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}

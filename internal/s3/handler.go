@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
@@ -22,10 +24,12 @@ import (
 // handler holds what all requests of a server share.
 type handler struct {
 	store             *object.Store
+	keys              *keyring.Cache
 	source            cluster.Source
 	buckets           cluster.BucketTable
 	region            string
 	domains           []string
+	trustedProxies    []netip.Prefix
 	now               func() time.Time
 	logger            *slog.Logger
 	metrics           *metrics
@@ -43,6 +47,7 @@ func newHandler(options Options) *handler {
 	policy := options.Flow.OrDefault()
 	h := &handler{
 		store:    options.Store,
+		keys:     options.Keys,
 		source:   options.Source,
 		buckets:  options.Buckets,
 		region:   cmp.Or(options.Region, defaultRegion),
@@ -55,6 +60,7 @@ func newHandler(options Options) *handler {
 		recorder: options.Recorder,
 		memory:   newDocumentMemory(cmp.Or(options.MemoryLimit, defaultMemoryLimit)),
 	}
+	h.trustedProxies = options.TrustedProxies
 	h.checkAuthority = options.CheckAuthority
 	if h.now == nil {
 		h.now = time.Now

@@ -13,6 +13,8 @@ import (
 type headerRule struct {
 	// operations names the operations that honor the header. Nil means all of them.
 	operations []string
+	// errOperation is the response of any other operation. The default is errNotImplemented.
+	errOperation *apiError
 	// values lists the supported values. If it is nil, the operation validates the value.
 	values []string
 	// errValue is the response to any other value. The default is errNotImplemented.
@@ -33,7 +35,9 @@ var (
 	bodyWrites  = []string{
 		"PutObject", "UploadPart", "CompleteMultipartUpload", "DeleteObjects", "PutObjectTagging",
 		"CreateBucket", "PutBucketCors", "PutBucketVersioning", "PutBucketLifecycle", "PutBucketTagging",
+		"PutObjectLockConfiguration", "PutObjectRetention", "PutObjectLegalHold", "PutBucketEncryption",
 	}
+	creations    = []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}
 	conditionals = slices.Concat(objectReads, []string{"PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"})
 )
 
@@ -71,8 +75,22 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Source-Expected-Bucket-Owner":    {operations: copies},
 	"X-Amz-Metadata-Directive":              {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
 
-	"X-Amz-Tagging":           {operations: []string{"PutObject", "PostObject", "CopyObject", "CreateMultipartUpload"}, allowsEmpty: true},
+	"X-Amz-Tagging":           {operations: creations, allowsEmpty: true},
 	"X-Amz-Tagging-Directive": {values: []string{"COPY", "REPLACE"}, errValue: errInvalidArgument, allowsEmpty: true},
+
+	lockModeHeader:                     {operations: creations, allowsEmpty: true},
+	retainUntilHeader:                  {operations: creations, allowsEmpty: true},
+	legalHoldHeader:                    {operations: creations, allowsEmpty: true},
+	bypassHeader:                       {values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
+	"X-Amz-Bucket-Object-Lock-Enabled": {operations: []string{"CreateBucket"}, values: []string{"true", "false"}, errValue: errInvalidArgument, allowsEmpty: true},
+
+	// minio-go repeats the header in the completion of a multipart upload.
+	encryptionHeader: {
+		operations: slices.Concat(creations, []string{"UploadPart", "UploadPartCopy", "CompleteMultipartUpload"}), errOperation: errInvalidArgument, allowsEmpty: true,
+	},
+	"X-Amz-Server-Side-Encryption-Bucket-Key-Enabled": {values: []string{"false"}, allowsEmpty: true},
+
+	transitionSizeHeader: {values: []string{defaultTransitionSize, "varies_by_storage_class"}, errValue: errInvalidRequest, allowsEmpty: true},
 
 	"X-Amz-Expected-Bucket-Owner":     {},
 	"X-Amz-Website-Redirect-Location": {allowsEmpty: true},
@@ -84,10 +102,8 @@ var headerRules = addChecksumRules(map[string]headerRule{
 	"X-Amz-Acl":                         {values: []string{"private", "public-read", "bucket-owner-read", "bucket-owner-full-control"}, allowsEmpty: true},
 	"X-Amz-Storage-Class":               {values: []string{storageClass}, errValue: errInvalidStorageClass, allowsEmpty: true},
 	"X-Amz-Bucket-Namespace":            {values: []string{"global"}, allowsEmpty: true},
-	"X-Amz-Bucket-Object-Lock-Enabled":  {values: []string{"false"}, allowsEmpty: true},
 	"X-Amz-Object-Ownership":            {values: []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}, allowsEmpty: true},
 	"X-Amz-Object-Annotation-Directive": {allowsEmpty: true},
-	"X-Amz-Server-Side-Encryption":      {values: []string{}, allowsEmpty: true},
 })
 
 func addChecksumRules(rules map[string]headerRule) map[string]headerRule {
@@ -103,7 +119,7 @@ func isNeutralHeader(canonicalName string) bool {
 	switch feature {
 	case "Algorithm", "Content-Sha256", "Credential", "Date", "Expires", "Security-Token", "Signature", "Signedheaders": // The signature.
 	case "Api-Version", "Cf-Id", "Sdk-Invocation-Id", "Sdk-Request", "Te", "User-Agent": // The client or a proxy.
-	case "Bypass-Governance-Retention", "Mfa", "Optional-Object-Attributes", "Request-Payer", "Transition-Default-Minimum-Object-Size": // States that no object has.
+	case "Mfa", "Optional-Object-Attributes", "Request-Payer": // States that no object has.
 	default:
 		return !isAmzHeader
 	}
@@ -151,7 +167,7 @@ func (r *request) checkHeaderValue(name, value string, rule *headerRule) error {
 	case value == "":
 		return errInvalidArgument.withMessage("The header %s is empty.", strings.ToLower(name))
 	case rule.operations != nil && !slices.Contains(rule.operations, r.operation.name):
-		return errNotImplemented.withMessage("%s does not support the header %s.", r.operation.name, strings.ToLower(name))
+		return cmp.Or(rule.errOperation, errNotImplemented).withMessage("%s does not support the header %s.", r.operation.name, strings.ToLower(name))
 	case rule.values != nil && !slices.ContainsFunc(rule.values, func(supported string) bool { return strings.EqualFold(supported, value) }):
 		return cmp.Or(rule.errValue, errNotImplemented).withMessage("The header %s is not supported with the value %.64q.", strings.ToLower(name), value)
 	case rule.isDate && !isRead:

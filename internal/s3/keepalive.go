@@ -12,7 +12,7 @@ import (
 // sendKeepalive is called as a copy progresses. As in S3, a long copy sends status 200 early and
 // then white space, so that the client does not time out; its result or its error follows in the
 // body. The error of a write shows that the client has disconnected.
-func (r *request) sendKeepalive() error {
+func (r *request) sendKeepalive(isEncrypted bool) error {
 	if time.Since(r.startTime) < keepaliveDelay || time.Since(r.keepaliveTime) < keepaliveInterval || !r.http.ProtoAtLeast(1, 1) {
 		return nil
 	}
@@ -21,6 +21,7 @@ func (r *request) sendKeepalive() error {
 		r.setHeader("Content-Type", "application/xml")
 		r.setHeader("Transfer-Encoding", "chunked")
 		r.setPredictedVersionHeader()
+		r.setEncryptionHeader(isEncrypted)
 		r.writeStatus(http.StatusOK)
 		text = xmlDeclaration
 	}

@@ -20,7 +20,7 @@ var lifecycleSchema = xmlSchema{
 		"Transition* NoncurrentVersionTransition*",
 	"Filter":                         "Prefix? Tag? ObjectSizeGreaterThan? ObjectSizeLessThan? And?",
 	"And":                            "Prefix? Tag* ObjectSizeGreaterThan? ObjectSizeLessThan?",
-	"Tag":                            "Key Value",
+	"Tag":                            "Key Value?",
 	"Expiration":                     "Days? Date? ExpiredObjectDeleteMarker?",
 	"NoncurrentVersionExpiration":    "NoncurrentDays NewerNoncurrentVersions?",
 	"AbortIncompleteMultipartUpload": "DaysAfterInitiation",
@@ -41,6 +41,9 @@ func parseLifecycleRules(root *xmlElement) ([]*clusterpb.LifecycleRule, error) {
 		}
 		if isUsedID[rule.Id] {
 			return nil, errInvalidArgument.withMessage("The rule ID %q is repeated.", rule.Id)
+		}
+		if len(rules) > 0 && rule.HasFilterElement != rules[0].HasFilterElement {
+			return nil, errInvalidRequest.withMessage("Of the rules %q and %q, one has Filter and one has Prefix; use Filter in all rules.", rules[0].Id, rule.Id)
 		}
 		isUsedID[rule.Id] = true
 		rules = append(rules, rule)
@@ -89,8 +92,13 @@ func (p *ruleParser) parseFilter(element *xmlElement) {
 	if filter != nil && len(filter.Children) > 1 {
 		p.recordError(errMalformedXML.withMessage("Filter has %d conditions; more than one must be inside And.", len(filter.Children)))
 	}
-	conditions := cmp.Or(filter.findChild("And"), filter, element)
+	conjunction := filter.findChild("And")
+	if conjunction != nil && len(conjunction.Children) < 2 {
+		p.recordError(errMalformedXML.withMessage("And has %d conditions, expected at least 2.", len(conjunction.Children)))
+	}
+	conditions := cmp.Or(conjunction, filter, element)
 	rule.Prefix = conditions.getText("Prefix")
+	rule.HasEmptyPrefixElement = rule.HasFilterElement && rule.Prefix == "" && conditions.hasChild("Prefix")
 	tags, err := parseTagElements(conditions, maxObjectTags)
 	p.recordError(err)
 	rule.Tags = tags

@@ -112,27 +112,45 @@ func validateKey(key string) error {
 	return nil
 }
 
-// findSubresource returns the names of the query's sub-resources, joined by "&". Any unknown
-// parameter is one, except that a read may carry unknown parameters that have a value.
+// findSubresource returns the names of the query's sub-resources, joined by "&". An unknown parameter is one
+// unless it has a value and the request is a read or presigned: it then belongs to the application.
 func findSubresource(method string, query sigv4.Query) string {
 	isRead := isReadMethod(method)
+	isPresigned := query.Has("X-Amz-Signature")
 	var names []string
 	for _, parameter := range query {
 		name := parameter.Name
 		rule, hasRule := parameterRules[name]
 		switch {
 		case name == "x-id" || rule.errEmpty != nil || sigv4.IsHoistedHeader(name):
-		case !isRead || slices.Contains(readSubresources, name):
-			names = append(names, name)
-		case !hasRule && parameter.Value == "" && !strings.HasPrefix(name, "response-"):
+		case isRead && (hasRule || strings.HasPrefix(name, "response-")):
+		case parameter.Value == "", slices.Contains(subresources, name), !isRead && (!isPresigned || resemblesS3Parameter(name)):
 			names = append(names, name)
 		}
 	}
 	return strings.Join(names, "&")
 }
 
-// readSubresources are sub-resources even if they have a value.
-var readSubresources = []string{"attributes", "cors", "lifecycle", "location", "tagging", "uploads", "versioning", "versions", "acl", "policy"}
+// subresources are those of Amazon S3, whether they are supported or not.
+var subresources = strings.Fields(`abac accelerate acl analytics annotation attributes cors delete encryption intelligent-tiering inventory
+	legal-hold lifecycle location logging metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics
+	notification object-lock ownershipControls policy policyStatus publicAccessBlock renameObject replication requestPayment restore
+	retention select session tagging torrent uploads versioning versions website`)
+
+// resemblesS3Parameter ignores letter case and separators, so that a DELETE with "version_id" does not delete the current version.
+func resemblesS3Parameter(name string) bool {
+	matches := func(known string) bool {
+		return strings.EqualFold(separatorRemover.Replace(name), separatorRemover.Replace(known))
+	}
+	for known := range parameterRules {
+		if matches(known) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(subresources, matches)
+}
+
+var separatorRemover = strings.NewReplacer("-", "", "_", "")
 
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
@@ -180,6 +198,16 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 		return operation{"PutBucketLifecycle", (*request).putBucketLifecycle, targetRetention, permissionWrite}
 	case routeKey{http.MethodDelete, "lifecycle"}:
 		return operation{"DeleteBucketLifecycle", (*request).deleteBucketLifecycle, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "object-lock"}:
+		return operation{"GetObjectLockConfiguration", (*request).getObjectLockConfiguration, targetAnyKey, permissionAny}
+	case routeKey{http.MethodPut, "object-lock"}:
+		return operation{"PutObjectLockConfiguration", (*request).putObjectLockConfiguration, targetRetention, permissionWrite}
+	case routeKey{http.MethodGet, "encryption"}:
+		return operation{"GetBucketEncryption", (*request).getBucketEncryption, targetAnyKey, permissionAny}
+	case routeKey{http.MethodPut, "encryption"}:
+		return operation{"PutBucketEncryption", (*request).putBucketEncryption, targetBucket, permissionWrite}
+	case routeKey{http.MethodDelete, "encryption"}:
+		return operation{"DeleteBucketEncryption", (*request).deleteBucketEncryption, targetBucket, permissionWrite}
 	case routeKey{http.MethodGet, "tagging"}:
 		return operation{"GetBucketTagging", (*request).getBucketTagging, targetBucket, permissionAny}
 	case routeKey{http.MethodPut, "tagging"}:
@@ -187,7 +215,7 @@ func (r *request) selectBucketOperation(route routeKey) operation {
 	case routeKey{http.MethodDelete, "tagging"}:
 		return operation{"DeleteBucketTagging", (*request).deleteBucketTagging, targetBucket, permissionWrite}
 	case routeKey{http.MethodPost, "delete"}:
-		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite}
+		return operation{"DeleteObjects", (*request).deleteObjects, targetAnyKey, permissionWrite | permissionVersions}
 	case routeKey{http.MethodPost, ""}:
 		return operation{"PostObject", (*request).postObject, targetForm, permissionPut}
 	}
@@ -207,6 +235,10 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 		return operation{"GetObjectAttributes", (*request).getObjectAttributes, targetKey, permissionRead}
 	case routeKey{http.MethodGet, "tagging"}:
 		return operation{"GetObjectTagging", (*request).getObjectTagging, targetKey, permissionRead}
+	case routeKey{http.MethodGet, "retention"}:
+		return operation{"GetObjectRetention", (*request).getObjectRetention, targetKey, permissionRead | permissionLock}
+	case routeKey{http.MethodGet, "legal-hold"}:
+		return operation{"GetObjectLegalHold", (*request).getObjectLegalHold, targetKey, permissionRead | permissionLock}
 	}
 	if r.query.Has("partNumber") {
 		return operation{}
@@ -218,11 +250,15 @@ func (r *request) selectObjectOperation(route routeKey) operation {
 		}
 		return operation{"PutObject", (*request).putObject, targetKey, permissionPut}
 	case routeKey{http.MethodDelete, ""}:
-		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite}
+		return operation{"DeleteObject", (*request).deleteObject, targetKey, permissionWrite | permissionVersions}
 	case routeKey{http.MethodPut, "tagging"}:
 		return operation{"PutObjectTagging", (*request).putObjectTagging, targetKey, permissionWrite}
 	case routeKey{http.MethodDelete, "tagging"}:
 		return operation{"DeleteObjectTagging", (*request).deleteObjectTagging, targetKey, permissionWrite}
+	case routeKey{http.MethodPut, "retention"}:
+		return operation{"PutObjectRetention", (*request).putObjectRetention, targetKey, permissionLock}
+	case routeKey{http.MethodPut, "legal-hold"}:
+		return operation{"PutObjectLegalHold", (*request).putObjectLegalHold, targetKey, permissionLock}
 	case routeKey{http.MethodPost, "uploads"}:
 		return operation{"CreateMultipartUpload", (*request).createUpload, targetKey, permissionPut}
 	}

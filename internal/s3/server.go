@@ -14,21 +14,24 @@ import (
 	"cmp"
 	"crypto/tls"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/http1"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/trace"
 )
 
-// Options configures a Server. Store, Source and Buckets are required.
+// Options configures a Server. Store, Keys, Source and Buckets are required.
 type Options struct {
 	Store   *object.Store
+	Keys    *keyring.Cache
 	Source  cluster.Source
 	Buckets cluster.BucketTable
 	// CheckAuthority, if set, precedes each request. An error means that the node may not serve the cluster.
@@ -37,6 +40,8 @@ type Options struct {
 	Region string
 	// Domains enable virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket.
 	Domains []string
+	// TrustedProxies are the networks whose X-Forwarded-For names the client in logs and traces.
+	TrustedProxies []netip.Prefix
 	// TLS enables HTTPS.
 	TLS *tls.Config
 	// MaxConnections is the number of open client connections above which new ones are refused.

@@ -32,9 +32,12 @@ func normalizeTags(tags []*clusterpb.Tag, maxCount int) error {
 	for i, tag := range tags {
 		switch {
 		case tag.Key == "" || !isValidTagText(tag.Key, maxTagKeyLength):
-			return errInvalidTag.withMessage("A tag key is %.200q, expected 1 to %d characters other than control characters.", tag.Key, maxTagKeyLength)
+			return errInvalidTag.withMessage("A tag key is %.200q, expected 1 to %d letters, digits, spaces or %s.", tag.Key, maxTagKeyLength, tagPunctuation)
+		case strings.HasPrefix(tag.Key, "aws:"):
+			return errInvalidTag.withMessage("The tag key %q has the reserved prefix aws:.", tag.Key)
 		case !isValidTagText(tag.Value, maxTagValueLength):
-			return errInvalidTag.withMessage("The value of the tag %q has more than %d characters, or a control character.", tag.Key, maxTagValueLength)
+			return errInvalidTag.withMessage("The value of the tag %q is %.300q, expected at most %d letters, digits, spaces or %s.",
+				tag.Key, tag.Value, maxTagValueLength, tagPunctuation)
 		case i > 0 && tag.Key == tags[i-1].Key:
 			return errInvalidTag.withMessage("The tag key %q is repeated.", tag.Key)
 		}
@@ -42,8 +45,13 @@ func normalizeTags(tags []*clusterpb.Tag, maxCount int) error {
 	return nil
 }
 
+const tagPunctuation = "+-=._:/@"
+
 func isValidTagText(text string, maxLength int) bool {
-	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+	isInvalid := func(character rune) bool {
+		return !unicode.In(character, unicode.L, unicode.M, unicode.N, unicode.Z) && !strings.ContainsRune(tagPunctuation, character)
+	}
+	return utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, isInvalid)
 }
 
 // parseTaggingHeader returns the tags of x-amz-tagging in header.
@@ -65,7 +73,7 @@ func (r *request) parseTaggingHeader(header http.Header) ([]*clusterpb.Tag, erro
 	if err := normalizeTags(tags, maxObjectTags); err != nil {
 		return nil, err
 	}
-	return tags, r.checkClusterVersion()
+	return tags, nil
 }
 
 // convertFormTagging returns the value of x-amz-tagging that is equivalent to the tagging field of a form.
@@ -111,11 +119,10 @@ func (r *request) writeTags(tags []*clusterpb.Tag) error {
 }
 
 func (r *request) getObjectTagging() error {
-	version, err := r.store.Get(r.ctx, r.address())
+	version, err := r.readVersion()
 	if err != nil {
-		return r.describeAbsentVersion(err)
+		return err
 	}
-	r.setVersionHeader(&version.Info)
 	return r.writeTags(version.Metadata.Tags)
 }
 
@@ -131,19 +138,10 @@ func (r *request) deleteObjectTagging() error { return r.storeObjectTags(nil, ht
 
 func (r *request) storeObjectTags(tags []*clusterpb.Tag, status int) error {
 	address := r.address()
-	if address.VersionID != "" && isScoped(r.accessKey) {
-		return errScopedKey // A tag can make a rule expire the version.
+	if address.VersionID != "" && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionVersions) {
+		return errVersionOutOfScope // A tag can make a rule expire the version.
 	}
-	if err := r.checkClusterVersion(); err != nil {
-		return err
-	}
-	if err := r.store.SetTags(r.ctx, address, tags); err != nil {
-		return translateAbsentVersion(err, address)
-	}
-	if address.VersionID != "" {
-		r.setHeader("x-amz-version-id", address.VersionID)
-	}
-	return r.writeEmpty(status)
+	return r.finishVersionChange(status, r.store.SetTags(r.ctx, address, tags))
 }
 
 func (r *request) getBucketTagging() error {
@@ -168,9 +166,6 @@ func (r *request) deleteBucketTagging() error { return r.storeBucketTags(nil) }
 
 func (r *request) storeBucketTags(tags []*clusterpb.Tag) error {
 	if err := r.confirmBucket(); err != nil {
-		return err
-	}
-	if err := r.checkClusterVersion(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, controlTimeout)

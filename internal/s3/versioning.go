@@ -7,31 +7,11 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
-	"github.com/tristore/tristore/internal/release"
 )
 
 var versioningStatuses = map[clusterpb.Versioning]string{
 	clusterpb.Versioning_VERSIONING_ENABLED:   "Enabled",
 	clusterpb.Versioning_VERSIONING_SUSPENDED: "Suspended",
-}
-
-var errClusterVersion = errNotImplemented.withMessage(
-	"Versioning, tags and lifecycle rules need cluster version %d. Finish the upgrade of the cluster.", release.Versioning)
-
-// confirmClusterVersion refreshes a map that does not support release.Versioning.
-func (r *request) confirmClusterVersion() error {
-	if r.clusterMap.Supports(release.Versioning) {
-		return nil
-	}
-	return r.confirmBucket()
-}
-
-// checkClusterVersion returns errClusterVersion unless the cluster supports release.Versioning.
-func (r *request) checkClusterVersion() error {
-	if err := r.confirmClusterVersion(); err != nil || r.clusterMap.Supports(release.Versioning) {
-		return err
-	}
-	return errClusterVersion
 }
 
 // isBucketVersioned may be out of date, so it never decides whether a write keeps a version.
@@ -49,9 +29,6 @@ func (r *request) confirmConfiguration() error {
 
 func (r *request) configureBucket(status int, modify func(*clusterpb.Bucket)) error {
 	if err := r.confirmBucket(); err != nil {
-		return err
-	}
-	if err := r.checkClusterVersion(); err != nil {
 		return err
 	}
 	if err := r.store.ConfigureBucket(r.ctx, r.bucket.Id, modify); err != nil {
@@ -85,9 +62,9 @@ func (r *request) putBucketVersioning() error {
 	return errMalformedXML.withMessage("Status is %.64q, expected Enabled or Suspended.", root.getText("Status"))
 }
 
-// validateVersionID accepts "", which names the current version.
-func validateVersionID(versionID string) error {
-	if versionID != "" && !object.IsValidVersionID(versionID) {
+// validateVersionID refuses an empty ID that isPresent, which would otherwise select the current version.
+func validateVersionID(versionID string, isPresent bool) error {
+	if isPresent && !object.IsValidVersionID(versionID) {
 		return errInvalidArgument.withMessage("The version ID is %.64q, expected 16 hexadecimal digits or \"null\".", versionID)
 	}
 	return nil
@@ -106,6 +83,37 @@ func (r *request) setCreatedVersionHeaders(info *object.Info) {
 		r.setHeader("x-amz-version-id", info.VersionID)
 	}
 	r.setExpirationHeader(info)
+	r.setEncryptionHeader(info.IsEncrypted)
+}
+
+// readVersion returns the version whose sub-resource the request reads, and sets the header that names it.
+func (r *request) readVersion() (*object.Object, error) {
+	version, err := r.store.Get(r.ctx, r.address())
+	if isDeleteMarkerError(err) {
+		return nil, errDeleteMarker
+	}
+	if err != nil {
+		return nil, r.describeAbsentVersion(err)
+	}
+	r.setVersionHeader(&version.Info)
+	return version, nil
+}
+
+// finishVersionChange responds to a change of a version's sub-resource that returned err.
+func (r *request) finishVersionChange(status int, err error) error {
+	address := r.address()
+	if errors.Is(err, object.ErrNoSuchKey) {
+		if _, readErr := r.store.Get(r.ctx, address); isDeleteMarkerError(readErr) {
+			return errDeleteMarker
+		}
+	}
+	if err != nil {
+		return translateAbsentVersion(err, address)
+	}
+	if address.VersionID != "" {
+		r.setHeader("x-amz-version-id", address.VersionID)
+	}
+	return r.writeEmpty(status)
 }
 
 // describeAbsentVersion returns the response to the error of a read of the request's version, and sets its headers.
@@ -122,8 +130,15 @@ func (r *request) describeAbsentVersion(err error) error {
 		return translateAbsentVersion(err, r.address())
 	}
 	r.setHeader("Allow", http.MethodDelete)
-	r.setLastModified(&object.Info{Modified: marker.Modified})
-	return errMethodNotAllowed.withMessage("The version is a delete marker.")
+	r.setLastModified(&marker.Info)
+	return errDeleteMarker
+}
+
+var errDeleteMarker = errMethodNotAllowed.withMessage("The version is a delete marker.")
+
+func isDeleteMarkerError(err error) bool {
+	_, isMarker := errors.AsType[*object.DeleteMarkerError](err)
+	return isMarker
 }
 
 // translateAbsentVersion returns errNoSuchVersion if err shows that address has a version ID and no such object exists.

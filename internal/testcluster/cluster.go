@@ -25,9 +25,11 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/rpc/simnet"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -56,8 +58,13 @@ type Options struct {
 	MaxLogBytes int
 	// MemTableBytes is 256 KiB by default. A smaller value gives more WALs and tables.
 	MemTableBytes uint64
+	// ChangeBufferBytes is that of node.Environment.
+	ChangeBufferBytes int
 	// RootKey is random by default.
 	RootKey config.RootKey
+	// MasterKey is random by default. With OmitsMasterKey or RestoreDisks, the default is none, as after an upgrade.
+	MasterKey      *encryption.MasterKey
+	OmitsMasterKey bool
 	// RestoreDisks, if set, fills each node's empty disks with those of an earlier cluster that had
 	// the same options.
 	RestoreDisks func(member *config.Node, disks Disks) error
@@ -82,9 +89,10 @@ type Cluster struct {
 	RootKey  config.RootKey
 	BucketID uint64
 
-	t       testing.TB
-	options Options
-	logger  *slog.Logger
+	t        testing.TB
+	options  Options
+	logger   *slog.Logger
+	security securityDirectories
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -117,6 +125,7 @@ func New(t testing.TB, options Options) *Cluster {
 		logger: slog.New(slog.NewTextHandler(options.Log, &slog.HandlerOptions{Level: options.LogLevel})),
 	}
 	c.setSiteLatency()
+	c.createKeyFiles()
 	for i := range file.Nodes {
 		c.machines = append(c.machines, &machine{disks: c.NewEmptyDisks(i)})
 		if options.RestoreDisks != nil {
@@ -198,12 +207,8 @@ func (c *Cluster) ListNodeIDs(indexes ...int) (nodeIDs []uint32) {
 // WaitUntil polls check until it returns nil, and fails the test after ten virtual minutes.
 func (c *Cluster) WaitUntil(check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("condition not met after %v: %v", waitTimeout, err)
-		}
-		time.Sleep(pollInterval)
+	if err := poll.Retry(waitTimeout, pollInterval, check); err != nil {
+		c.t.Fatal(err)
 	}
 }
 
@@ -264,8 +269,9 @@ func (c *Cluster) buildEnvironment(ctx context.Context, index int, indexErrors *
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return c.Network.Dial(ctx, member.ID(), address)
 		},
-		RootKey: c.RootKey, IndexFS: indexFS, Now: time.Now,
-		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes,
+		ReadKeyFiles: func() (encryption.KeyFiles, error) { return c.security.readKeyFiles(index), nil },
+		RootKey:      c.security.readRootKey(), IndexFS: indexFS, Now: time.Now,
+		MemTableBytes: cmp.Or(c.options.MemTableBytes, memTableBytes), MaxLogBytes: c.options.MaxLogBytes, ChangeBufferBytes: c.options.ChangeBufferBytes,
 		Logger: c.logger.With("at", member.Name),
 	}
 	for _, drive := range disks.Drives {

@@ -6,14 +6,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
 // NewRecoveryClient returns the client behind `tristore admin recover`. The caller closes it.
-func (c *Cluster) NewRecoveryClient() *recovery.Client {
+func (c *Cluster) NewRecoveryClient() *restore.Client {
 	dial := func(ctx context.Context, address string) (net.Conn, error) { return c.Dial(ctx, "", address) }
-	client, err := recovery.NewClient(c.Config.BuildMapNodes(), rpc.Config{Dial: dial}, c.options.Log)
+	client, err := restore.NewClient(c.Config.BuildMapNodes(), rpc.Config{Dial: dial}, c.options.Log)
 	if err != nil {
 		c.t.Fatal(err)
 	}

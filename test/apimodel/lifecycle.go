@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 const (
 	expiredPrefix          = "expired/"
 	lifecycleConfiguration = `<LifecycleConfiguration>
-<Rule><Status>Enabled</Status><Prefix>` + expiredPrefix + `</Prefix><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration></Rule>
+<Rule><Status>Enabled</Status><Filter><Prefix>` + expiredPrefix + `</Prefix></Filter><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration></Rule>
 <Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration>
 <NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration></Rule>
 </LifecycleConfiguration>`
@@ -29,7 +30,11 @@ func (w *Workload) createVersionedBucket() error {
 		return err
 	}
 	const enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-	return w.sendToBucket(versionedBucket, http.MethodPut, "?versioning", nil, []byte(enabled)).getError()
+	if err := w.sendToBucket(versionedBucket, http.MethodPut, "?versioning", nil, []byte(enabled)).getError(); err != nil {
+		return err
+	}
+	const lockEnabled = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>"
+	return w.sendToBucket(versionedBucket, http.MethodPut, "?object-lock", nil, []byte(lockEnabled)).getError()
 }
 
 // putRules stores the rules again, which starts a scan.
@@ -75,7 +80,11 @@ func (w *Workload) deleteVersions(prefix string) error {
 		deletions.SetLimit(16)
 		for _, entry := range listed {
 			deletions.Go(func() error {
-				return w.sendToBucket(versionedBucket, http.MethodDelete, entry.Key+"?versionId="+entry.VersionID, nil, nil).getError()
+				path := entry.Key + "?versionId=" + entry.VersionID
+				if strings.HasPrefix(entry.Key, lockedPrefix) && entry.ETag != "" {
+					w.sendLegalHold(path, false) // After a failure, the deletion fails too.
+				}
+				return w.sendToBucket(versionedBucket, http.MethodDelete, path, nil, nil).getError()
 			})
 		}
 		if err := deletions.Wait(); err != nil {

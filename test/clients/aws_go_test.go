@@ -15,10 +15,10 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
-func testAWSGoSDK(t *testing.T, cluster *fixture.Cluster) {
+func testAWSGoSDK(t *testing.T, cluster *harness.Cluster) {
 	transport, err := cluster.NewTransport()
 	checkError(t, err)
 	httpClient := &http.Client{Transport: transport}

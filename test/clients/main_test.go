@@ -9,20 +9,20 @@ import (
 	"testing"
 
 	"github.com/tristore/tristore/internal/devcluster"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // videoSize exceeds the multipart threshold of every client except rclone.
 const videoSize = 21 << 20
 
-type clientTest func(t *testing.T, cluster *fixture.Cluster)
+type clientTest func(t *testing.T, cluster *harness.Cluster)
 
 func TestClients(t *testing.T) {
 	tests := getProgramTests()
 	tests["aws-sdk-go-v2"], tests["minio-go"] = testAWSGoSDK, testMinioGo
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
-			cluster, err := fixture.Start(devcluster.Layout{}, scheme == "https")
+			cluster, err := harness.Start(devcluster.Layout{}, scheme == "https")
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -48,9 +48,9 @@ func checkError(t *testing.T, err error) {
 func generateFiles() map[string][]byte {
 	return map[string][]byte{
 		"2027/01/08/empty.jpg":        {},
-		"2027/01/08/a+b c%20&é#1.jpg": fixture.GenerateBytes(1, 4096),
-		"2027/01/09/photo.jpg":        fixture.GenerateBytes(2, 1_300_000),
-		"video.mp4":                   fixture.GenerateBytes(3, videoSize),
+		"2027/01/08/a+b c%20&é#1.jpg": harness.GenerateBytes(1, 4096),
+		"2027/01/09/photo.jpg":        harness.GenerateBytes(2, 1_300_000),
+		"video.mp4":                   harness.GenerateBytes(3, videoSize),
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
-func testMinioGo(t *testing.T, cluster *fixture.Cluster) {
+func testMinioGo(t *testing.T, cluster *harness.Cluster) {
 	const bucket = "minio-go"
 	transport, err := cluster.NewTransport()
 	checkError(t, err)

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // getProgramTests returns the tests that need a program in PATH. A missing program fails its
@@ -29,7 +29,7 @@ type workspace struct {
 	environment []string
 }
 
-func newWorkspace(t *testing.T, cluster *fixture.Cluster, environment ...string) *workspace {
+func newWorkspace(t *testing.T, cluster *harness.Cluster, environment ...string) *workspace {
 	w := &workspace{t: t, directory: t.TempDir()}
 	w.environment = append(environment, "PATH="+os.Getenv("PATH"), "HOME="+w.directory, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true",
 		"AWS_ENDPOINT_URL="+cluster.Endpoints[0], "AWS_REGION="+cluster.Region, "AWS_DEFAULT_REGION="+cluster.Region,
@@ -72,7 +72,7 @@ func getScriptPath(t *testing.T, name string) string {
 	return path
 }
 
-func testAWSCLI(t *testing.T, cluster *fixture.Cluster) {
+func testAWSCLI(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster)
 	// Releases before 2.13 ignore AWS_ENDPOINT_URL.
 	run := func(arguments ...string) {
@@ -86,23 +86,23 @@ func testAWSCLI(t *testing.T, cluster *fixture.Cluster) {
 	run("rb", "--force", "s3://aws-cli")
 }
 
-func testBoto3(t *testing.T, cluster *fixture.Cluster) {
+func testBoto3(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster)
 	w.run("python3", getScriptPath(t, "boto3_client.py"))
 	w.expectLibrary("restored")
 }
 
-func testJavaScript(t *testing.T, cluster *fixture.Cluster) {
+func testJavaScript(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster)
 	w.run("node", getScriptPath(t, "javascript_client.mjs"))
 	w.expectLibrary("restored")
 }
 
-func testJavaScriptPresigning(t *testing.T, cluster *fixture.Cluster) {
+func testJavaScriptPresigning(t *testing.T, cluster *harness.Cluster) {
 	newWorkspace(t, cluster).run("node", getScriptPath(t, "javascript_presigning.mjs"))
 }
 
-func testRclone(t *testing.T, cluster *fixture.Cluster) {
+func testRclone(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster, "RCLONE_CONFIG_REMOTE_TYPE=s3", "RCLONE_CONFIG_REMOTE_PROVIDER=Other",
 		"RCLONE_CONFIG_REMOTE_ENV_AUTH=true", "RCLONE_CONFIG_REMOTE_ENDPOINT="+cluster.Endpoints[2], "RCLONE_RETRIES=1")
 	w.run("rclone", "sync", "source", "remote:rclone/original")
@@ -115,7 +115,7 @@ func testRclone(t *testing.T, cluster *fixture.Cluster) {
 	w.run("rclone", "purge", "remote:rclone")
 }
 
-func testRestic(t *testing.T, cluster *fixture.Cluster) {
+func testRestic(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster, "RESTIC_PASSWORD=test", "RESTIC_REPOSITORY=s3:"+cluster.Endpoints[3]+"/restic")
 	w.run("restic", "init")
 	w.run("restic", "backup", "source/video.mp4")
@@ -126,7 +126,7 @@ func testRestic(t *testing.T, cluster *fixture.Cluster) {
 	w.expectLibrary("restored/source")
 }
 
-func testS3cmd(t *testing.T, cluster *fixture.Cluster) {
+func testS3cmd(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster)
 	endpoint, err := url.Parse(cluster.Endpoints[4])
 	checkError(t, err)
@@ -143,7 +143,7 @@ func testS3cmd(t *testing.T, cluster *fixture.Cluster) {
 	run("rb", "--recursive", "--force", "s3://s3cmd")
 }
 
-func testS5cmd(t *testing.T, cluster *fixture.Cluster) {
+func testS5cmd(t *testing.T, cluster *harness.Cluster) {
 	w := newWorkspace(t, cluster, "S3_ENDPOINT_URL="+cluster.Endpoints[5])
 	w.run("s5cmd", "mb", "s3://s5cmd")
 	w.run("s5cmd", "sync", "source/", "s3://s5cmd/original/")

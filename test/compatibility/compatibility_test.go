@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -26,7 +27,7 @@ func TestCurrentVersion(t *testing.T) {
 	var entries []entry
 	synctest.Test(t, func(t *testing.T) { entries = writeDataDirectory(t) })
 	archive := encodeArchive(t, entries)
-	checkArchive(t, archive, true)
+	checkArchive(t, archive, release.Release040)
 	if *archivePath != "" && !t.Failed() {
 		requireNoError(t, os.WriteFile(*archivePath, archive, 0o644))
 	}
@@ -42,15 +43,26 @@ func TestReleasedVersions(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			requireNoError(t, err)
-			isBeforeVersion4 := strings.HasPrefix(path, "testdata/v0.1.") || strings.HasPrefix(path, "testdata/v0.2.")
-			checkArchive(t, archive, !isBeforeVersion4)
+			checkArchive(t, archive, findClusterVersion(path))
 		})
 	}
 }
 
+// findClusterVersion returns the cluster version of the archive at path, or 0 if that precedes 4.
+func findClusterVersion(path string) release.Version {
+	switch name := filepath.Base(path); {
+	case strings.HasPrefix(name, "v0.1."), strings.HasPrefix(name, "v0.2."):
+		return 0
+	case strings.HasPrefix(name, "v0.3."):
+		return 4
+	}
+	return release.Release040
+}
+
 // checkArchive starts a cluster on the archive's files, and reads everything in it.
-// With hasVersion4Features, it also reads the versioned bucket, and recovers the metadata from the archive's drives.
-func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
+// From clusterVersion 4, it also reads the versioned bucket, and recovers the metadata from the archive's drives.
+func checkArchive(t *testing.T, archive []byte, clusterVersion release.Version) {
+	hasVersion4Features := clusterVersion >= 4
 	entries, options := decodeArchive(t, archive), newClusterOptions()
 	options.RestoreDisks = func(member *config.Node, disks testcluster.Disks) error { return importDisks(entries, member, disks) }
 	synctest.Test(t, func(t *testing.T) {
@@ -61,7 +73,7 @@ func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
 		objects := append(slices.Clone(sealedObjects), twoSiteObject)
 		checkUnversionedBucket(t, cluster, objects)
 		if hasVersion4Features {
-			checkVersionedBucket(t, cluster)
+			checkVersionedBucket(t, cluster, clusterVersion)
 		}
 
 		// Without the data shards of a site, another gateway decodes the stored parity.
@@ -70,10 +82,15 @@ func checkArchive(t *testing.T, archive []byte, hasVersion4Features bool) {
 			checkObject(t, cluster, 1, stored, len(stored.partSizes) > 1)
 		}
 
+		if clusterVersion >= release.NameTables {
+			cluster.Start(cluster.ListSite(0)...)
+			cluster.WaitUntilReady()
+			checkNameTable(t, cluster, entries)
+		}
 		if hasVersion4Features {
 			recoverFromDrives(t, cluster, entries)
 			checkUnversionedBucket(t, cluster, objects)
-			checkVersionedBucket(t, cluster)
+			checkVersionedBucket(t, cluster, clusterVersion)
 		}
 	})
 }

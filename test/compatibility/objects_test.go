@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"crypto/sha256"
+	_ "embed"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -44,11 +46,21 @@ var (
 	metadata = object.Metadata{ContentType: "image/jpeg", Headers: []object.Header{{Name: "x-amz-meta-camera", Value: "X100"}}}
 )
 
+// placeholderMasterKey has a key of zeros.
+//
+//go:embed testdata/placeholder-master-key.json
+var placeholderMasterKey []byte
+
 func newClusterOptions() testcluster.Options {
+	masterKey, err := encryption.DecodeMasterKey(placeholderMasterKey)
+	if err != nil {
+		panic(err)
+	}
 	return testcluster.Options{
 		Seed: 1, NodesPerSite: 4, DrivesPerNode: 1, LogLevel: slog.LevelError,
 		// The control store holds access keys, so the archives have a placeholder instead of a secret.
-		RootKey: config.RootKey{AccessKey: "EXAMPLE", SecretKey: "example"},
+		RootKey:   config.RootKey{AccessKey: "EXAMPLE", SecretKey: "example"},
+		MasterKey: masterKey,
 		// The two-site object is not re-encoded before the test has read it.
 		Settings: map[string]string{"collection_interval": "100h"},
 	}

@@ -1,6 +1,8 @@
 package compatibility
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -21,7 +24,7 @@ const (
 	versionedBucket = "versioned"
 	// nullVersionKey is written before versioning is enabled.
 	nullVersionKey = "null-version"
-	// editedKey has two versions, of which the current one has tags.
+	// editedKey has two versions, of which the current one has tags and, from release 0.4.0, a lock.
 	editedKey = "edited"
 	// deletedKey has a version below a delete marker.
 	deletedKey = "deleted"
@@ -30,10 +33,18 @@ const (
 var (
 	tags          = []*clusterpb.Tag{{Key: "album", Value: "holiday"}}
 	lifecycleRule = &clusterpb.LifecycleRule{Id: "trash", Enabled: true, HasFilterElement: true, Prefix: deletedKey, NoncurrentDays: 30}
+	lock          = &object.Lock{
+		Mode: clusterpb.RetentionMode_RETENTION_COMPLIANCE, RetainUntilMs: time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli(), LegalHold: new(true),
+	}
 )
 
 func writeVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
 	gateway := cluster.Node(0)
+	// A repacked extent has a name table only if it holds this much.
+	padding, err := gateway.Control.CreateBucket(t.Context(), "padding", "root")
+	requireNoError(t, err)
+	_, err = gateway.Store.Put(t.Context(), object.Address{BucketID: padding.Id, Key: "padding"}, newContent(make([]byte, 200_000)), metadata, object.Conditions{})
+	requireNoError(t, err)
 	bucket, err := gateway.Control.CreateBucket(t.Context(), versionedBucket, "root")
 	requireNoError(t, err)
 	putVersion := func(key string, size int) object.Address {
@@ -49,9 +60,13 @@ func writeVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
 		bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
 		bucket.LifecycleRules = []*clusterpb.LifecycleRule{lifecycleRule}
 		bucket.Tags = tags
+		bucket.ObjectLock = &clusterpb.ObjectLockConfiguration{}
 	}))
 	putVersion(editedKey, 5000)
-	requireNoError(t, gateway.Store.SetTags(t.Context(), putVersion(editedKey, 6000), tags))
+	edited := putVersion(editedKey, 6000)
+	requireNoError(t, gateway.Store.SetTags(t.Context(), edited, tags))
+	requireNoError(t, gateway.Store.SetRetention(t.Context(), edited, &object.Lock{Mode: lock.Mode, RetainUntilMs: lock.RetainUntilMs}, object.Conditions{}))
+	requireNoError(t, gateway.Store.SetLegalHold(t.Context(), edited, true))
 	requireNoError(t, gateway.Store.Delete(t.Context(), putVersion(deletedKey, 7000), object.Conditions{}))
 
 	changeSettings(t, cluster, map[string]string{"extent_max_age": "30s", "epoch_interval": "5s", "collection_interval": "1s", "repack_age": "1s"})
@@ -82,7 +97,7 @@ func checkRepacked(t *testing.T, cluster *testcluster.Cluster, bucketID uint64) 
 	return nil
 }
 
-func checkVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
+func checkVersionedBucket(t *testing.T, cluster *testcluster.Cluster, clusterVersion release.Version) {
 	bucket := cluster.Node(0).Control.Map().FindBucket(versionedBucket)
 	if bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_ENABLED || formatTags(bucket.Tags) != formatTags(tags) ||
 		len(bucket.LifecycleRules) != 1 || !proto.Equal(bucket.LifecycleRules[0], lifecycleRule) {
@@ -99,6 +114,9 @@ func checkVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
 			address := object.Address{BucketID: bucket.Id, Key: listed.Key, VersionID: listed.VersionID}
 			version := checkContent(t, store, address, storedObject{listed.Key, []int{int(listed.Size)}}.generateContent())
 			description = fmt.Sprint(version.Size, formatTags(version.Metadata.Tags))
+			if clusterVersion >= release.Release040 {
+				checkEncryptionAndLock(t, store, address, version, listed.Key == editedKey && version.Size == 6000)
+			}
 		}
 		actual = append(actual, fmt.Sprintf("%s %s null=%t", listed.Key, description, listed.VersionID == object.NullVersionID))
 	}
@@ -110,6 +128,42 @@ func checkVersionedBucket(t *testing.T, cluster *testcluster.Cluster) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("the versions are %q, expected %q", actual, expected)
 	}
+}
+
+func checkEncryptionAndLock(t *testing.T, store *object.Store, address object.Address, version *object.Object, isLocked bool) {
+	var expectedLock *object.Lock
+	if isLocked {
+		expectedLock = lock
+		if err := store.Delete(t.Context(), address, object.Conditions{}); !errors.Is(err, object.ErrLocked) {
+			t.Errorf("the deletion of %+v returned %v, expected %v", address, err, object.ErrLocked)
+		}
+	}
+	if !version.IsEncrypted || !proto.Equal(version.Metadata.Lock, expectedLock) {
+		t.Errorf("%+v has IsEncrypted %t and lock %v, expected true and %v", address, version.IsEncrypted, version.Metadata.Lock, expectedLock)
+	}
+}
+
+// checkNameTable deletes a repacked version. The collector counts only that one as garbage if the table yields the other keys.
+func checkNameTable(t *testing.T, cluster *testcluster.Cluster, entries []entry) {
+	if !slices.ContainsFunc(entries, func(file entry) bool { return bytes.Contains(file.contents, []byte("names.1")) }) {
+		t.Fatal("no file of the archive has the label of a name table")
+	}
+	gateway := cluster.Node(0)
+	address := object.Address{BucketID: gateway.Control.Map().FindBucket(versionedBucket).Id, Key: nullVersionKey, VersionID: object.NullVersionID}
+	row, err := gateway.Index.Get(t.Context(), index.Key{BucketID: address.BucketID, Name: address.Key})
+	requireNoError(t, err)
+	locator := row.Locators[0]
+	requireNoError(t, gateway.Store.Delete(t.Context(), address, object.Conditions{}))
+	deletedMs := time.Now().UnixMilli()
+	changeSettings(t, cluster, map[string]string{"epoch_interval": "5s", "collection_interval": "20s", "audit_period": "1m"})
+	cluster.WaitUntil(func() error {
+		time.Sleep(time.Second)
+		extent, err := gateway.Control.GetExtent(t.Context(), locator.ExtentId)
+		if err == nil && (extent.MeasuredMs < deletedMs || extent.GarbageBytes != uint64(locator.Length)) {
+			err = fmt.Errorf("the extent is %v, expected a measurement after %d with %d bytes of garbage", extent, deletedMs, locator.Length)
+		}
+		return err
+	})
 }
 
 func formatTags(tags []*clusterpb.Tag) (text string) {

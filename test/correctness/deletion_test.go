@@ -64,9 +64,13 @@ func (f *deletionFixture) removeLeaderRows(storeName string, span replication.Sp
 	requireNoError(f.t, f.findHost(leaderIndex, storeName).InjectRowLoss(span))
 }
 
-func (f *deletionFixture) removeLeaderObjectRows() {
+func (f *deletionFixture) getObjectRowSpan() replication.Span {
 	keys := indexkey.BucketSpan(f.BucketID)
-	f.removeLeaderRows(node.IndexStoreDirectory, replication.Span{Start: rangestate.MakeObjectKey(keys.Start), End: rangestate.MakeObjectKey(keys.End)})
+	return replication.Span{Start: rangestate.MakeObjectKey(keys.Start), End: rangestate.MakeObjectKey(keys.End)}
+}
+
+func (f *deletionFixture) removeLeaderObjectRows() {
+	f.removeLeaderRows(node.IndexStoreDirectory, f.getObjectRowSpan())
 }
 
 func (f *deletionFixture) deleteAllObjects() {
@@ -135,6 +139,22 @@ func TestIndexLeaderWithoutRowsQuarantinesNothingAndIsRepaired(t *testing.T) {
 	})
 }
 
+// All replicas in the site of the leader lack the rows, and so does whichever of them serves a gateway there.
+func TestLookupFindsReferencesThatOneSiteLacks(t *testing.T) {
+	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
+		leaderIndex, _ := f.findLeader(node.IndexStoreDirectory)
+		for _, nodeIndex := range f.listReplicaHolders(node.IndexStoreDirectory) {
+			if nodeIndex%cluster.SiteCount == leaderIndex%cluster.SiteCount {
+				requireNoError(t, f.findHost(nodeIndex, node.IndexStoreDirectory).InjectRowLoss(f.getObjectRowSpan()))
+			}
+		}
+		references, err := f.Node(leaderIndex).Index.GetReferences(t.Context(), []index.Key{{BucketID: f.BucketID, Name: f.keys[0]}}, f.extentID)
+		if err != nil || len(references[0].Locators) == 0 {
+			t.Fatalf("the lookup gave %v and error %v, expected a locator", references, err)
+		}
+	})
+}
+
 func TestSearchFindsReferencesThatTheLeaderLacks(t *testing.T) {
 	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
 		f.removeLeaderObjectRows()
@@ -162,6 +182,17 @@ func TestControlLeaderWithoutExtentRowsDeletesNoFile(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		f.requireObjectsIntact()
 		f.waitForRow(isMeasured)
+	})
+}
+
+// The read precedes the next write of the change log, which would find the divergence and replace the leader.
+func TestControlLeaderWithoutExtentRowsReturnsNoDeletionState(t *testing.T) {
+	runDeletionTest(t, "2s", "720h", func(t *testing.T, f *deletionFixture) {
+		f.removeLeaderRows(node.ControlStoreDirectory, replication.Span{Start: []byte("e"), End: []byte("f")})
+		state, err := f.Node(0).Control.ReadDeletionState(t.Context(), cluster.ExtentGroupID(f.extentID), []uint64{f.extentID})
+		if err == nil && state.Extents[f.extentID] == nil {
+			t.Errorf("the deletion state lacks extent %#x, expected its row or an error", f.extentID)
+		}
 	})
 }
 

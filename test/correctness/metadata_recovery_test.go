@@ -19,16 +19,16 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/node"
-	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // maxLostWrites is the age from which a recovery keeps every write (I16).
 const maxLostWrites = 10 * time.Second
 
-func (f *fixture) recoverMetadata() (recovery.Report, error) {
+func (f *fixture) recoverMetadata() (restore.Report, error) {
 	client := f.NewRecoveryClient()
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(f.t.Context(), 90*time.Second)
@@ -94,7 +94,6 @@ func TestRecoveryFromTheLossOfAllMetadata(t *testing.T) {
 		requireNoError(t, err)
 		for round := range 2 { // The second round starts from what the recovered cluster has written.
 			time.Sleep(maxLostWrites)
-			previous := f.Node(0).Control.Map()
 			f.WipeIndexDisks(f.ListNodes()...)
 			f.Start(f.ListNodes()...)
 			report, err := f.recoverMetadata()
@@ -105,11 +104,9 @@ func TestRecoveryFromTheLossOfAllMetadata(t *testing.T) {
 			f.WaitUntilReady()
 			present = append(present, f.putObjects(2, fmt.Sprint("round", round), 3)...)
 			f.requireKeys(3, present, absent)
-			current := f.Node(0).Control.Map()
-			if actual, expected := current.AccessKeys[key.ID].GetSecret(), previous.AccessKeys[key.ID].Secret; actual != expected {
-				t.Fatalf("the access key has the secret %q, expected %q", actual, expected)
-			}
-			f.requireNoSecretOnDrives(current.AccessKeys[key.ID].Secret)
+			f.requireSecret(key)
+			f.requireNoSecretOnDrives(key.Secret)
+			f.requireNoSecretOnDrives(string(f.Node(0).Control.Map().MasterKey.WrappingKey))
 		}
 		f.releaseAndConverge()
 	})
@@ -200,7 +197,7 @@ func TestRecoveryLeavesGroupsThatMayHaveAQuorum(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 4, NodesPerSite: 3, DrivesPerNode: 2})
 		present := f.putObjects(0, "a", 3)
 		time.Sleep(maxLostWrites)
-		if report, err := f.recoverMetadata(); err != nil || report != (recovery.Report{}) {
+		if report, err := f.recoverMetadata(); err != nil || report != (restore.Report{}) {
 			t.Fatalf("a healthy cluster gave %+v and %v, expected no change", report, err)
 		}
 		f.Crash(0, 3, 6)
@@ -354,7 +351,7 @@ func TestUndeleteCopiesBackFromQuarantinedExtents(t *testing.T) {
 		multipart := s3Client.Put("p/multipart", 1, 6<<20)
 		requireNoError(t, multipart.Err)
 		time.Sleep(25 * time.Second)
-		request := recovery.UndeleteRequest{Bucket: testcluster.Bucket, Prefix: "p/", Since: time.Now(), ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
+		request := restore.UndeleteRequest{Bucket: testcluster.Bucket, Prefix: "p/", Since: time.Now(), ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch"}
 		f.splitAt("p/old0001")
 		deleted := f.deleteKeys(append(old, f.putObjects(0, "p/recent", 1)...))
 		f.deleteKeys(append(other, "p/multipart"))
@@ -372,9 +369,9 @@ func TestUndeleteCopiesBackFromQuarantinedExtents(t *testing.T) {
 		defer client.Close()
 		requireOutcomes := func(expectedCount, expectedSkippedCount int) {
 			t.Helper()
-			var outcomes []recovery.UndeletedObject
-			gaps, err := client.Undelete(t.Context(), request, func(outcome recovery.UndeletedObject) { outcomes = append(outcomes, outcome) })
-			copied := slices.DeleteFunc(slices.Clone(outcomes), func(outcome recovery.UndeletedObject) bool { return outcome.IsSkipped || outcome.Error != "" })
+			var outcomes []restore.UndeletedObject
+			gaps, err := client.Undelete(t.Context(), request, func(outcome restore.UndeletedObject) { outcomes = append(outcomes, outcome) })
+			copied := slices.DeleteFunc(slices.Clone(outcomes), func(outcome restore.UndeletedObject) bool { return outcome.IsSkipped || outcome.Error != "" })
 			if err != nil || len(gaps) > 0 || len(outcomes) != expectedCount || len(copied) != expectedCount-expectedSkippedCount {
 				t.Fatalf("the outcomes are %+v with gaps %v and error %v, expected %d, of which %d skipped", outcomes, gaps, err, expectedCount, expectedSkippedCount)
 			}

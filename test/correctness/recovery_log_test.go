@@ -17,13 +17,13 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/node"
-	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
 // loseAndRecoverMetadata empties the index directories of nodeIndexes, which are all running nodes.
-func (f *fixture) loseAndRecoverMetadata(nodeIndexes ...int) recovery.Report {
+func (f *fixture) loseAndRecoverMetadata(nodeIndexes ...int) restore.Report {
 	f.t.Helper()
 	f.WipeIndexDisks(nodeIndexes...)
 	f.Start(nodeIndexes...)
@@ -155,7 +155,7 @@ func (f *fixture) failReads(kinds ...cluster.ExtentKind) {
 	}
 }
 
-// The extent is allocated in the gap that a restart of all voters leaves in the log of control, and is written long after it.
+// The extent is allocated in the gap that the loss of all change buffers leaves in the log of control, and is written long after it.
 func TestGapInTheLogOfControlLosesNoExtent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -168,7 +168,7 @@ func TestGapInTheLogOfControlLosesNoExtent(t *testing.T) {
 		f.Start(gateway)
 		f.WaitUntilReady()
 		f.putObjects(gateway, "first", 1)
-		f.Kill(voters...)
+		f.killWithoutChangeBuffers(node.ControlStoreDirectory, voters...)
 		f.Start(voters...)
 		f.failReads(cluster.CheckpointExtent)
 		f.WaitUntilReady()

@@ -13,7 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -28,7 +28,7 @@ func runWithDeletedObject(t *testing.T, test func(f *fixture, locator *clusterpb
 		row, err := f.Node(0).Index.Get(t.Context(), index.Key{BucketID: f.BucketID, Name: keys[0]})
 		requireNoError(t, err)
 		time.Sleep(maxLostWrites)
-		request := recovery.UndeleteRequest{Since: time.Now().Add(-time.Second)}
+		request := restore.UndeleteRequest{Since: time.Now().Add(-time.Second)}
 		f.deleteKeys(keys)
 		f.WaitUntil(func() error {
 			extent, err := f.Node(0).Control.GetExtent(t.Context(), row.Locators[0].ExtentId)

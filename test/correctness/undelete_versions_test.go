@@ -13,7 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
-	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -55,13 +55,13 @@ func (f *fixture) requireContents(key, expected string) {
 }
 
 // undelete returns the sorted keys of the outcomes. A skipped one has the suffix ":skipped".
-func (f *fixture) undelete(request recovery.UndeleteRequest) (keys []string, err error) {
+func (f *fixture) undelete(request restore.UndeleteRequest) (keys []string, err error) {
 	client := f.NewRecoveryClient()
 	defer client.Close()
 	request.Bucket = testcluster.Bucket
 	request.ScratchFS = vfs.NewMem()
 	request.ScratchDirectory = "scratch"
-	_, err = client.Undelete(f.t.Context(), request, func(outcome recovery.UndeletedObject) {
+	_, err = client.Undelete(f.t.Context(), request, func(outcome restore.UndeletedObject) {
 		if outcome.IsSkipped {
 			outcome.Key += ":skipped"
 		}
@@ -71,7 +71,7 @@ func (f *fixture) undelete(request recovery.UndeleteRequest) (keys []string, err
 	return keys, err
 }
 
-func (f *fixture) requireUndeleted(request recovery.UndeleteRequest, expected string) {
+func (f *fixture) requireUndeleted(request restore.UndeleteRequest, expected string) {
 	f.t.Helper()
 	if actual, err := f.undelete(request); err != nil || !slices.Equal(actual, strings.Fields(expected)) {
 		f.t.Fatalf("the outcomes are %v with error %v, expected [%s]", actual, err, expected)
@@ -98,10 +98,10 @@ func TestUndeleteRestoresVersionsAtTheirPositions(t *testing.T) {
 		f.deleteURLs(noncurrent[2], reverted[2], reverted[1], unhidden[1], "hidden")
 
 		const outcomes = "hidden noncurrent purged purged purged purged reverted:skipped reverted:skipped trashed trashed"
-		f.requireUndeleted(recovery.UndeleteRequest{Since: since, IsDryRun: true}, outcomes)
+		f.requireUndeleted(restore.UndeleteRequest{Since: since, IsDryRun: true}, outcomes)
 		f.requireContents("purged", "")
-		f.requireUndeleted(recovery.UndeleteRequest{Since: since}, outcomes)
-		f.requireUndeleted(recovery.UndeleteRequest{Since: since}, "hidden:skipped reverted:skipped reverted:skipped")
+		f.requireUndeleted(restore.UndeleteRequest{Since: since}, outcomes)
+		f.requireUndeleted(restore.UndeleteRequest{Since: since}, "hidden:skipped reverted:skipped reverted:skipped")
 		for key, expected := range map[string]string{
 			"purged": "a b - c", "trashed": "a -", "noncurrent": "b c d", "reverted": "a", "unhidden": "a", "hidden": "a - a",
 		} {
@@ -110,7 +110,7 @@ func TestUndeleteRestoresVersionsAtTheirPositions(t *testing.T) {
 		if actual := f.requireSuccess(http.MethodGet, "?versions&prefix=purged", "").body; actual != expectedListing {
 			t.Errorf("the listing is %s, expected %s", actual, expectedListing)
 		}
-		f.requireUndeleted(recovery.UndeleteRequest{Since: since, Prefix: "reverted", Overwrites: true}, "reverted reverted")
+		f.requireUndeleted(restore.UndeleteRequest{Since: since, Prefix: "reverted", Overwrites: true}, "reverted reverted")
 		f.requireContents("reverted", "a b c")
 	})
 }
@@ -121,7 +121,7 @@ func TestUndeleteRestoresTheVersionsOfADeletedBucket(t *testing.T) {
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
 		urls := f.putVersions("key", "a b")
 		time.Sleep(5 * time.Second)
-		request := recovery.UndeleteRequest{Since: time.Now().Add(-time.Second)}
+		request := restore.UndeleteRequest{Since: time.Now().Add(-time.Second)}
 		f.deleteURLs(urls[0], urls[1], "")
 		f.requireSuccess(http.MethodPut, "", "")
 		if _, err := f.undelete(request); err == nil || !strings.Contains(err.Error(), "enable versioning") {
@@ -139,12 +139,13 @@ func TestRelocationOfANewerVersionDoesNotHideADeletion(t *testing.T) {
 		f := newFixture(t, testcluster.Options{Seed: 1})
 		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
 		time.Sleep(5 * time.Second)
-		request := recovery.UndeleteRequest{Since: time.Now().Add(-time.Second), Overwrites: true}
+		request := restore.UndeleteRequest{Since: time.Now().Add(-time.Second), Overwrites: true}
 		f.putVersions("key", "a - b")
 		gateway, key := f.Node(0), index.Key{BucketID: f.BucketID, Name: "key"}
 		row, err := gateway.Index.Get(t.Context(), key)
 		requireNoError(t, err)
-		f.putVersions("key", "b")
+		_, err = gateway.Store.Undelete(t.Context(), f.toAddress("key"), row, true) // A new version with the same ciphertext.
+		requireNoError(t, err)
 		copied, err := gateway.Index.Get(t.Context(), key)
 		requireNoError(t, err)
 		relocation := &indexpb.Relocation{OldLocators: row.Locators, NewLocator: copied.Locators[0]}

@@ -12,11 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
-	"github.com/tristore/tristore/internal/node"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -174,6 +174,30 @@ func TestReportedVersioningIsInEffect(t *testing.T) {
 	})
 }
 
+// Every request that finds a configuration pending applies it. A commit for each would starve the next change.
+func TestConcurrentRequestsRecordAConfigurationOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 100
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		pending, err := f.Node(0).Control.ModifyBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) { bucket.ConfigurationVersion = 1 })
+		requireNoError(t, err)
+		recordedVersions := make([]uint64, requestCount)
+		var requests errgroup.Group
+		for index := range requestCount {
+			requests.Go(func() error {
+				gateway := f.Node(index % 3)
+				err := gateway.Store.ApplyConfiguration(t.Context(), pending)
+				recordedVersions[index] = gateway.Control.Map().Buckets[f.BucketID].ModifiedVersion
+				return err
+			})
+		}
+		requireNoError(t, requests.Wait())
+		if first, last := slices.Min(recordedVersions), slices.Max(recordedVersions); first != last {
+			t.Errorf("the bucket changed in map versions %d to %d, expected one change", first, last)
+		}
+	})
+}
+
 // Control has the rule and the ranges do not, as after a failed PutBucketLifecycleConfiguration. No client reads it.
 func TestRuleOfAFailedRequestTakesEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -185,32 +209,6 @@ func TestRuleOfAFailedRequestTakesEffect(t *testing.T) {
 		})
 		requireNoError(t, err)
 		time.Sleep(10 * time.Second)
-		f.requireEntries("")
-	})
-}
-
-// I17.
-func TestVersioningWaitsForItsClusterVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Options{Seed: 1, ModifyEnvironment: func(_ int, environment *node.Environment) {
-			environment.Versions = release.Range{Oldest: release.Baseline, Newest: release.Baseline}
-		}})
-		f.requireSuccess(http.MethodPut, "key", "content")
-		for i, refused := range []response{
-			f.sendRequest(0, http.MethodPut, "?versioning", enableVersioning),
-			f.sendRequest(0, http.MethodDelete, "?lifecycle", ""),
-			f.sendRequest(0, http.MethodDelete, "?tagging", ""),
-			f.sendRequest(0, http.MethodDelete, "key?tagging", ""),
-			f.sendRequest(0, http.MethodDelete, "key?versionId=0123456789abcdef", ""),
-			f.sendRequest(0, http.MethodPut, "key", "", "X-Amz-Tagging", "a=b"),
-			f.sendRequest(0, http.MethodPost, "key?uploads", "", "X-Amz-Tagging", "a=b"),
-		} {
-			if refused.status != http.StatusNotImplemented {
-				t.Errorf("request %d returned %d, expected 501", i, refused.status)
-			}
-		}
-		f.requireEntries("Version:key")
-		f.requireSuccess(http.MethodDelete, "key?versionId=null", "")
 		f.requireEntries("")
 	})
 }

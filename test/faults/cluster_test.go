@@ -20,7 +20,8 @@ import (
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/test/apimodel"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -44,7 +45,7 @@ type member struct {
 
 // testCluster is a development cluster and the record of everything that clients did to it.
 type testCluster struct {
-	*devcluster.Cluster
+	*harness.Cluster
 	t         *testing.T
 	directory string
 	members   []*member
@@ -64,10 +65,7 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 	c.directory, err = os.MkdirTemp(*workDirectory, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	c.requireSuccess(err)
 	t.Cleanup(c.removeDirectory)
-	basePort, release, err := fixture.ReservePorts(firstPort)
-	c.requireSuccess(err)
-	t.Cleanup(release)
-	layout := devcluster.Layout{BasePort: basePort, SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings}
+	layout := devcluster.Layout{SiteRTT: new(siteRTT), IndexCells: *cellCount, Settings: settings}
 	if settings["group_width"] = fmt.Sprint(*groupWidth); *groupWidth > 12 {
 		layout.DrivesPerNode = 4
 	}
@@ -75,7 +73,7 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 		settings["repack_group_width"] = fmt.Sprint(*repackWidth)
 		layout.DrivesPerNode = *repackWidth/12 + 2
 	}
-	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
+	c.Cluster, err = harness.StartWithOptions(t.Context(), harness.Options{LowestPort: firstPort, Options: devcluster.Options{
 		Layout:        layout,
 		DataDirectory: c.directory,
 		Executable:    executable,
@@ -87,9 +85,9 @@ func startCluster(t *testing.T, settings map[string]string) *testCluster {
 				t.Errorf("%s: node %s exited by itself with %v", c.formatTime(), name, state)
 			}
 		},
-	})
+	}})
 	c.requireSuccess(err)
-	t.Cleanup(c.Stop)
+	t.Cleanup(func() { c.requireSuccess(c.Close()) })
 	description := c.Describe()
 	c.target = bench.Target{Endpoints: description.Endpoints, Region: description.Region, Bucket: description.Bucket,
 		AccessKey: description.AccessKey, SecretKey: description.SecretKey}
@@ -140,13 +138,7 @@ func (c *testCluster) logEvent(format string, arguments ...any) {
 // waitUntil polls check until it returns nil, and fails the test with its last error after timeout.
 func (c *testCluster) waitUntil(timeout time.Duration, check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(timeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			c.requireSuccess(fmt.Errorf("timeout after %s: %w", timeout, err))
-		}
-		time.Sleep(200 * time.Millisecond)
-	}
+	c.requireSuccess(poll.Retry(timeout, 200*time.Millisecond, check))
 }
 
 func (c *testCluster) selectMembers(include func(*member) bool) []*member {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,11 +26,14 @@ const convergenceTimeout = 3 * time.Minute
 
 // newAdminClient returns a client that tries the nodes that are neither stopped nor paused.
 func (c *testCluster) newAdminClient() *adminapi.Client {
-	client := &adminapi.Client{HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout},
-		AccessKey: c.target.AccessKey, SecretKey: c.target.SecretKey}
-	for _, m := range c.selectMembers(func(m *member) bool { return !m.isSilent.Load() && m.Endpoint != "" }) {
-		client.URLs = append(client.URLs, m.AdminEndpoint)
+	members := c.selectMembers(func(m *member) bool { return !m.isSilent.Load() && m.Endpoint != "" })
+	client, err := c.NewAdminClient(func(name string) bool {
+		return slices.ContainsFunc(members, func(m *member) bool { return m.Name == name })
+	})
+	if err != nil {
+		c.t.Fatal(err)
 	}
+	client.HTTP.Timeout = requestTimeout
 	return client
 }
 

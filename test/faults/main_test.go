@@ -1,7 +1,7 @@
 // Package faults tests clusters of real processes under load while nodes, links, drives and clocks fail.
 //
 // Every test records what its clients sent and received, reads all keys back, and checks the record
-// with package history. Short versions run by default; docs/durability.md has the commands of the
+// with package history. Short versions run by default; journal/fault-check.md has the commands of the
 // full-size ones.
 package faults
 
@@ -10,7 +10,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 var (
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 		directory, err := os.MkdirTemp("", "tristore-faults-")
 		if err == nil {
 			defer os.RemoveAll(directory)
-			executable, err = fixture.BuildExecutable(directory)
+			executable, err = harness.BuildExecutable(directory)
 		}
 		if err != nil {
 			panic(err)

@@ -81,6 +81,22 @@ func TestMetadataRecoveryUnderLoad(t *testing.T) {
 	c.verifyRecovery(running)
 }
 
+// No store was restored, so the new incarnation has every acknowledged write.
+func TestAcceptedDataLossOfIntactStoresLosesNothing(t *testing.T) {
+	skipUnlessFullSize(t)
+	c := startCluster(t, newScheduleSettings())
+	running := c.startLoad(newScheduleWorkload(), schedulePutRate)
+	time.Sleep(5 * time.Second)
+	arguments := []string{"attest", "--confirm", "--accept-data-loss"}
+	for _, m := range c.members {
+		arguments = append(arguments, m.Name)
+	}
+	c.runAdminCommand(arguments...)
+	c.runAdminCommand("recover", "--release")
+	time.Sleep(5 * time.Second)
+	c.verifyRecovery(running)
+}
+
 // logLostObjects reports the PUTs with status 200 whose key was never deleted, and is absent from the read-back.
 func (c *testCluster) logLostObjects(lossTime time.Time) {
 	isAbsent := map[string]bool{}

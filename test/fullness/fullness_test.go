@@ -22,7 +22,8 @@ import (
 	"github.com/tristore/tristore/internal/bench/s3client"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/history"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -88,16 +89,11 @@ func (c *testCluster) mountFilesystems(directory string, layout devcluster.Layou
 
 func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t}
-	executable, err := fixture.BuildExecutable(t.TempDir())
-	c.requireSuccess(err)
-	basePort, releasePorts, err := fixture.ReservePorts(lowestPort)
-	c.requireSuccess(err)
-	defer releasePorts()
-	options := devcluster.Options{DataDirectory: t.TempDir(), Executable: executable, Layout: devcluster.Layout{BasePort: basePort, NodesPerSite: 3, DrivesPerNode: 2}}
+	options := devcluster.Options{DataDirectory: t.TempDir(), Layout: devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2}}
 	c.mountFilesystems(options.DataDirectory, options.Layout)
-	processes, err := devcluster.Start(t.Context(), options)
+	processes, err := harness.StartWithOptions(t.Context(), harness.Options{Options: options, LowestPort: lowestPort})
 	c.requireSuccess(err)
-	t.Cleanup(processes.Stop)
+	t.Cleanup(func() { c.requireSuccess(processes.Close()) })
 	c.Description = processes.Describe()
 	c.admin = &adminapi.Client{HTTP: http.DefaultClient, URLs: []string{c.Nodes[0].AdminEndpoint}, AccessKey: c.AccessKey, SecretKey: c.SecretKey}
 	c.s3, err = s3client.New(s3client.Config{
@@ -120,13 +116,7 @@ func (c *testCluster) fillFilesystem(directory string, spareBytes int64) (freeSp
 
 func (c *testCluster) waitUntil(check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout after %v: %v", waitTimeout, err)
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
+	c.requireSuccess(poll.Retry(waitTimeout, 100*time.Millisecond, check))
 }
 
 // waitForFinding waits until the finding affects exactly the expected components.

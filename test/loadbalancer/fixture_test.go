@@ -6,20 +6,15 @@ import (
 	"encoding/csv"
 	"fmt"
 	"net"
-	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/devcluster"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -30,74 +25,30 @@ const (
 
 // balancedCluster is a cluster with the HAProxy of its first site.
 type balancedCluster struct {
-	*fixture.Cluster
+	*harness.Cluster
 	t                    *testing.T
 	endpoint, socketPath string
 }
 
 func startBalancedCluster(t *testing.T) *balancedCluster {
-	started, err := fixture.StartFromPort(firstPort, devcluster.Layout{NodesPerSite: nodesPerSite, SiteRTT: new(20 * time.Millisecond)}, true)
-	directory := t.TempDir()
-	c := &balancedCluster{Cluster: started, t: t, socketPath: filepath.Join(directory, "socket")}
+	layout := devcluster.Layout{NodesPerSite: nodesPerSite, SiteRTT: new(20 * time.Millisecond)}
+	started, err := harness.StartWithOptions(t.Context(), harness.Options{Options: devcluster.Options{Layout: layout}, LowestPort: firstPort, UsesHTTPS: true})
+	c := &balancedCluster{Cluster: started, t: t}
 	c.requireSuccess(err)
 	t.Cleanup(func() { c.requireSuccess(c.Close()) })
-	basePort, release, err := fixture.ReservePorts(firstPort)
+	basePort, release, err := harness.ReservePorts(firstPort)
 	c.requireSuccess(err)
 	t.Cleanup(release)
 	address := fmt.Sprintf("127.0.0.1:%d", basePort+1)
 	c.endpoint = "https://" + address
 
-	configPath := filepath.Join(directory, "haproxy.cfg")
-	c.requireSuccess(os.WriteFile(configPath, []byte(c.localizeConfig(address)), 0o600))
-	command := exec.Command("haproxy", "-db", "-n", "1000", "-f", configPath)
-	command.Dir = directory
-	command.Stdout = t.Output()
-	command.Stderr = command.Stdout
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	c.requireSuccess(command.Start())
-	t.Cleanup(func() {
-		c.requireSuccess(command.Process.Kill())
-		_ = command.Wait() // reports the signal
-	})
+	proxy := harness.HAProxy{TemplatePath: "../../deploy/haproxy.cfg", Directory: t.TempDir(), Site: c.Nodes[0].Site, Address: address, Log: t.Output()}
+	c.socketPath = proxy.SocketPath()
+	stop, err := proxy.Start(c.Config)
+	c.requireSuccess(err)
+	t.Cleanup(stop)
 	c.waitForRotation(c.listNames(0, 1, 2))
 	return c
-}
-
-// localizeConfig returns deploy/haproxy.cfg with the names, addresses and files of the test, and no other change.
-func (c *balancedCluster) localizeConfig(address string) string {
-	content, err := os.ReadFile("../../deploy/haproxy.cfg")
-	c.requireSuccess(err)
-	// HAProxy looks for the key beside the certificate.
-	c.requireSuccess(os.Link(c.Config.S3.KeyFile, c.CertificateFile+".key"))
-	text := string(content)
-	for original, replacement := range map[string]string{
-		"user haproxy":                       "stats socket " + c.socketPath,
-		"bind :443":                          "bind " + address,
-		"/etc/haproxy/s3.pem":                c.CertificateFile,
-		"/etc/ssl/certs/ca-certificates.crt": c.CertificateFile,
-		"verifyhost s3.example.com":          `verifyhost "tristore test"`,
-	} {
-		if !strings.Contains(text, original) {
-			c.t.Fatalf("deploy/haproxy.cfg lacks %q", original)
-		}
-		text = strings.ReplaceAll(text, original, replacement)
-	}
-	gateways := c.listGateways(0, 1, 2)
-	serverPattern := regexp.MustCompile(`(?m)^\s*server \S+ \S+( port \d+)?`)
-	if actual := len(serverPattern.FindAllString(text, -1)); actual != len(gateways) {
-		c.t.Fatalf("deploy/haproxy.cfg has %d servers, expected %d", actual, len(gateways))
-	}
-	return serverPattern.ReplaceAllStringFunc(text, func(string) string {
-		gateway := gateways[0]
-		gateways = gateways[1:]
-		return fmt.Sprintf("server %s %s port %s", gateway.Name, c.parseURL(gateway.Endpoint).Host, c.parseURL(gateway.AdminEndpoint).Port())
-	})
-}
-
-func (c *balancedCluster) parseURL(text string) *url.URL {
-	parsed, err := url.Parse(text)
-	c.requireSuccess(err)
-	return parsed
 }
 
 func (c *balancedCluster) requireSuccess(err error) {
@@ -149,14 +100,12 @@ func (c *balancedCluster) readStatistic(column string) (map[string]string, error
 // waitForRotation returns once exactly the expected gateways are up for HAProxy.
 func (c *balancedCluster) waitForRotation(expected []string) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
+	c.requireSuccess(poll.Retry(waitTimeout, 50*time.Millisecond, func() error {
 		statuses, err := c.readStatistic("status")
 		actual := slices.DeleteFunc(c.listNames(0, 1, 2), func(name string) bool { return !strings.HasPrefix(statuses[name], "UP") })
 		if slices.Equal(actual, expected) {
-			return
+			return nil
 		}
-		if time.Now().After(deadline) {
-			c.t.Fatalf("HAProxy reports %v and error %v, expected %v to be up", statuses, err, expected)
-		}
-	}
+		return fmt.Errorf("HAProxy reports %v and error %w, expected %v to be up", statuses, err, expected)
+	}))
 }

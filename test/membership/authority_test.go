@@ -93,7 +93,8 @@ func TestActivationRestoresTheCertificateAndTheDrivesOnRequest(t *testing.T) {
 		f.Start(storageOnly)
 		time.Sleep(propagationTime)
 		f.expectError("readiness of a removed node", f.Node(storageOnly).CheckReady(), control.ErrWithdrawn)
-		requireAdmin(f, adminapi.Activate, adminapi.ActivateRequest{Targets: []string{member.Name}, RestoreCertificate: true})
+		_, activationErr := adminapi.Activate.Call(f.ctx, f.newCertificateClient(), adminapi.ActivateRequest{Targets: []string{member.Name}, RestoreCertificate: true})
+		f.requireNoError(activationErr)
 		time.Sleep(15 * time.Second)
 		f.requireNoError(f.Node(storageOnly).CheckReady())
 		for _, drive := range f.Node(0).Control.Map().Drives {
@@ -152,9 +153,18 @@ func TestOnlyGatewaysAndControlNodesReceiveSecrets(t *testing.T) {
 			f.requireNoError(err)
 			fromPeer, err := getCachedMapMethod.Call(f.ctx, f.Node(nodeIndex).Transport, f.Config.Nodes[0].ID(), rpc.LaneMetadata, &controlpb.MapRequest{})
 			f.requireNoError(err)
-			for _, secret := range []string{f.RootKey.SecretKey, laterKey.Secret} {
-				if bytes.Contains(fromLeader, []byte(secret)) != expected || bytes.Contains(fromPeer.MapUpdate, []byte(secret)) != expected {
+			complete := f.Node(0).Control.Map()
+			for _, secret := range [][]byte{
+				complete.AccessKeys[f.RootKey.AccessKey].WrappedSecret, complete.AccessKeys[laterKey.ID].WrappedSecret, complete.KeyRing.Keys[0].WrappedKey,
+				complete.MasterKey.WrappingKey,
+			} {
+				if bytes.Contains(fromLeader, secret) != expected || bytes.Contains(fromPeer.MapUpdate, secret) != expected {
 					f.t.Errorf("node %d received a secret: %v, expected %v", nodeIndex, !expected, expected)
+				}
+			}
+			for _, secret := range []string{f.RootKey.SecretKey, laterKey.Secret} {
+				if bytes.Contains(fromLeader, []byte(secret)) || bytes.Contains(fromPeer.MapUpdate, []byte(secret)) {
+					f.t.Errorf("node %d received a secret key in clear text", nodeIndex)
 				}
 			}
 			_, err = callAdmin(f, nodeIndex, adminapi.GetSettings, adminapi.Empty{})

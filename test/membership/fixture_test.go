@@ -117,6 +117,14 @@ func callAdmin[Request, Response any](f *fixture, nodeIndex int, endpoint admina
 	return endpoint.Call(f.ctx, client, request)
 }
 
+// newCertificateClient returns a client of node 0 that has only the admin certificate.
+func (f *fixture) newCertificateClient() *adminapi.Client {
+	credentials, err := f.Config.LoadAdminCredentials()
+	f.requireNoError(err)
+	transport := &http.Transport{DialContext: f.Dial, DisableKeepAlives: true, TLSClientConfig: credentials.ClientConfig(f.Config.Nodes[0].ID())}
+	return &adminapi.Client{HTTP: &http.Client{Transport: transport}, URLs: []string{"https://" + f.Config.Nodes[0].AdminAddress}}
+}
+
 // requireAdmin calls node 0, which every test leaves running.
 func requireAdmin[Request, Response any](f *fixture, endpoint adminapi.Endpoint[Request, Response], request Request) Response {
 	f.t.Helper()

@@ -12,8 +12,9 @@ import (
 // cluster would refuse them, the small ones too.
 func TestBurstOfLargeObjectsBesideSmallOnesIsNotRefused(t *testing.T) {
 	const burstBytes, burstDuration = 320 << 20, 1600 * time.Millisecond
-	for _, objectSize := range []int{4 << 20, 16 << 20} { // Their records use different shares of the memory.
-		t.Run(fmt.Sprint(objectSize), func(t *testing.T) {
+	// The records of the two large sizes use different shares of the memory. In the last case, they fill small stripes.
+	for _, test := range []struct{ largeSize, smallSize, smallCount int }{{4 << 20, 10_000, 200}, {16 << 20, 10_000, 200}, {4 << 20, 100_000, 1400}} {
+		t.Run(fmt.Sprint(test.largeSize, "_", test.smallSize), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, f *fixture) {
 				f.putObject("first", generateBytes(1, 1000))
 				var requests sync.WaitGroup
@@ -29,9 +30,9 @@ func TestBurstOfLargeObjectsBesideSmallOnesIsNotRefused(t *testing.T) {
 						time.Sleep(duration / time.Duration(count))
 					}
 				}
-				requests.Go(func() { offerPuts(10_000, 200, 4*time.Second) })
+				requests.Go(func() { offerPuts(test.smallSize, test.smallCount, 4*time.Second) })
 				time.Sleep(time.Second)
-				offerPuts(objectSize, burstBytes/objectSize, burstDuration)
+				offerPuts(test.largeSize, burstBytes/test.largeSize, burstDuration)
 				if requests.Wait(); failureCount.Load() > 0 {
 					t.Errorf("%d PUTs failed, expected none", failureCount.Load())
 				}

@@ -266,7 +266,7 @@ func TestRecoveryExtentsExpireWithinShortErasurePeriod(t *testing.T) {
 func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		var splitKeys []index.Key
-		for keyIndex := range 60 {
+		for keyIndex := range 200 {
 			splitKeys = append(splitKeys, index.Key{BucketID: f.BucketID, Name: fmt.Sprint(keyIndex)})
 		}
 		requireError(t, f.Node(0).Index.Split(t.Context(), splitKeys), nil)
@@ -276,5 +276,5 @@ func TestRecoveryExtentsExpireWhenOneStoreLeadsManyRanges(t *testing.T) {
 		}
 		f.Network.SetLatency(func(_, _ uint32) time.Duration { return 35 * time.Millisecond }, 0)
 		f.requireRecoveryExtentsToExpire(time.Minute)
-	}, "erasure_period=45s")
+	}, "erasure_period=30s", "quarantine_period=3s", "epoch_interval=1s", "collection_interval=1s")
 }

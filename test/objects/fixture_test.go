@@ -43,6 +43,10 @@ func runWithCluster(t *testing.T, test func(t *testing.T, f *fixture), overrides
 }
 
 func runWithDrives(t *testing.T, drivesPerNode int, test func(t *testing.T, f *fixture), overrides ...string) {
+	runWithOptions(t, testcluster.Options{DrivesPerNode: drivesPerNode}, test, overrides...)
+}
+
+func runWithOptions(t *testing.T, options testcluster.Options, test func(t *testing.T, f *fixture), overrides ...string) {
 	t.Parallel()
 	settings := map[string]string{
 		"extent_max_age": "10s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": "2s",
@@ -55,7 +59,7 @@ func runWithDrives(t *testing.T, drivesPerNode int, test func(t *testing.T, f *f
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
 		f.Cluster = testcluster.New(t, testcluster.Options{
-			Seed: 1, DrivesPerNode: drivesPerNode, SiteRTT: 20 * time.Millisecond, Settings: settings, LogLevel: slog.LevelError,
+			Seed: 1, DrivesPerNode: options.DrivesPerNode, OmitsMasterKey: options.OmitsMasterKey, SiteRTT: 20 * time.Millisecond, Settings: settings, LogLevel: slog.LevelError,
 			Hook: func(ctx context.Context, nodeIndex int, point fault.Point) {
 				if current := f.hook.Load(); current != nil {
 					(*current)(ctx, nodeIndex, point)

@@ -93,10 +93,11 @@ func TestRepackingMergesConsecutiveRecords(t *testing.T) {
 		storedID := keys[0].Uploads[0].UploadId
 		_, partRows, err := client.GetUpload(t.Context(), key, storedID, 0, len(parts))
 		requireError(t, err, nil)
+		completed := &indexpb.Object{Size: uint64(len(data)), Etag: make([]byte, 16)}
 		for i, row := range partRows {
+			completed.Parts = append(completed.Parts, &indexpb.ObjectPart{Number: row.Number, Size: row.Size, Envelope: row.Envelope})
 			parts[i] = &indexpb.PartVersion{Number: row.Number, VersionId: row.VersionId}
 		}
-		completed := &indexpb.Object{Size: uint64(len(data)), Etag: make([]byte, 16)}
 		_, err = client.CompleteUpload(t.Context(), key, f.Node(0).Control.Map().Header.Epoch, storedID, completed, parts, index.Conditions{})
 		requireError(t, err, nil)
 		f.WaitUntil(func() error {
@@ -112,7 +113,7 @@ func TestRepackingMergesConsecutiveRecords(t *testing.T) {
 
 func TestRepackingSurvivesCrashAtEveryStep(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		photos := f.putPhotos(10, 10_000)
+		photos := f.putPhotos(10, 30_000)
 		inputID := f.getFirstLocator("photo0").ExtentId
 		for _, crashPoint := range repack.FaultPoints {
 			crashedNode := make(chan int, 1)

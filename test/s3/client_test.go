@@ -24,20 +24,20 @@ import (
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 const minPartSize = 5 << 20
 
 var (
-	sharedCluster *fixture.Cluster
+	sharedCluster *harness.Cluster
 	transport     *http.Transport
 	bucketCount   atomic.Int32
 )
 
 func TestMain(m *testing.M) {
 	var err error
-	sharedCluster, err = fixture.Start(devcluster.Layout{Settings: getCollectionSettings()}, false)
+	sharedCluster, err = harness.Start(devcluster.Layout{Settings: getCollectionSettings()}, false)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 // that gateways agree.
 type client struct {
 	t                    testing.TB
-	cluster              *fixture.Cluster
+	cluster              *harness.Cluster
 	bucket               string
 	accessKey, secretKey string
 	gatewayIndex         *atomic.Int32
@@ -62,7 +62,7 @@ type client struct {
 // newBucket returns a client of a new bucket.
 func newBucket(t testing.TB) client { return newBucketInCluster(t, sharedCluster) }
 
-func newBucketInCluster(t testing.TB, cluster *fixture.Cluster) client {
+func newBucketInCluster(t testing.TB, cluster *harness.Cluster) client {
 	c := client{t, cluster, fmt.Sprintf("bucket-%d", bucketCount.Add(1)), cluster.AccessKey, cluster.SecretKey, new(atomic.Int32), 1}
 	c.gatewayIndex.Store(bucketCount.Load())
 	c.send("PUT", "", "", nil).expectStatus(200)
@@ -268,7 +268,7 @@ func computeChecksum(algorithm checksum.Algorithm, content string) string {
 	return base64.StdEncoding.EncodeToString(digest.Sum(nil))
 }
 
-func generateText(seed byte, size int) string { return string(fixture.GenerateBytes(seed, size)) }
+func generateText(seed byte, size int) string { return string(harness.GenerateBytes(seed, size)) }
 
 // upload is a multipart upload in progress.
 type upload struct {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tristore/tristore/internal/devcluster"
 	"github.com/tristore/tristore/test/filesearch"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
 )
 
 // findTextOnDrives searches every data drive and index directory, and decompresses the index's tables.
@@ -43,7 +43,7 @@ func TestEraseCommandRemovesBytesKeysAndMetadataFromAllDrives(t *testing.T) {
 	t.Parallel()
 	settings := getCollectionSettings()
 	delete(settings, "compaction_garbage_percent")
-	separateCluster, err := fixture.Start(devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2, Settings: settings}, false)
+	separateCluster, err := harness.Start(devcluster.Layout{NodesPerSite: 3, DrivesPerNode: 2, Settings: settings}, false)
 	if err != nil {
 		t.Fatal(err)
 	}

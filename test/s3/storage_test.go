@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/devcluster"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/s3/sigv4"
-	"github.com/tristore/tristore/test/fixture"
+	"github.com/tristore/tristore/test/harness"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 // convergenceTimeout only ends a test that would otherwise wait forever.
@@ -31,14 +34,40 @@ func getCollectionSettings() map[string]string {
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(convergenceTimeout); !condition(); time.Sleep(500 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting until %s", convergenceTimeout, description)
-		}
-	}
+	poll.WaitUntil(t, convergenceTimeout, 500*time.Millisecond, description, condition)
 }
 
-// generateMarkedText returns text that repeats a unique marker, which data shards hold verbatim.
+// recordMarker recognizes a record by its entry in a record table, because its bytes are encrypted.
+type recordMarker struct {
+	// key may be empty if no other record of the cluster has storedLength.
+	key          string
+	storedLength int64
+}
+
+// generateMarkedRecord returns the content of one record. No other test may use size.
+func generateMarkedRecord(size int) (string, recordMarker) {
+	return strings.Repeat("m", size), recordMarker{storedLength: encryption.ComputeStoredSize(int64(size))}
+}
+
+// isIn follows docs/formats/stripe.md. The upper bytes of every bucket ID of these tests are zero.
+func (m recordMarker) isIn(shard []byte) bool {
+	const lengthOffset, keyOffset = 20, 30
+	length := binary.LittleEndian.AppendUint32(nil, uint32(m.storedLength))
+	for len(shard) > keyOffset {
+		position := bytes.Index(shard[lengthOffset:], length)
+		if position < 0 {
+			break
+		}
+		entry := shard[position:]
+		if len(entry) >= keyOffset && binary.LittleEndian.Uint64(entry) < 1<<16 && bytes.HasPrefix(entry[keyOffset:], []byte(m.key)) {
+			return true
+		}
+		shard = entry[1:]
+	}
+	return false
+}
+
+// generateMarkedText returns text that repeats a unique marker.
 func generateMarkedText(size int) (text, marker string) {
 	marker = rand.Text()
 	return strings.Repeat(marker, size/len(marker)+1)[:size], marker
@@ -65,13 +94,13 @@ func (c client) visitDriveFiles(visit func(path string) error) {
 }
 
 // containsMarker returns false for a file that was deleted.
-func containsMarker(path, marker string) bool {
+func containsMarker(path string, marker recordMarker) bool {
 	content, _ := os.ReadFile(path)
-	return bytes.Contains(content, []byte(marker))
+	return marker.isIn(content)
 }
 
 // findShardFiles returns the files of all drives that contain marker.
-func (c client) findShardFiles(marker string) (paths []string) {
+func (c client) findShardFiles(marker recordMarker) (paths []string) {
 	c.visitDriveFiles(func(path string) error {
 		if containsMarker(path, marker) {
 			paths = append(paths, path)
@@ -81,13 +110,34 @@ func (c client) findShardFiles(marker string) (paths []string) {
 	return paths
 }
 
-func (c client) waitUntilStored(marker string) {
+// waitUntilStored returns the files that contain marker.
+func (c client) waitUntilStored(marker recordMarker) (paths []string) {
 	c.t.Helper()
-	waitUntil(c.t, "a drive has the marker", func() bool { return len(c.findShardFiles(marker)) > 0 })
+	waitUntil(c.t, "a drive has the marker", func() bool {
+		paths = c.findShardFiles(marker)
+		return len(paths) > 0
+	})
+	return paths
 }
 
-func (c client) waitUntilReclaimed(marker string) {
+func parseExtentName(shardPath string) string {
+	name, _, _ := strings.Cut(filepath.Base(shardPath), ".")
+	return name
+}
+
+// waitUntilReclaimed also waits for the other files of the extents of storedPaths, which have the record's bytes but not its marker.
+func (c client) waitUntilReclaimed(marker recordMarker, storedPaths []string) {
 	c.t.Helper()
+	waitUntil(c.t, "no drive has a file of the record's extents", func() bool {
+		fileCount := 0
+		c.visitDriveFiles(func(path string) error {
+			if slices.ContainsFunc(storedPaths, func(stored string) bool { return parseExtentName(stored) == parseExtentName(path) }) {
+				fileCount++
+			}
+			return nil
+		})
+		return fileCount == 0
+	})
 	var paths []string
 	waitUntil(c.t, "no drive has the marker", func() bool {
 		// A full scan is slow, so it runs only when the files of the previous one no longer have the marker.
@@ -102,28 +152,29 @@ func (c client) waitUntilReclaimed(marker string) {
 func TestCase18InterruptedOverwriteIsInvisibleAndReclaimed(t *testing.T) {
 	t.Parallel()
 	c := newBucket(t)
-	c.put("key", "previous")
-	partial, marker := generateMarkedText(2_500_000)
-	request := c.sign(c.newRequest("PUT", "key", "", nil), sigv4.UnsignedPayload)
+	key := rand.Text()
+	c.put(key, "previous")
+	partial, marker := generateText(18, 2_500_000), recordMarker{key, 1 << 20}
+	request := c.sign(c.newRequest("PUT", key, "", nil), sigv4.UnsignedPayload)
 	conn := c.dial(request)
 	conn.writeHead(request, int64(len(partial))+1)
 	conn.writeText(partial)
-	c.waitUntilStored(marker)
-	c.expectContent("key", "previous")
+	storedPaths := c.waitUntilStored(marker)
+	c.expectContent(key, "previous")
 	_ = conn.CloseWrite()
 	conn.readResponse().expectError(400, "IncompleteBody")
-	c.expectContent("key", "previous")
-	c.waitUntilReclaimed(marker)
-	c.expectContent("key", "previous")
+	c.expectContent(key, "previous")
+	c.waitUntilReclaimed(marker, storedPaths)
+	c.expectContent(key, "previous")
 }
 
 // destroyExtent overwrites all shard files of the extent that holds marker.
-func (c client) destroyExtent(marker string) {
+func (c client) destroyExtent(marker recordMarker) {
 	paths := c.findShardFiles(marker)
 	if len(paths) == 0 {
 		c.t.Fatal("no drive has the marker")
 	}
-	extentName, _, _ := strings.Cut(filepath.Base(paths[0]), ".")
+	extentName := parseExtentName(paths[0])
 	c.visitDriveFiles(func(path string) error {
 		if !strings.HasPrefix(filepath.Base(path), extentName) {
 			return nil
@@ -134,13 +185,13 @@ func (c client) destroyExtent(marker string) {
 
 func TestCase19StorageFailureNeverLooksComplete(t *testing.T) {
 	t.Parallel()
-	separateCluster, err := fixture.Start(devcluster.Layout{}, false)
+	separateCluster, err := harness.Start(devcluster.Layout{}, false)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer separateCluster.Close()
 	c, intact := newBucketInCluster(t, separateCluster), generateText(19, minPartSize)
-	lost, marker := generateMarkedText(500_000)
+	lost, marker := generateMarkedRecord(500_019)
 	u := c.createUpload("key")
 	// The parts pass through different gateways, and so are in different extents.
 	u.complete(u.putPart(1, intact) + u.putPart(2, lost)).expectStatus(200)
@@ -159,28 +210,28 @@ func TestCase20RepeatedCompletionReturnsSameObject(t *testing.T) {
 	t.Parallel()
 	c, content := newBucket(t).pinToOneGateway(), generateText(20, minPartSize)
 	u := c.createUpload("key")
-	unlisted, marker := generateMarkedText(1_000_000)
+	unlisted, marker := generateMarkedRecord(1_000_020)
 	parts := u.putPart(1, content) + u.putPart(2, "last")
 	u.putPart(3, unlisted)
-	c.waitUntilStored(marker)
+	storedPaths := c.waitUntilStored(marker)
 	u.gatewayStep = 1
 	responses := runConcurrently(6, func(int) response { return u.complete(parts) })
 	etag := c.get("key").expectStatus(200).header.Get("ETag")
 	for _, response := range append(responses, u.complete(parts)) {
 		expectEqual(t, []string{response.decodeETag()}, etag)
 	}
-	c.waitUntilReclaimed(marker)
+	c.waitUntilReclaimed(marker, storedPaths)
 	c.expectContent("key", content+"last")
 }
 
 func TestCase28CopiesSurviveCollection(t *testing.T) {
 	t.Parallel()
 	c, content := newBucket(t).pinToOneGateway(), generateText(28, 300_000)
-	garbage, marker := generateMarkedText(1_000_000)
+	garbage, marker := generateMarkedRecord(1_000_028)
 	etag := c.put("self", content, "x-amz-meta-mtime", "1")
 	c.put("source", content)
 	c.put("garbage", garbage)
-	c.waitUntilStored(marker)
+	storedPaths := c.waitUntilStored(marker)
 	copyObject := func(source, target string, headers ...string) response {
 		return c.send("PUT", target, "", nil, append(headers, "x-amz-copy-source", c.bucket+"/"+source)...)
 	}
@@ -188,7 +239,7 @@ func TestCase28CopiesSurviveCollection(t *testing.T) {
 	copyObject("self", "self", "x-amz-metadata-directive", "REPLACE", "x-amz-meta-mtime", "2").expectStatus(200)
 	copyObject("source", "copy").expectStatus(200)
 	c.send("POST", "", "delete", []byte(formatDeleteRequest("source", "garbage"))).expectStatus(200)
-	c.waitUntilReclaimed(marker)
+	c.waitUntilReclaimed(marker, storedPaths)
 	c.get("self").expectBody(content).expectHeader("ETag", etag).expectHeader("x-amz-meta-mtime", "2")
 	c.get("copy").expectBody(content).expectHeader("ETag", etag)
 }

@@ -168,13 +168,20 @@ func TestUnsupportedFeatureNeverRunsAsObjectOperation(t *testing.T) {
 	t.Parallel()
 	c := newBucket(t)
 	c.put("key", "content")
-	for _, query := range []string{"acl", "acl=x", "retention", "legal-hold", "renameObject", "futureFeature=1", "uploads"} {
+	for _, query := range []string{"acl", "acl=x", "restore", "renameObject", "futureFeature=1", "uploads"} {
 		for _, method := range []string{"PUT", "DELETE"} {
 			c.send(method, "key", query, nil).expectError(501, "NotImplemented")
 		}
 	}
-	for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption", "x-amz-object-lock-mode", "x-amz-grant-read"} {
+	for _, header := range []string{"x-amz-write-offset-bytes", "x-amz-server-side-encryption-customer-algorithm", "x-amz-server-side-encryption-aws-kms-key-id", "x-amz-grant-read"} {
 		c.send("PUT", "key", "", nil, header, "7").expectError(501, "NotImplemented")
+	}
+	for _, query := range []string{"retention", "legal-hold"} {
+		c.send("PUT", "key", query, nil).expectStatus(400)
+		c.send("DELETE", "key", query, nil).expectError(501, "NotImplemented")
+	}
+	for _, header := range []string{encryptionHeader, modeHeader} {
+		c.send("PUT", "key", "", nil, header, "7").expectStatus(400)
 	}
 	c.send("PUT", "key", "partNumber=1", nil).expectError(405, "MethodNotAllowed")
 	c.send("PUT", "key", "partNumber=1&uploadId=", nil).expectError(404, "NoSuchUpload")

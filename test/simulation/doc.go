@@ -10,9 +10,18 @@
 //  5. No status was better than what the stores held, and health ends as ok.
 //  6. After all keys are deleted, no drive holds a shard file.
 //  7. When a node reports an unrecoverable stripe, the index refers neither to it nor to a later one of its extent.
+//     If it is in a recovery extent, the drives never held enough of it for an acknowledgment.
+//  8. After a loss of all index disks and a recovery, nothing differs that is older than the recovery point of the last
+//     status or of the command, or than 10 s. That includes access keys. Undelete restores every deletion within the
+//     quarantine and before that point. Requirements 1 to 5 hold both before and after this loss.
 //
-// Some schedules end their faults with the loss of all index disks, or of a majority of one group's, and a
-// recovery. Their history may lack writes of the 10 s before that loss, and no others.
+// Some schedules also have:
+//   - An earlier recovery, from the loss of all index disks or of a majority of one group's, before any repair.
+//   - Recoveries, attestations, undeletes and key rotations at random moments. None may lose a write.
+//   - An outage or a partial partition that outlasts the background periods, with bit flips. The reported margins and
+//     scrub ages must agree with the drives' bytes, and background work must end or be reported while the fault lasts.
+//   - Change buffers that overflow. Undelete may then miss only the deletions in the intervals that it reports.
+//   - More revocations than the map keeps tombstones, or a recovery of over 16 spans whose old stores return.
 //
 // A seed fixes the faults and the requests. It does not fix the order in which goroutines run, so a
 // failure may need several runs of its seed to recur.

@@ -28,6 +28,7 @@ func (s *schedule) addMetadataFaults() {
 	case 0, 1, 2:
 		s.addOperator()
 	case 3:
+		s.unmountsAllIndexDisks = true
 		s.addUnmountedDirectories(s.cluster.ListNodes()...)
 	case 4:
 		s.addSiteMetadataFault(members)

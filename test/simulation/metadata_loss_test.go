@@ -2,19 +2,21 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/history"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/internal/placement"
 )
 
-var losesMetadata = flag.Bool("lose-metadata", false, "end every schedule, not 3 in 11, with a loss of metadata and its recovery")
+var losesMetadata = flag.Bool("lose-metadata", false, "end the faults of every schedule, not 3 in 11, with a loss of metadata and its recovery")
 
 // hasMetadataLoss depends only on the seed, so that it does not shift the draws of the other faults.
 func hasMetadataLoss(seed uint64) bool { return *losesMetadata || seed%11 >= 8 }
@@ -22,46 +24,63 @@ func hasMetadataLoss(seed uint64) bool { return *losesMetadata || seed%11 >= 8 }
 // lossWindow is the period, in the recorder's time, whose writes a recovery may lose.
 type lossWindow struct{ start, end int64 }
 
+// maxStatusAge covers the error of the cluster time, and the delay until a new leader applies its predecessor's entries.
+const maxStatusAge = 500 * time.Millisecond
+
+// addLossWindow allows the loss of the writes since the recovery point of the last status, for MaxRecoveryPointAge at most.
+func (s *simulation) addLossWindow() {
+	now := s.workload.recorder.Now()
+	start := max(now-int64(cluster.MaxRecoveryPointAge), s.statusRecoveryPoint)
+	logEvent(s.t, "writes from %v on may be lost", time.Unix(0, start).UTC())
+	s.lossWindows = append(s.lossWindows, lossWindow{start, now})
+}
+
+// isDurable reports whether operation was acknowledged outside every loss window.
+func (s *simulation) isDurable(operation history.Operation) bool {
+	return operation.Outcome == history.OK && !slices.ContainsFunc(s.lossWindows, func(window lossWindow) bool {
+		return operation.End >= window.start && operation.Start < window.end
+	})
+}
+
+// loseIndexDisks restarts the nodes of wiped with empty index disks. Those of stopped stay down.
+func (s *simulation) loseIndexDisks(wiped, stopped []int) {
+	logEvent(s.t, "metadata fault loss: wipe the index disks of %s, and stop [%s]", s.plan.formatNodes(wiped...), s.plan.formatNodes(stopped...))
+	s.cluster.Crash(stopped...)
+	s.cluster.WipeIndexDisks(wiped...)
+	s.addLossWindow()
+	s.cluster.Start(s.plan.listOtherNodes(stopped)...)
+}
+
 // loseAndRecoverMetadata destroys index disks under load, before the cluster has repaired the damage of the other
 // faults, and follows the runbook. Only the writes of the last MaxRecoveryPointAge may be lost.
 func (s *simulation) loseAndRecoverMetadata(random *rand.Rand) {
-	var load sync.WaitGroup
-	loadContext, stopLoad := context.WithCancel(s.t.Context())
-	defer load.Wait()
+	stopLoad := s.startLoad()
 	defer stopLoad()
-	load.Go(func() {
-		for loadContext.Err() == nil {
-			s.workload.sendRequests(5 * time.Second)
-		}
-	})
 	// The model allows no lost write, so its last one precedes the window.
 	time.Sleep(cluster.MaxRecoveryPointAge + drawDuration(random, 0, 2*time.Second))
 	s.waitUntil("health shows a recent recovery point", s.checkRecoveryPoint)
 	wiped, stopped := s.drawLostIndexDisks(random)
 	currentStores := s.findCurrentStores()
 	if random.IntN(3) == 0 {
-		logEvent(s.t, "crash all nodes, which leaves gaps in the logs")
+		logEvent(s.t, "crash all nodes")
 		s.cluster.Crash(s.cluster.ListNodes()...)
 		s.cluster.Start(s.cluster.ListNodes()...)
 		time.Sleep(drawDuration(random, 0, 5*time.Second))
 	}
 
-	logEvent(s.t, "metadata fault loss: wipe the index disks of %s, and stop [%s]", s.plan.formatNodes(wiped...), s.plan.formatNodes(stopped...))
-	s.lossWindow.start = s.workload.recorder.Now() - int64(cluster.MaxRecoveryPointAge)
-	s.cluster.Crash(stopped...)
-	s.cluster.WipeIndexDisks(wiped...)
-	s.lossWindow.end = s.workload.recorder.Now()
-	running := s.plan.listOtherNodes(stopped)
-	s.cluster.Start(running...)
+	s.loseIndexDisks(wiped, stopped)
 	if random.IntN(2) == 0 {
-		logEvent(s.t, "the interrupted recovery gave %v", s.recoverMetadata(drawDuration(random, time.Second, 8*time.Second)))
-		restarted := choose(random, running...)
+		_ = s.recoverMetadata(drawDuration(random, time.Second, 8*time.Second)) // The timeout interrupts it.
+		restarted := choose(random, s.plan.listOtherNodes(stopped)...)
 		s.cluster.Crash(restarted)
 		s.cluster.Start(restarted)
 	}
 	requireNoError(s.t, s.recoverAndAttest(currentStores))
-	stopLoad()
 	s.cluster.Start(stopped...)
+	s.releaseHold()
+}
+
+func (s *simulation) releaseHold() {
 	s.waitUntil("the hold is released", func() error {
 		client := s.cluster.NewRecoveryClient()
 		defer client.Close()
@@ -100,19 +119,44 @@ func (s *simulation) drawLostIndexDisks(random *rand.Rand) (wiped, stopped []int
 func (s *simulation) checkRecoveryPoint() error {
 	ctx, cancel := newCheckContext()
 	defer cancel()
+	start := time.Now()
 	status, err := adminapi.GetStatus.Call(ctx, newAdminClient(s.cluster), adminapi.Empty{})
 	if status.Recovery.PointAgeSeconds > cluster.MaxRecoveryPointAge.Seconds() {
 		return fmt.Errorf("the recovery point is %.1f s old", status.Recovery.PointAgeSeconds)
 	}
+	if err != nil || status.Recovery.IsPointUnknown {
+		return errors.Join(errors.New("the recovery point is unknown"), err)
+	}
+	s.statusRecoveryPoint = start.Add(-maxStatusAge - time.Duration(status.Recovery.PointAgeSeconds*float64(time.Second))).UnixNano()
+	return nil
+}
+
+// recoverMetadata shortens the last loss window to the recovery points that the command reports for both stores.
+// An overflow stops the recovery point (I16), so after a reported gap only those points and the last status bound the loss.
+func (s *simulation) recoverMetadata(timeout time.Duration) error {
+	report, err := s.runRecover(timeout)
+	for _, result := range []*restore.Result{report.Control, report.Index} {
+		if result != nil && len(result.Gaps) > 0 && !s.hasSmallChangeBuffers {
+			s.t.Errorf("FAILURE: recover reports the gaps %q, expected none", result.Gaps)
+		}
+	}
+	if err == nil && report.Control != nil && report.Index != nil && len(s.lossWindows) > 0 {
+		window := &s.lossWindows[len(s.lossWindows)-1]
+		if len(report.Control.Gaps)+len(report.Index.Gaps) > 0 {
+			window.start = s.statusRecoveryPoint
+		}
+		pointMs := max(0, min(report.Control.Point.UnixMilli(), report.Index.Point.UnixMilli()))
+		window.start = max(window.start, min(window.end, pointMs*int64(time.Millisecond)))
+	}
 	return err
 }
 
-func (s *simulation) recoverMetadata(timeout time.Duration) error {
+func (s *simulation) runRecover(timeout time.Duration) (restore.Report, error) {
 	client := s.cluster.NewRecoveryClient()
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	report, err := client.Recover(ctx)
-	logEvent(s.t, "recovered control %+v and index %+v", report.Control, report.Index)
-	return err
+	logEvent(s.t, "command recover: control %+v, index %+v, error %v", report.Control, report.Index, err)
+	return report, err
 }

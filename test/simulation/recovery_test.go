@@ -26,7 +26,9 @@ func TestMetadataRecovery(t *testing.T) {
 
 func runMetadataRecovery(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 3))
-	s := newSimulation(t, drawOptions(seed, random))
+	options := drawOptions(seed, random)
+	options.ChangeBufferBytes = 0 // The log must have no gap.
+	s := newSimulation(t, options)
 	s.plan = &schedule{suspectIndexDisks: map[int]bool{}}
 	nodes := s.cluster.ListNodes()
 	var workloads sync.WaitGroup

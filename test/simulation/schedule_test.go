@@ -58,6 +58,8 @@ type schedule struct {
 	suspectIndexDisks map[int]bool
 	restoredMachines  []int
 	operator          *operator.Operator
+	// unmountsAllIndexDisks is set if the nodes cannot tell a temporary fault from a loss of all metadata.
+	unmountsAllIndexDisks bool
 	// The caller sets foreignImages before it runs the events, if needsForeignImages is set.
 	needsForeignImages bool
 	foreignImages      map[int]storedamage.Image
@@ -307,7 +309,7 @@ func refuseAllocation(operation errorfs.Op) error {
 // addBucketSplit puts the object of a bucket that the model will create, and the record of that bucket's
 // deletion, in different ranges.
 func (s *schedule) addBucketSplit() {
-	const firstBucketOffset, bucketCount = 2, 6
+	const firstBucketOffset, bucketCount = 3, 6
 	s.addSplitAt(s.drawNode(), 0, index.Key{BucketID: s.cluster.BucketID + firstBucketOffset + s.random.Uint64N(bucketCount), Name: apimodel.BucketObjectKey})
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/history"
 	"github.com/tristore/tristore/internal/testcluster"
 	"github.com/tristore/tristore/test/apimodel"
@@ -19,7 +20,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	firstSeed = flag.Uint64("first-seed", 2, "seed of the first schedule")
 	seedCount = flag.Uint64("seed-count", 3, "number of schedules")
 	isDebug   = flag.Bool("debug-log", false, "include the nodes' debug records in the log")
 )
@@ -40,10 +41,19 @@ type simulation struct {
 	modelWorkload *apimodel.Workload
 	plan          *schedule
 	witnesses     witnessTracker
-	progress      checkProgress
 	clusterID     uint64
-	lossWindow    lossWindow
 	lostStripes   lostStripeChecks
+
+	consistencyProgress, auditProgress checkProgress
+	// hasSmallChangeBuffers reports that the change log can have gaps.
+	hasSmallChangeBuffers bool
+
+	deletions       deletionWorkload
+	rotatedKeys     rotatedKeyList
+	recoveryExtents recoveryExtentTracker
+	lossWindows     []lossWindow
+	// statusRecoveryPoint is the recovery point that the last status reported, in the recorder's time.
+	statusRecoveryPoint int64
 }
 
 func TestSchedules(t *testing.T) {
@@ -100,6 +110,9 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 	if seed%3 > 0 {
 		options.MemTableBytes = 32 << 10 // several flushes per schedule
 	}
+	if seed%13 == 5 || seed%13 == 6 {
+		options.ChangeBufferBytes = 16 << 10 // It overflows under load, and whenever the log stalls.
+	}
 	if *isDebug {
 		options.LogLevel = slog.LevelDebug
 	}
@@ -108,6 +121,8 @@ func drawOptions(seed uint64, random *rand.Rand) testcluster.Options {
 
 func newSimulation(t *testing.T, options testcluster.Options) *simulation {
 	s := &simulation{t: t, injector: newInjector(t), witnesses: witnessTracker{links: map[link]linkHistory{}}}
+	s.hasSmallChangeBuffers = options.ChangeBufferBytes != 0
+	s.recoveryExtents.durableBlockCounts = map[uint64]uint32{}
 	options.Hook, options.Log = s.injector.reachPoint, logInspector{s}
 	s.cluster = testcluster.New(t, options)
 	s.injector.cluster = s.cluster
@@ -123,24 +138,34 @@ func runSchedule(t *testing.T, seed uint64) {
 	options := drawOptions(seed, random)
 	logEvent(t, "options %+v", options)
 	s := newSimulation(t, options)
+	s.createDeletionWorkload(seed)
 	plan := drawSchedule(s.injector, random)
 	s.plan = plan
 	if plan.needsForeignImages {
 		plan.foreignImages = buildForeignImages(t, options)
 	}
 
-	var oracle sync.WaitGroup
-	oracleContext, stopOracle := context.WithCancel(t.Context())
-	defer oracle.Wait()
-	defer stopOracle()
-	oracle.Go(func() { s.watchHealth(oracleContext) })
-	oracle.Go(func() { s.trackWitnesses(oracleContext) })
+	defer s.startTasks(s.watchHealth, s.trackWitnesses, s.trackRecoveryExtents)()
+
+	// These have their own source, so that they do not shift the draws of the faults.
+	phaseRandom := rand.New(rand.NewPCG(seed, 11))
+	hasCommands := phaseRandom.IntN(2) == 0
+	hasProlongedFault := phaseRandom.IntN(4) == 0
+	initialSettings := callAdminUntilSuccess(s, adminapi.GetSettings, adminapi.Empty{}).Values
+	// Quarantined extents are not rebuilt, so the drives that the random operator empties would add up.
+	if phaseRandom.IntN(3) == 0 && plan.operator == nil {
+		s.extendQuarantine()
+	}
 
 	var workloads sync.WaitGroup
 	ctx, cancel := context.WithTimeout(t.Context(), faultDuration)
 	defer cancel()
 	workloads.Go(func() { s.workload.sendRequests(faultDuration) })
 	workloads.Go(func() { s.modelWorkload.Run(ctx) })
+	workloads.Go(func() { s.sendDeletions(ctx, 500*time.Millisecond) })
+	if hasCommands {
+		workloads.Go(func() { s.runCommands(ctx, rand.New(rand.NewPCG(seed, 12)), time.Second) })
+	}
 	start := s.workload.recorder.Now()
 	s.injector.runEvents(plan.events, faultDuration)
 	checkOptions := history.Options{RequireReadBack: true}
@@ -161,15 +186,42 @@ func runSchedule(t *testing.T, seed uint64) {
 		s.readBack(checkOptions)
 		s.loseAndRecoverMetadata(rand.New(rand.NewPCG(seed, 9)))
 	}
+	s.waitUntilConverged(checkOptions)
+	if hasProlongedFault {
+		s.runProlongedFault(rand.New(rand.NewPCG(seed, 13)))
+		s.waitUntilConverged(checkOptions)
+	} else if options.IndexCells == 2 {
+		choose(phaseRandom, s.loseCellAndMountOldDisks, func() { s.stopCellAndRecover(phaseRandom) })()
+		s.waitUntilConverged(checkOptions)
+	} else if phaseRandom.IntN(6) == 0 {
+		s.acceptDataLossOfIntactCluster()
+		s.waitUntilConverged(checkOptions)
+	}
+	s.verifyAfterCollection(checkOptions)
+	s.destroyAndRecoverAllMetadata(rand.New(rand.NewPCG(seed, 14)))
+	s.changeSettings(map[string]string{"quarantine_period": initialSettings["quarantine_period"], "erasure_period": initialSettings["erasure_period"]})
 	s.verify(checkOptions)
 }
 
 // verify checks the package's requirements.
 func (s *simulation) verify(checkOptions history.Options) {
+	s.waitUntilConverged(checkOptions)
+	s.verifyAfterCollection(checkOptions)
+	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
+	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
+	s.waitUntil("every undeleted key is deleted", s.deletions.deleteAllKeys)
+	recoveryExtents := harness.RecoveryExtentBound{}
+	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
+}
+
+func (s *simulation) waitUntilConverged(checkOptions history.Options) {
 	s.readBack(checkOptions)
 	s.waitUntil("every Raft group has nine voters", s.checkReplicaRedundancy)
 	s.waitUntil("the replicas agree", s.checkReplicaConsistency)
 	s.waitUntil("the data has full redundancy", s.checkDataRedundancy)
+}
+
+func (s *simulation) verifyAfterCollection(checkOptions history.Options) {
 	time.Sleep(collectionDuration)
 	s.waitUntil("the audit completes", s.checkAudit)
 	s.waitUntil("health is ok", s.checkHealthy)
@@ -179,10 +231,6 @@ func (s *simulation) verify(checkOptions history.Options) {
 		s.t.Fatalf("FAILURE: %v", err)
 	}
 	s.waitUntil("every unrecoverable stripe is proved unreferenced", s.lostStripes.checkCompletion)
-	s.waitUntil("every key is deleted", s.workload.deleteAllKeys)
-	s.waitUntil("every key of the model is deleted", s.modelWorkload.DeleteKeys)
-	recoveryExtents := harness.RecoveryExtentBound{}
-	s.waitUntil("no object extent remains, and recovery extents expire", func() error { return recoveryExtents.CheckFiles(s.listShardPaths()) })
 	logEvent(s.t, "outcomes %v and %v", report.OutcomeCounts, s.modelWorkload.ResponseCounts())
 	if report.OutcomeCounts[history.Put.String()][history.OK.String()] == 0 {
 		s.t.Fatal("no PUT was acknowledged, so the schedule checked nothing")
@@ -191,7 +239,11 @@ func (s *simulation) verify(checkOptions history.Options) {
 
 func (s *simulation) readBack(checkOptions history.Options) *history.Report {
 	s.waitUntil("every key reads back", s.workload.readAllKeys)
-	report := history.Check(checkOptions, s.workload.recorder.History().AllowLostWrites(s.lossWindow.start, s.lossWindow.end))
+	recorded := s.workload.recorder.History()
+	for _, window := range s.lossWindows {
+		recorded = recorded.AllowLostWrites(window.start, window.end)
+	}
+	report := history.Check(checkOptions, recorded)
 	if err := report.Err(); err != nil {
 		s.t.Fatalf("FAILURE: %v", err)
 	}
@@ -204,7 +256,7 @@ func (s *simulation) waitUntil(condition string, check func() error) {
 	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			s.logClusterState()
+			s.logClusterState(0)
 			s.t.Fatalf("FAILURE: %v passed before %s: %v", timeout, condition, err)
 		}
 		s.replaceRemovedDrives()

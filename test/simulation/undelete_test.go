@@ -9,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/history"
-	"github.com/tristore/tristore/internal/recovery"
+	"github.com/tristore/tristore/internal/metadatarecovery/restore"
 	"github.com/tristore/tristore/test/apimodel"
 	"github.com/tristore/tristore/test/filesearch/clustersearch"
 )
@@ -38,11 +36,12 @@ func runUndeleteAndErasure(t *testing.T, seed uint64) {
 	options := drawOptions(seed, random)
 	options.Settings["quarantine_period"] = "5m"
 	delete(options.Settings, "erasure_period")
+	options.ChangeBufferBytes = 0 // Every version must return.
 	s := newSimulation(t, options)
 	versions, err := s.modelWorkload.PutDeletedVersions()
 	requireNoError(t, err)
 	since := time.Now().Add(time.Second)
-	time.Sleep(cluster.MaxRecoveryPointAge) // The first checkpoint must precede the deletions.
+	time.Sleep(2 * time.Second) // The deletions of the setup precede since.
 	requireNoError(t, versions.Delete())
 	time.Sleep(cluster.MaxRecoveryPointAge)
 	s.runWithFaults(random, func() {
@@ -94,13 +93,7 @@ func (s *simulation) runWithFaults(random *rand.Rand, action func()) {
 }
 
 func (s *simulation) undeleteVersions(since time.Time) error {
-	client := s.cluster.NewRecoveryClient()
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
-	defer cancel()
-	_, err := client.Undelete(ctx, recovery.UndeleteRequest{
-		Bucket: apimodel.DeletedBucket, Prefix: apimodel.DeletedPrefix, Since: since, ScratchFS: vfs.NewMem(), ScratchDirectory: "scratch",
-	}, func(outcome recovery.UndeletedObject) { logEvent(s.t, "undelete: %+v", outcome) })
+	_, err := s.undelete(restore.UndeleteRequest{Bucket: apimodel.DeletedBucket, Prefix: apimodel.DeletedPrefix, Since: since})
 	return err
 }
 

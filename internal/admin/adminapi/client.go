@@ -10,9 +10,15 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 )
 
-const maxErrorBytes = 64 << 10
+const (
+	maxErrorBytes = 64 << 10
+	// LivenessPath is served by every running node, without credentials.
+	LivenessPath = "/healthz"
+	probeTimeout = 2 * time.Second
+)
 
 // Client calls the admin API of a cluster.
 type Client struct {
@@ -22,7 +28,7 @@ type Client struct {
 	AccessKey, SecretKey string
 }
 
-// Call sends request to the first node that accepts a connection and has joined the cluster.
+// Call sends request to the first node that responds and has joined the cluster.
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
 	var body []byte
 	if e.Method != http.MethodGet {
@@ -30,28 +36,51 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 			return response, fmt.Errorf("encode the %s request: %w", e.Path, err)
 		}
 	}
-	var firstErr error
+	var failures []error
 	for _, url := range client.URLs {
-		mayTryNext, err := client.send(ctx, e.Method, strings.TrimSuffix(url, "/")+PathPrefix+e.Path, body, &response)
+		url = strings.TrimSuffix(url, "/")
+		mayTryNext, err := true, client.probeListener(ctx, url)
+		if err == nil {
+			mayTryNext, err = client.send(ctx, e.Method, url+PathPrefix+e.Path, body, &response)
+		}
 		if !mayTryNext || ctx.Err() != nil {
 			return response, err
 		}
-		if firstErr == nil {
-			firstErr = err
-		}
+		failures = append(failures, err)
 	}
-	return response, fmt.Errorf("none of %d admin listeners answered; the first: %w", len(client.URLs), firstErr)
+	return response, summarizeFailures(failures)
+}
+
+// probeListener fails unless the node at url responds. A paused node accepts connections, and a change that
+// was sent to it cannot be repeated on another node. A client with one URL has no choice, so it does not probe.
+func (c *Client) probeListener(ctx context.Context, url string) error {
+	if len(c.URLs) == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := c.executeRequest(ctx, http.MethodGet, url+LivenessPath, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}
+
+func (c *Client) executeRequest(ctx context.Context, method, url string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("build the request for %s: %w", url, err)
+	}
+	request.SetBasicAuth(c.AccessKey, c.SecretKey)
+	request.Header.Set("Content-Type", "application/json")
+	return c.HTTP.Do(request)
 }
 
 // send reports mayTryNext if the request failed and certainly changed nothing.
 func (c *Client) send(ctx context.Context, method, url string, body []byte, result any) (mayTryNext bool, err error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return false, fmt.Errorf("build the request for %s: %w", url, err)
-	}
-	request.SetBasicAuth(c.AccessKey, c.SecretKey)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := c.HTTP.Do(request)
+	response, err := c.executeRequest(ctx, method, url, body)
 	if err != nil {
 		networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
 		return method == http.MethodGet || isNetworkErr && networkErr.Op == "dial", err
@@ -66,8 +95,12 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte, resu
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial message is still useful
 	var failure ErrorResponse
 	if json.Unmarshal(text, &failure) == nil && failure.Error != "" {
-		return false, errors.New(failure.Error)
+		return response.StatusCode == http.StatusMisdirectedRequest, errors.New(failure.Error)
 	}
-	// The listener itself answers 503 while its node has no cluster map.
-	return response.StatusCode == http.StatusServiceUnavailable, fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+	err = fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+	if voterNames, hasNoMap := response.Header[WaitingVoterHeader]; hasNoMap {
+		err = &noMapError{error: err, voterName: voterNames[0]}
+	}
+	// The listener itself answers 503 while its node is not a member of the cluster.
+	return response.StatusCode == http.StatusServiceUnavailable, err
 }

@@ -56,11 +56,13 @@ type Boundary struct {
 type Split struct {
 	Time time.Time `json:"time"`
 	// Reason is "manual", "load", "size" or "presplit".
-	Reason                 string  `json:"reason"`
-	Parent                 string  `json:"parent"`
-	ParentGeneration       uint64  `json:"parent_generation"`
-	RangeCount             uint32  `json:"range_count"`
-	OfferedWritesPerSecond float64 `json:"offered_writes_per_second"`
+	Reason           string `json:"reason"`
+	Parent           string `json:"parent"`
+	ParentGeneration uint64 `json:"parent_generation"`
+	// Boundary is the first key of the second child. It is absent for a split before cluster version 5.
+	Boundary               *Boundary `json:"boundary,omitempty"`
+	RangeCount             uint32    `json:"range_count"`
+	OfferedWritesPerSecond float64   `json:"offered_writes_per_second"`
 }
 
 // SplitRequest makes each key the first key of a range.

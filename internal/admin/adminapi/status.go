@@ -32,14 +32,24 @@ type Status struct {
 	Moves      Progress       `json:"moves"`
 	Scrub      ScrubStatus    `json:"scrub"`
 	Recovery   RecoveryStatus `json:"recovery"`
+	Erasure    ErasureStatus  `json:"erasure"`
+}
+
+// ErasureStatus tells whether erasure keeps up with erasure_period.
+type ErasureStatus struct {
+	PeriodSeconds float64 `json:"period_seconds"`
+	// OldestSeconds is the age of the oldest deletion that is not proved to be erased. It is absent while a location has no report.
+	OldestSeconds *float64 `json:"oldest_seconds,omitempty"`
 }
 
 // RecoveryStatus describes the copy of the index and of control on the data drives.
 type RecoveryStatus struct {
-	// Enabled is false until the cluster version allows it.
-	Enabled bool `json:"enabled"`
 	// PointAgeSeconds is the age of the oldest change that the last verified recovery point lacks.
 	PointAgeSeconds float64 `json:"point_age_seconds"`
+	// IsPointUnknown reports that some keys have no serving leader. PointAgeSeconds then covers only the replicas that answer.
+	IsPointUnknown bool `json:"point_unknown"`
+	// MasterKeyID is that of the active master key. It is empty while recovery points depend on root-key.json.
+	MasterKeyID string `json:"master_key_id"`
 }
 
 // VersionStatus is the progress of an upgrade.
@@ -161,6 +171,7 @@ type Capacity struct {
 // Progress describes repair, or the slot moves of drains and rebalancing. Bytes are shard bytes.
 type Progress struct {
 	BacklogBytes   uint64  `json:"backlog_bytes"`
+	BlockedBytes   uint64  `json:"blocked_bytes"` // the part of BacklogBytes whose drives are on nodes that are down
 	BacklogExtents uint64  `json:"backlog_extents"`
 	GroupCount     int     `json:"group_count"`
 	CompletedBytes uint64  `json:"completed_bytes"` // since the cluster was created
@@ -186,13 +197,15 @@ type ScrubStatus struct {
 // Traffic is the S3 traffic of the gateways that answered. It covers at least the time since the
 // previous request, or half a second if there was none for 30 s.
 type Traffic struct {
-	GatewayCount           int                `json:"gateway_count"`
-	Operations             []OperationTraffic `json:"operations"`
-	ReceivedBytesPerSecond float64            `json:"received_bytes_per_second"`
-	SentBytesPerSecond     float64            `json:"sent_bytes_per_second"`
+	GatewayCount int                `json:"gateway_count"`
+	Operations   []OperationTraffic `json:"operations"`
+	// Uploads is the sum of PutObject, PostObject and UploadPart. It is absent without any.
+	Uploads                *OperationTraffic `json:"uploads,omitempty"`
+	ReceivedBytesPerSecond float64           `json:"received_bytes_per_second"`
+	SentBytesPerSecond     float64           `json:"sent_bytes_per_second"`
 }
 
-// OperationTraffic is the traffic of one S3 operation. Latencies are within 5%.
+// OperationTraffic is the traffic of one S3 operation. Latencies are within 5%, and omit refusals with status 503.
 type OperationTraffic struct {
 	Name              string  `json:"name"`
 	RequestsPerSecond float64 `json:"requests_per_second"`

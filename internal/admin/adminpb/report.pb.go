@@ -29,9 +29,12 @@ type StoreStatus struct {
 	// Only from an index store, and only for a request without spans.
 	Usage *IndexUsage `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The node is shutting down. It may still serve, but counts as no voter.
-	IsStopping    bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The fields of backup.Lag. Release 0.3.0 reports only the first, in its heartbeats.
+	LeaderRecoveryLagMs  int64 `protobuf:"varint,80,opt,name=leader_recovery_lag_ms,json=leaderRecoveryLagMs,proto3" json:"leader_recovery_lag_ms,omitempty"`
+	ReplicaRecoveryLagMs int64 `protobuf:"varint,81,opt,name=replica_recovery_lag_ms,json=replicaRecoveryLagMs,proto3" json:"replica_recovery_lag_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -83,6 +86,20 @@ func (x *StoreStatus) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *StoreStatus) GetLeaderRecoveryLagMs() int64 {
+	if x != nil {
+		return x.LeaderRecoveryLagMs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReplicaRecoveryLagMs() int64 {
+	if x != nil {
+		return x.ReplicaRecoveryLagMs
+	}
+	return 0
 }
 
 type IndexUsage struct {
@@ -203,12 +220,14 @@ var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\n" +
-	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\x9b\x01\n" +
+	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\x87\x02\n" +
 	"\vStoreStatus\x129\n" +
 	"\x06report\x18\x01 \x01(\v2!.tristore.replication.StoreReportR\x06report\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.tristore.admin.IndexUsageR\x05usage\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
-	"isStopping\"\x88\x02\n" +
+	"isStopping\x123\n" +
+	"\x16leader_recovery_lag_ms\x18P \x01(\x03R\x13leaderRecoveryLagMs\x125\n" +
+	"\x17replica_recovery_lag_ms\x18Q \x01(\x03R\x14replicaRecoveryLagMs\"\x88\x02\n" +
 	"\n" +
 	"IndexUsage\x12\x1d\n" +
 	"\n" +

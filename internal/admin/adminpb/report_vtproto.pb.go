@@ -27,17 +27,11 @@ func (m *StoreStatus) CloneVT() *StoreStatus {
 		return (*StoreStatus)(nil)
 	}
 	r := new(StoreStatus)
+	r.Report = m.Report.CloneVT()
 	r.Usage = m.Usage.CloneVT()
 	r.IsStopping = m.IsStopping
-	if rhs := m.Report; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *replicationpb.StoreReport
-		}); ok {
-			r.Report = vtpb.CloneVT()
-		} else {
-			r.Report = proto.Clone(rhs).(*replicationpb.StoreReport)
-		}
-	}
+	r.LeaderRecoveryLagMs = m.LeaderRecoveryLagMs
+	r.ReplicaRecoveryLagMs = m.ReplicaRecoveryLagMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -102,19 +96,19 @@ func (this *StoreStatus) EqualVT(that *StoreStatus) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Report).(interface {
-		EqualVT(*replicationpb.StoreReport) bool
-	}); ok {
-		if !equal.EqualVT(that.Report) {
-			return false
-		}
-	} else if !proto.Equal(this.Report, that.Report) {
+	if !this.Report.EqualVT(that.Report) {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
 		return false
 	}
 	if this.IsStopping != that.IsStopping {
+		return false
+	}
+	if this.LeaderRecoveryLagMs != that.LeaderRecoveryLagMs {
+		return false
+	}
+	if this.ReplicaRecoveryLagMs != that.ReplicaRecoveryLagMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -219,6 +213,20 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaRecoveryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaRecoveryLagMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LeaderRecoveryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRecoveryLagMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsStopping {
 		i--
 		if m.IsStopping {
@@ -240,24 +248,12 @@ func (m *StoreStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 	}
 	if m.Report != nil {
-		if vtmsg, ok := interface{}(m.Report).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Report)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -385,13 +381,7 @@ func (m *StoreStatus) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Report != nil {
-		if size, ok := interface{}(m.Report).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Report)
-		}
+		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Usage != nil {
@@ -400,6 +390,12 @@ func (m *StoreStatus) SizeVT() (n int) {
 	}
 	if m.IsStopping {
 		n += 2
+	}
+	if m.LeaderRecoveryLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderRecoveryLagMs))
+	}
+	if m.ReplicaRecoveryLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaRecoveryLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -506,16 +502,8 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 			if m.Report == nil {
 				m.Report = &replicationpb.StoreReport{}
 			}
-			if unmarshal, ok := interface{}(m.Report).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Report); err != nil {
-					return err
-				}
+			if err := m.Report.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -574,6 +562,44 @@ func (m *StoreStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRecoveryLagMs", wireType)
+			}
+			m.LeaderRecoveryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderRecoveryLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaRecoveryLagMs", wireType)
+			}
+			m.ReplicaRecoveryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaRecoveryLagMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RetentionMode int32
+
+const (
+	RetentionMode_RETENTION_NONE       RetentionMode = 0
+	RetentionMode_RETENTION_GOVERNANCE RetentionMode = 1
+	RetentionMode_RETENTION_COMPLIANCE RetentionMode = 2
+)
+
+// Enum value maps for RetentionMode.
+var (
+	RetentionMode_name = map[int32]string{
+		0: "RETENTION_NONE",
+		1: "RETENTION_GOVERNANCE",
+		2: "RETENTION_COMPLIANCE",
+	}
+	RetentionMode_value = map[string]int32{
+		"RETENTION_NONE":       0,
+		"RETENTION_GOVERNANCE": 1,
+		"RETENTION_COMPLIANCE": 2,
+	}
+)
+
+func (x RetentionMode) Enum() *RetentionMode {
+	p := new(RetentionMode)
+	*p = x
+	return p
+}
+
+func (x RetentionMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (RetentionMode) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+}
+
+func (x RetentionMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionMode.Descriptor instead.
+func (RetentionMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type Versioning int32
 
 const (
@@ -54,11 +103,11 @@ func (x Versioning) String() string {
 }
 
 func (Versioning) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[0].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
 }
 
 func (Versioning) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[0]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
 }
 
 func (x Versioning) Number() protoreflect.EnumNumber {
@@ -67,7 +116,7 @@ func (x Versioning) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Versioning.Descriptor instead.
 func (Versioning) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 // RepackReason is why the records of a sealed extent should move, as of its last measurement.
@@ -118,11 +167,11 @@ func (x RepackReason) String() string {
 }
 
 func (RepackReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[1].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (RepackReason) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[1]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
 }
 
 func (x RepackReason) Number() protoreflect.EnumNumber {
@@ -131,7 +180,7 @@ func (x RepackReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RepackReason.Descriptor instead.
 func (RepackReason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 type Node_State int32
@@ -167,11 +216,11 @@ func (x Node_State) String() string {
 }
 
 func (Node_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[2].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
 }
 
 func (Node_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[2]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
 }
 
 func (x Node_State) Number() protoreflect.EnumNumber {
@@ -180,7 +229,7 @@ func (x Node_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_State.Descriptor instead.
 func (Node_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Drive_State int32
@@ -219,11 +268,11 @@ func (x Drive_State) String() string {
 }
 
 func (Drive_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[3].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
 }
 
 func (Drive_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[3]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
 }
 
 func (x Drive_State) Number() protoreflect.EnumNumber {
@@ -232,7 +281,7 @@ func (x Drive_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drive_State.Descriptor instead.
 func (Drive_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Group_State int32
@@ -268,11 +317,11 @@ func (x Group_State) String() string {
 }
 
 func (Group_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[4].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
 }
 
 func (Group_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[4]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
 }
 
 func (x Group_State) Number() protoreflect.EnumNumber {
@@ -281,7 +330,7 @@ func (x Group_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Group_State.Descriptor instead.
 func (Group_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Bucket_State int32
@@ -314,11 +363,11 @@ func (x Bucket_State) String() string {
 }
 
 func (Bucket_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[5].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[6].Descriptor()
 }
 
 func (Bucket_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[5]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[6]
 }
 
 func (x Bucket_State) Number() protoreflect.EnumNumber {
@@ -327,7 +376,7 @@ func (x Bucket_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Bucket_State.Descriptor instead.
 func (Bucket_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Extent_State int32
@@ -363,11 +412,11 @@ func (x Extent_State) String() string {
 }
 
 func (Extent_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[6].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
 }
 
 func (Extent_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[6]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
 }
 
 func (x Extent_State) Number() protoreflect.EnumNumber {
@@ -376,7 +425,7 @@ func (x Extent_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Extent_State.Descriptor instead.
 func (Extent_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type ErasureReport_Kind int32
@@ -421,11 +470,11 @@ func (x ErasureReport_Kind) String() string {
 }
 
 func (ErasureReport_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[7].Descriptor()
+	return file_internal_cluster_clusterpb_cluster_proto_enumTypes[8].Descriptor()
 }
 
 func (ErasureReport_Kind) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[7]
+	return &file_internal_cluster_clusterpb_cluster_proto_enumTypes[8]
 }
 
 func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
@@ -434,7 +483,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -451,6 +500,8 @@ type MapUpdate struct {
 	Buckets       []*Bucket              `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	AccessKeys    []*AccessKey           `protobuf:"bytes,9,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	LacksSecrets  bool                   `protobuf:"varint,10,opt,name=lacks_secrets,json=lacksSecrets,proto3" json:"lacks_secrets,omitempty"` // See cluster.RemoveSecrets.
+	MasterKey     *MasterKey             `protobuf:"bytes,11,opt,name=master_key,json=masterKey,proto3" json:"master_key,omitempty"`           // Absent when unchanged. It needs release.MasterKey.
+	KeyRing       *KeyRing               `protobuf:"bytes,60,opt,name=key_ring,json=keyRing,proto3" json:"key_ring,omitempty"`                 // Absent when unchanged. It needs release.Encryption.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +606,211 @@ func (x *MapUpdate) GetLacksSecrets() bool {
 	return false
 }
 
+func (x *MapUpdate) GetMasterKey() *MasterKey {
+	if x != nil {
+		return x.MasterKey
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetKeyRing() *KeyRing {
+	if x != nil {
+		return x.KeyRing
+	}
+	return nil
+}
+
+// KeyRing holds the cluster keys, which wrap the data keys of objects. No key is ever removed.
+type KeyRing struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	Keys            []*ClusterKey          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"` // Oldest first.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeyRing) Reset() {
+	*x = KeyRing{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRing) ProtoMessage() {}
+
+func (x *KeyRing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRing.ProtoReflect.Descriptor instead.
+func (*KeyRing) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyRing) GetModifiedVersion() uint64 {
+	if x != nil {
+		return x.ModifiedVersion
+	}
+	return 0
+}
+
+func (x *KeyRing) GetKeys() []*ClusterKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type ClusterKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // An encryption.KeyID.
+	MasterKeyId   uint64                 `protobuf:"fixed64,2,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
+	WrappedKey    []byte                 `protobuf:"bytes,3,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`  // Under that master key.
+	IsArchived    bool                   `protobuf:"varint,4,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"` // The key satisfies the durability rule on the data drives, so it may encrypt.
+	IsLost        bool                   `protobuf:"varint,5,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`             // The last recovery lacked the master key, and an operator accepted that.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterKey) Reset() {
+	*x = ClusterKey{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterKey) ProtoMessage() {}
+
+func (x *ClusterKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterKey.ProtoReflect.Descriptor instead.
+func (*ClusterKey) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClusterKey) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ClusterKey) GetMasterKeyId() uint64 {
+	if x != nil {
+		return x.MasterKeyId
+	}
+	return 0
+}
+
+func (x *ClusterKey) GetWrappedKey() []byte {
+	if x != nil {
+		return x.WrappedKey
+	}
+	return nil
+}
+
+func (x *ClusterKey) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
+}
+
+func (x *ClusterKey) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
+// MasterKey describes the active master key.
+type MasterKey struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	Id              uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"` // An encryption.KeyID.
+	// It encrypts, and cannot decrypt. It counts as a secret, because its holder could forge an encrypted row.
+	WrappingKey   []byte `protobuf:"bytes,3,opt,name=wrapping_key,json=wrappingKey,proto3" json:"wrapping_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MasterKey) Reset() {
+	*x = MasterKey{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MasterKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MasterKey) ProtoMessage() {}
+
+func (x *MasterKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MasterKey.ProtoReflect.Descriptor instead.
+func (*MasterKey) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MasterKey) GetModifiedVersion() uint64 {
+	if x != nil {
+		return x.ModifiedVersion
+	}
+	return 0
+}
+
+func (x *MasterKey) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MasterKey) GetWrappingKey() []byte {
+	if x != nil {
+		return x.WrappingKey
+	}
+	return nil
+}
+
 // Header is the part of the map that exists once.
 type Header struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -593,15 +849,27 @@ type Header struct {
 	RecoveryIncarnation uint64           `protobuf:"varint,42,opt,name=recovery_incarnation,json=recoveryIncarnation,proto3" json:"recovery_incarnation,omitempty"`
 	RecoveredSpans      []*RecoveredSpan `protobuf:"bytes,43,rep,name=recovered_spans,json=recoveredSpans,proto3" json:"recovered_spans,omitempty"`       // Oldest first.
 	RecoveryPointMs     int64            `protobuf:"varint,44,opt,name=recovery_point_ms,json=recoveryPointMs,proto3" json:"recovery_point_ms,omitempty"` // Of the index, while recovery_hold is set.
+	// The last epoch before the newest incarnation, whose index rows can have any age. It needs release.Incarnations.
+	AbandonedIndexEpoch uint64 `protobuf:"varint,45,opt,name=abandoned_index_epoch,json=abandonedIndexEpoch,proto3" json:"abandoned_index_epoch,omitempty"`
+	// A recovery has continued from replicas whose changes before this cluster time may not be in the change log.
+	// It needs release.DurableChanges.
+	UnarchivedBeforeMs int64 `protobuf:"varint,46,opt,name=unarchived_before_ms,json=unarchivedBeforeMs,proto3" json:"unarchived_before_ms,omitempty"`
+	// The data drives hold extents that control has never allocated. Until a recovery of control, it issues no extent or
+	// bucket ID, and deletions are suspended. It needs release.Incarnations.
+	ControlRolledBack bool `protobuf:"varint,47,opt,name=control_rolled_back,json=controlRolledBack,proto3" json:"control_rolled_back,omitempty"`
 	// Whatever was deleted before this time is erased, whatever the period.
 	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whatever was deleted before this time was proved to be erased in every location.
+	ErasedBeforeMs int64 `protobuf:"varint,51,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
+	// By cluster.Work, when a change of the settings last shortened its bound. Control sets it, from release.WorkBounds on.
+	WorkBoundShortenedMs []int64 `protobuf:"varint,70,rep,packed,name=work_bound_shortened_ms,json=workBoundShortenedMs,proto3" json:"work_bound_shortened_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +881,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +894,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Header) GetModifiedVersion() uint64 {
@@ -769,11 +1037,46 @@ func (x *Header) GetRecoveryPointMs() int64 {
 	return 0
 }
 
+func (x *Header) GetAbandonedIndexEpoch() uint64 {
+	if x != nil {
+		return x.AbandonedIndexEpoch
+	}
+	return 0
+}
+
+func (x *Header) GetUnarchivedBeforeMs() int64 {
+	if x != nil {
+		return x.UnarchivedBeforeMs
+	}
+	return 0
+}
+
+func (x *Header) GetControlRolledBack() bool {
+	if x != nil {
+		return x.ControlRolledBack
+	}
+	return false
+}
+
 func (x *Header) GetErasureRequestedMs() int64 {
 	if x != nil {
 		return x.ErasureRequestedMs
 	}
 	return 0
+}
+
+func (x *Header) GetErasedBeforeMs() int64 {
+	if x != nil {
+		return x.ErasedBeforeMs
+	}
+	return 0
+}
+
+func (x *Header) GetWorkBoundShortenedMs() []int64 {
+	if x != nil {
+		return x.WorkBoundShortenedMs
+	}
+	return nil
 }
 
 // RecoveredSpan states that no range of an earlier incarnation owns any index key in [start_key, end_key).
@@ -788,7 +1091,7 @@ type RecoveredSpan struct {
 
 func (x *RecoveredSpan) Reset() {
 	*x = RecoveredSpan{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1103,7 @@ func (x *RecoveredSpan) String() string {
 func (*RecoveredSpan) ProtoMessage() {}
 
 func (x *RecoveredSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1116,7 @@ func (x *RecoveredSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredSpan.ProtoReflect.Descriptor instead.
 func (*RecoveredSpan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveredSpan) GetStartKey() []byte {
@@ -849,7 +1152,7 @@ type DanglingEntries struct {
 
 func (x *DanglingEntries) Reset() {
 	*x = DanglingEntries{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1164,7 @@ func (x *DanglingEntries) String() string {
 func (*DanglingEntries) ProtoMessage() {}
 
 func (x *DanglingEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[3]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1177,7 @@ func (x *DanglingEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DanglingEntries.ProtoReflect.Descriptor instead.
 func (*DanglingEntries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DanglingEntries) GetFirstKey() []byte {
@@ -900,7 +1203,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1215,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1228,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Site) GetName() string {
@@ -969,7 +1272,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1284,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1297,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetRangeWriteLimit() uint32 {
@@ -1193,13 +1496,14 @@ type Node struct {
 	Binary                  *Binary  `protobuf:"bytes,16,opt,name=binary,proto3" json:"binary,omitempty"`                                      // Absent until the node has reported it.
 	CertificateId           uint64   `protobuf:"fixed64,17,opt,name=certificate_id,json=certificateId,proto3" json:"certificate_id,omitempty"` // The pki.Certificate of its last accepted heartbeat.
 	WithdrawnCertificateIds []uint64 `protobuf:"fixed64,18,rep,packed,name=withdrawn_certificate_ids,json=withdrawnCertificateIds,proto3" json:"withdrawn_certificate_ids,omitempty"`
+	Partitioned             bool     `protobuf:"varint,19,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1515,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1528,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetModifiedVersion() uint64 {
@@ -1353,6 +1657,13 @@ func (x *Node) GetWithdrawnCertificateIds() []uint64 {
 	return nil
 }
 
+func (x *Node) GetPartitioned() bool {
+	if x != nil {
+		return x.Partitioned
+	}
+	return false
+}
+
 // Binary is a node's release, and the cluster versions at which it can run.
 type Binary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,7 +1676,7 @@ type Binary struct {
 
 func (x *Binary) Reset() {
 	*x = Binary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1688,7 @@ func (x *Binary) String() string {
 func (*Binary) ProtoMessage() {}
 
 func (x *Binary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1701,7 @@ func (x *Binary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binary.ProtoReflect.Descriptor instead.
 func (*Binary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Binary) GetRelease() string {
@@ -1426,7 +1737,7 @@ type Roles struct {
 
 func (x *Roles) Reset() {
 	*x = Roles{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1749,7 @@ func (x *Roles) String() string {
 func (*Roles) ProtoMessage() {}
 
 func (x *Roles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1762,7 @@ func (x *Roles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roles.ProtoReflect.Descriptor instead.
 func (*Roles) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Roles) GetGateway() bool {
@@ -1499,7 +1810,7 @@ type Drive struct {
 
 func (x *Drive) Reset() {
 	*x = Drive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1822,7 @@ func (x *Drive) String() string {
 func (*Drive) ProtoMessage() {}
 
 func (x *Drive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1835,7 @@ func (x *Drive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drive.ProtoReflect.Descriptor instead.
 func (*Drive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Drive) GetModifiedVersion() uint64 {
@@ -1604,14 +1915,17 @@ type DriveReport struct {
 	MountPoint     bool                   `protobuf:"varint,9,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Drives of one machine with the same nonzero device_id fail together. It is zero if the device is
 	// unknown, and in a development cluster.
-	DeviceId      uint64 `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeviceId uint64 `protobuf:"varint,10,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// The highest sequence number of an extent that has had a file on the drive since it was opened.
+	LastExtentSequence uint64 `protobuf:"varint,11,opt,name=last_extent_sequence,json=lastExtentSequence,proto3" json:"last_extent_sequence,omitempty"`
+	Listing            bool   `protobuf:"varint,12,opt,name=listing,proto3" json:"listing,omitempty"` // shard_bytes and last_extent_sequence do not yet include all files.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DriveReport) Reset() {
 	*x = DriveReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1937,7 @@ func (x *DriveReport) String() string {
 func (*DriveReport) ProtoMessage() {}
 
 func (x *DriveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1950,7 @@ func (x *DriveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DriveReport.ProtoReflect.Descriptor instead.
 func (*DriveReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DriveReport) GetId() uint64 {
@@ -1709,6 +2023,20 @@ func (x *DriveReport) GetDeviceId() uint64 {
 	return 0
 }
 
+func (x *DriveReport) GetLastExtentSequence() uint64 {
+	if x != nil {
+		return x.LastExtentSequence
+	}
+	return 0
+}
+
+func (x *DriveReport) GetListing() bool {
+	if x != nil {
+		return x.Listing
+	}
+	return false
+}
+
 // Group is a placement group. Slot i is drive_ids[i], in site i mod 3.
 type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1732,7 +2060,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2072,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2085,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Group) GetModifiedVersion() uint64 {
@@ -1841,7 +2169,7 @@ type FormerDrive struct {
 
 func (x *FormerDrive) Reset() {
 	*x = FormerDrive{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2181,7 @@ func (x *FormerDrive) String() string {
 func (*FormerDrive) ProtoMessage() {}
 
 func (x *FormerDrive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2194,7 @@ func (x *FormerDrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDrive.ProtoReflect.Descriptor instead.
 func (*FormerDrive) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerDrive) GetSlot() uint32 {
@@ -1896,7 +2224,7 @@ type SlotMove struct {
 
 func (x *SlotMove) Reset() {
 	*x = SlotMove{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2236,7 @@ func (x *SlotMove) String() string {
 func (*SlotMove) ProtoMessage() {}
 
 func (x *SlotMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2249,7 @@ func (x *SlotMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotMove.ProtoReflect.Descriptor instead.
 func (*SlotMove) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SlotMove) GetId() uint64 {
@@ -1957,7 +2285,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2297,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2310,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cell) GetModifiedVersion() uint64 {
@@ -2007,27 +2335,30 @@ func (x *Cell) GetNodeIds() []uint32 {
 }
 
 type Bucket struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
-	Id              uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Name            string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Owner           string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	CreatedMs       int64                  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	State           Bucket_State           `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Bucket_State" json:"state,omitempty"`
-	CorsXml         []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
-	// The remaining fields need release.Versioning.
-	Versioning                  Versioning       `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
-	LifecycleRules              []*LifecycleRule `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
-	ConfigurationVersion        uint64           `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning or lifecycle_rules.
-	AppliedConfigurationVersion uint64           `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
-	Tags                        []*Tag           `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	state                       protoimpl.MessageState `protogen:"open.v1"`
+	ModifiedVersion             uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	Id                          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name                        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Owner                       string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	CreatedMs                   int64                  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	State                       Bucket_State           `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Bucket_State" json:"state,omitempty"`
+	CorsXml                     []byte                 `protobuf:"bytes,7,opt,name=cors_xml,json=corsXml,proto3" json:"cors_xml,omitempty"`
+	Versioning                  Versioning             `protobuf:"varint,8,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRules              []*LifecycleRule       `protobuf:"bytes,9,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
+	ConfigurationVersion        uint64                 `protobuf:"varint,10,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`                        // Rises with each change of versioning, lifecycle_rules or object_lock.
+	AppliedConfigurationVersion uint64                 `protobuf:"varint,11,opt,name=applied_configuration_version,json=appliedConfigurationVersion,proto3" json:"applied_configuration_version,omitempty"` // Every range of the bucket has at least this version.
+	Tags                        []*Tag                 `protobuf:"bytes,12,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The lifecycle configuration's x-amz-transition-default-minimum-object-size. Needs release.LifecycleRoundTrip.
+	TransitionMinimumSize string `protobuf:"bytes,20,opt,name=transition_minimum_size,json=transitionMinimumSize,proto3" json:"transition_minimum_size,omitempty"`
+	// Once it is present, it stays, and versioning stays enabled. Needs release.ObjectLock.
+	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2370,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2383,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bucket) GetModifiedVersion() uint64 {
@@ -2139,6 +2470,81 @@ func (x *Bucket) GetTags() []*Tag {
 	return nil
 }
 
+func (x *Bucket) GetTransitionMinimumSize() string {
+	if x != nil {
+		return x.TransitionMinimumSize
+	}
+	return ""
+}
+
+func (x *Bucket) GetObjectLock() *ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
+// ObjectLockConfiguration allows locks on a bucket's versions. With a default mode, it has either days or years.
+type ObjectLockConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DefaultMode   RetentionMode          `protobuf:"varint,1,opt,name=default_mode,json=defaultMode,proto3,enum=tristore.cluster.RetentionMode" json:"default_mode,omitempty"`
+	DefaultDays   uint32                 `protobuf:"varint,2,opt,name=default_days,json=defaultDays,proto3" json:"default_days,omitempty"`
+	DefaultYears  uint32                 `protobuf:"varint,3,opt,name=default_years,json=defaultYears,proto3" json:"default_years,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLockConfiguration) Reset() {
+	*x = ObjectLockConfiguration{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLockConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLockConfiguration) ProtoMessage() {}
+
+func (x *ObjectLockConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLockConfiguration.ProtoReflect.Descriptor instead.
+func (*ObjectLockConfiguration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ObjectLockConfiguration) GetDefaultMode() RetentionMode {
+	if x != nil {
+		return x.DefaultMode
+	}
+	return RetentionMode_RETENTION_NONE
+}
+
+func (x *ObjectLockConfiguration) GetDefaultDays() uint32 {
+	if x != nil {
+		return x.DefaultDays
+	}
+	return 0
+}
+
+func (x *ObjectLockConfiguration) GetDefaultYears() uint32 {
+	if x != nil {
+		return x.DefaultYears
+	}
+	return 0
+}
+
 type Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2149,7 +2555,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2567,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2580,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tag) GetKey() string {
@@ -2207,13 +2613,14 @@ type LifecycleRule struct {
 	NoncurrentDays          uint32                 `protobuf:"varint,11,opt,name=noncurrent_days,json=noncurrentDays,proto3" json:"noncurrent_days,omitempty"`
 	NewerNoncurrentVersions uint32                 `protobuf:"varint,12,opt,name=newer_noncurrent_versions,json=newerNoncurrentVersions,proto3" json:"newer_noncurrent_versions,omitempty"`
 	UploadDays              uint32                 `protobuf:"varint,13,opt,name=upload_days,json=uploadDays,proto3" json:"upload_days,omitempty"`
+	HasEmptyPrefixElement   bool                   `protobuf:"varint,14,opt,name=has_empty_prefix_element,json=hasEmptyPrefixElement,proto3" json:"has_empty_prefix_element,omitempty"` // In its Filter element. Needs release.LifecycleRoundTrip.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2632,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2645,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -2332,6 +2739,13 @@ func (x *LifecycleRule) GetUploadDays() uint32 {
 	return 0
 }
 
+func (x *LifecycleRule) GetHasEmptyPrefixElement() bool {
+	if x != nil {
+		return x.HasEmptyPrefixElement
+	}
+	return false
+}
+
 type AccessKey struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ModifiedVersion uint64                 `protobuf:"varint,1,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
@@ -2343,17 +2757,20 @@ type AccessKey struct {
 	// Empty: everything that owner owns. Otherwise a request must match one scope.
 	Scopes    []*Scope `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	CreatedMs int64    `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	// The SHA-256 of an administrator's secret. It is not stored: it replaces secret on nodes that get no secrets.
+	// The SHA-256 of the secret, with which any node authenticates an administrator. It is set if secret is empty.
 	SecretDigest []byte `protobuf:"bytes,9,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	// The key may read the admin API and the dashboard, and nothing else. It excludes admin and scopes.
 	ReadOnlyAdmin bool `protobuf:"varint,10,opt,name=read_only_admin,json=readOnlyAdmin,proto3" json:"read_only_admin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A key without scopes may bypass governance retention. Needs release.ObjectLock.
+	BypassGovernance bool   `protobuf:"varint,61,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	WrappedSecret    []byte `protobuf:"bytes,70,opt,name=wrapped_secret,json=wrappedSecret,proto3" json:"wrapped_secret,omitempty"` // It replaces secret once a master key is active, and needs release.Encryption.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2782,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2795,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccessKey) GetModifiedVersion() uint64 {
@@ -2451,20 +2868,38 @@ func (x *AccessKey) GetReadOnlyAdmin() bool {
 	return false
 }
 
+func (x *AccessKey) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
+	}
+	return false
+}
+
+func (x *AccessKey) GetWrappedSecret() []byte {
+	if x != nil {
+		return x.WrappedSecret
+	}
+	return nil
+}
+
 type Scope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
-	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Read          bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
-	Write         bool                   `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
-	Put           bool                   `protobuf:"varint,5,opt,name=put,proto3" json:"put,omitempty"` // The uploads of write, without deletions and bucket changes.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // Empty: every bucket of the owner.
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Read   bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
+	Write  bool                   `protobuf:"varint,4,opt,name=write,proto3" json:"write,omitempty"`
+	Put    bool                   `protobuf:"varint,5,opt,name=put,proto3" json:"put,omitempty"` // The uploads of write, without deletions and bucket changes.
+	// The remaining fields need release.ObjectLock.
+	DeleteVersions   bool `protobuf:"varint,61,opt,name=delete_versions,json=deleteVersions,proto3" json:"delete_versions,omitempty"` // Deleting and tagging a version by its ID.
+	Lock             bool `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`                                           // Setting retentions and legal holds.
+	BypassGovernance bool `protobuf:"varint,63,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2911,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2924,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Scope) GetBucket() string {
@@ -2527,6 +2962,27 @@ func (x *Scope) GetPut() bool {
 	return false
 }
 
+func (x *Scope) GetDeleteVersions() bool {
+	if x != nil {
+		return x.DeleteVersions
+	}
+	return false
+}
+
+func (x *Scope) GetLock() bool {
+	if x != nil {
+		return x.Lock
+	}
+	return false
+}
+
+func (x *Scope) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
+	}
+	return false
+}
+
 // Extent is a row of the extent table. Its state only advances, except that a quarantine can be undone.
 type Extent struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2551,22 +3007,24 @@ type Extent struct {
 	HasWrongParity   bool                   `protobuf:"varint,18,opt,name=has_wrong_parity,json=hasWrongParity,proto3" json:"has_wrong_parity,omitempty"` // The scrubber found a stripe that its writer encoded wrongly.
 	RepackReason     RepackReason           `protobuf:"varint,20,opt,name=repack_reason,json=repackReason,proto3,enum=tristore.cluster.RepackReason" json:"repack_reason,omitempty"`
 	// The extent holds no object that was deleted before this time: that of its allocation, or the start of
-	// the last measurement that found no garbage. Zero if it was allocated before cluster version 4.
+	// the last measurement that found no garbage to erase. Zero if it was allocated before cluster version 4.
 	ErasedBeforeMs int64 `protobuf:"varint,50,opt,name=erased_before_ms,json=erasedBeforeMs,proto3" json:"erased_before_ms,omitempty"`
 	// The extent is open and fenced, and its seal waits for absent drives. Meanwhile geometry, block_count, the missing
-	// slots and copied_move_id describe the stripes that are known so far, for repair and moves. It needs release.ProvisionalSeals.
+	// slots and copied_move_id describe the stripes that are known so far, for repair and moves.
 	HasProvisionalSeal bool `protobuf:"varint,21,opt,name=has_provisional_seal,json=hasProvisionalSeal,proto3" json:"has_provisional_seal,omitempty"`
 	// An erasure.SlotSet, only with a provisional seal: the slots that were replaced, moved or reported as damaged since
 	// the allocation. Repair does not clear them, because it writes no block beyond block_count.
 	UntrustedSlotsLow  uint64   `protobuf:"varint,22,opt,name=untrusted_slots_low,json=untrustedSlotsLow,proto3" json:"untrusted_slots_low,omitempty"`
 	UntrustedSlotsHigh []uint64 `protobuf:"fixed64,23,rep,packed,name=untrusted_slots_high,json=untrustedSlotsHigh,proto3" json:"untrusted_slots_high,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The extents with the keys of its unnamed records, oldest first; empty until the first is replaced. It needs release.NameTables.
+	NameTableIds  []uint64 `protobuf:"fixed64,70,rep,packed,name=name_table_ids,json=nameTableIds,proto3" json:"name_table_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +3036,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +3049,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Extent) GetId() uint64 {
@@ -2762,6 +3220,13 @@ func (x *Extent) GetUntrustedSlotsHigh() []uint64 {
 	return nil
 }
 
+func (x *Extent) GetNameTableIds() []uint64 {
+	if x != nil {
+		return x.NameTableIds
+	}
+	return nil
+}
+
 // GroupSummary aggregates the extent rows of one placement group.
 type GroupSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2777,7 +3242,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +3254,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +3267,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -2862,7 +3327,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3339,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3352,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -2997,7 +3462,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3474,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3487,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3085,7 +3550,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3562,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3575,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3137,14 +3602,16 @@ type ErasureReport struct {
 	// The erasure is overdue if the report has not changed by this time.
 	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// What the location still holds, or why it is not erased, for the operator.
-	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Of the map at the start of a sweep for files. Zero for the other kinds, and from releases before 0.4.0.
+	MapVersion    uint64 `protobuf:"varint,6,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3623,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3636,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3207,11 +3674,18 @@ func (x *ErasureReport) GetDetail() string {
 	return ""
 }
 
+func (x *ErasureReport) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xcf\x03\n" +
+	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xc1\x04\n" +
 	"\tMapUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -3224,7 +3698,26 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\xec\a\n" +
+	" \x01(\bR\flacksSecrets\x12:\n" +
+	"\n" +
+	"master_key\x18\v \x01(\v2\x1b.tristore.cluster.MasterKeyR\tmasterKey\x124\n" +
+	"\bkey_ring\x18< \x01(\v2\x19.tristore.cluster.KeyRingR\akeyRing\"f\n" +
+	"\aKeyRing\x12)\n" +
+	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x120\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1c.tristore.cluster.ClusterKeyR\x04keys\"\x9b\x01\n" +
+	"\n" +
+	"ClusterKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
+	"\rmaster_key_id\x18\x02 \x01(\x06R\vmasterKeyId\x12\x1f\n" +
+	"\vwrapped_key\x18\x03 \x01(\fR\n" +
+	"wrappedKey\x12\x1f\n" +
+	"\vis_archived\x18\x04 \x01(\bR\n" +
+	"isArchived\x12\x17\n" +
+	"\ais_lost\x18\x05 \x01(\bR\x06isLost\"i\n" +
+	"\tMasterKey\x12)\n" +
+	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
+	"\fwrapping_key\x18\x03 \x01(\fR\vwrappingKey\"\xe3\t\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3247,8 +3740,13 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrecovery_hold\x18) \x01(\tR\frecoveryHold\x121\n" +
 	"\x14recovery_incarnation\x18* \x01(\x04R\x13recoveryIncarnation\x12H\n" +
 	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x12*\n" +
-	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
-	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"g\n" +
+	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x122\n" +
+	"\x15abandoned_index_epoch\x18- \x01(\x04R\x13abandonedIndexEpoch\x120\n" +
+	"\x14unarchived_before_ms\x18. \x01(\x03R\x12unarchivedBeforeMs\x12.\n" +
+	"\x13control_rolled_back\x18/ \x01(\bR\x11controlRolledBack\x120\n" +
+	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\x12(\n" +
+	"\x10erased_before_ms\x183 \x01(\x03R\x0eerasedBeforeMs\x125\n" +
+	"\x17work_bound_shortened_ms\x18F \x03(\x03R\x14workBoundShortenedMs\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12 \n" +
@@ -3285,7 +3783,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xb3\x05\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xd5\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -3306,7 +3804,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11index_mount_point\x18\x0f \x01(\tR\x0findexMountPoint\x120\n" +
 	"\x06binary\x18\x10 \x01(\v2\x18.tristore.cluster.BinaryR\x06binary\x12%\n" +
 	"\x0ecertificate_id\x18\x11 \x01(\x06R\rcertificateId\x12:\n" +
-	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\".\n" +
+	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\x12 \n" +
+	"\vpartitioned\x18\x13 \x01(\bR\vpartitioned\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3338,7 +3837,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x02\x12\v\n" +
-	"\aREMOVED\x10\x03\"\xa2\x02\n" +
+	"\aREMOVED\x10\x03\"\xee\x02\n" +
 	"\vDriveReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -3352,7 +3851,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vmount_point\x18\t \x01(\bR\n" +
 	"mountPoint\x12\x1b\n" +
 	"\tdevice_id\x18\n" +
-	" \x01(\x04R\bdeviceId\"\xdf\x03\n" +
+	" \x01(\x04R\bdeviceId\x120\n" +
+	"\x14last_extent_sequence\x18\v \x01(\x04R\x12lastExtentSequence\x12\x18\n" +
+	"\alisting\x18\f \x01(\bR\alisting\"\xdf\x03\n" +
 	"\x05Group\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x1e\n" +
@@ -3383,7 +3884,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04Cell\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xab\x04\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"\xaf\x05\n" +
 	"\x06Bucket\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3400,14 +3901,21 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x15configuration_version\x18\n" +
 	" \x01(\x04R\x14configurationVersion\x12B\n" +
 	"\x1dapplied_configuration_version\x18\v \x01(\x04R\x1bappliedConfigurationVersion\x12)\n" +
-	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\" \n" +
+	"\x04tags\x18\f \x03(\v2\x15.tristore.cluster.TagR\x04tags\x126\n" +
+	"\x17transition_minimum_size\x18\x14 \x01(\tR\x15transitionMinimumSize\x12J\n" +
+	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
+	"objectLock\" \n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
-	"\aDELETED\x10\x01\"-\n" +
+	"\aDELETED\x10\x01\"\xa5\x01\n" +
+	"\x17ObjectLockConfiguration\x12B\n" +
+	"\fdefault_mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\vdefaultMode\x12!\n" +
+	"\fdefault_days\x18\x02 \x01(\rR\vdefaultDays\x12#\n" +
+	"\rdefault_years\x18\x03 \x01(\rR\fdefaultYears\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xfe\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb7\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aenabled\x18\x02 \x01(\bR\aenabled\x12,\n" +
@@ -3423,11 +3931,12 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0fnoncurrent_days\x18\v \x01(\rR\x0enoncurrentDays\x12:\n" +
 	"\x19newer_noncurrent_versions\x18\f \x01(\rR\x17newerNoncurrentVersions\x12\x1f\n" +
 	"\vupload_days\x18\r \x01(\rR\n" +
-	"uploadDaysB\x14\n" +
+	"uploadDays\x127\n" +
+	"\x18has_empty_prefix_element\x18\x0e \x01(\bR\x15hasEmptyPrefixElementB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x15\n" +
 	"\x13_expiration_date_msB\x19\n" +
-	"\x17_expires_delete_markers\"\xc1\x02\n" +
+	"\x17_expires_delete_markers\"\x95\x03\n" +
 	"\tAccessKey\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3440,13 +3949,18 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12#\n" +
 	"\rsecret_digest\x18\t \x01(\fR\fsecretDigest\x12&\n" +
 	"\x0fread_only_admin\x18\n" +
-	" \x01(\bR\rreadOnlyAdmin\"s\n" +
+	" \x01(\bR\rreadOnlyAdmin\x12+\n" +
+	"\x11bypass_governance\x18= \x01(\bR\x10bypassGovernance\x12%\n" +
+	"\x0ewrapped_secret\x18F \x01(\fR\rwrappedSecret\"\xdd\x01\n" +
 	"\x05Scope\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xd6\a\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\x12'\n" +
+	"\x0fdelete_versions\x18= \x01(\bR\x0edeleteVersions\x12\x12\n" +
+	"\x04lock\x18> \x01(\bR\x04lock\x12+\n" +
+	"\x11bypass_governance\x18? \x01(\bR\x10bypassGovernance\"\xfc\a\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3475,7 +3989,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10erased_before_ms\x182 \x01(\x03R\x0eerasedBeforeMs\x120\n" +
 	"\x14has_provisional_seal\x18\x15 \x01(\bR\x12hasProvisionalSeal\x12.\n" +
 	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
-	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\".\n" +
+	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\x12$\n" +
+	"\x0ename_table_ids\x18F \x03(\x06R\fnameTableIds\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -3514,21 +4029,27 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xbb\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xdc\x02\n" +
 	"\rErasureReport\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
 	"\x10erased_before_ms\x18\x03 \x01(\x03R\x0eerasedBeforeMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"r\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vmap_version\x18\x06 \x01(\x04R\n" +
+	"mapVersion\"r\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXTENTS\x10\x00\x12\x14\n" +
 	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +
 	"\vSTRAY_FILES\x10\x02\x12\x0f\n" +
 	"\vMOVED_FILES\x10\x03\x12\x0f\n" +
 	"\vINDEX_STORE\x10\x04\x12\x14\n" +
-	"\x10SET_ASIDE_STORES\x10\x05*R\n" +
+	"\x10SET_ASIDE_STORES\x10\x05*W\n" +
+	"\rRetentionMode\x12\x12\n" +
+	"\x0eRETENTION_NONE\x10\x00\x12\x18\n" +
+	"\x14RETENTION_GOVERNANCE\x10\x01\x12\x18\n" +
+	"\x14RETENTION_COMPLIANCE\x10\x02*R\n" +
 	"\n" +
 	"Versioning\x12\x12\n" +
 	"\x0eVERSIONING_OFF\x10\x00\x12\x16\n" +
@@ -3556,80 +4077,90 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(Versioning)(0),         // 0: tristore.cluster.Versioning
-	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
-	(Node_State)(0),         // 2: tristore.cluster.Node.State
-	(Drive_State)(0),        // 3: tristore.cluster.Drive.State
-	(Group_State)(0),        // 4: tristore.cluster.Group.State
-	(Bucket_State)(0),       // 5: tristore.cluster.Bucket.State
-	(Extent_State)(0),       // 6: tristore.cluster.Extent.State
-	(ErasureReport_Kind)(0), // 7: tristore.cluster.ErasureReport.Kind
-	(*MapUpdate)(nil),       // 8: tristore.cluster.MapUpdate
-	(*Header)(nil),          // 9: tristore.cluster.Header
-	(*RecoveredSpan)(nil),   // 10: tristore.cluster.RecoveredSpan
-	(*DanglingEntries)(nil), // 11: tristore.cluster.DanglingEntries
-	(*Site)(nil),            // 12: tristore.cluster.Site
-	(*Settings)(nil),        // 13: tristore.cluster.Settings
-	(*Node)(nil),            // 14: tristore.cluster.Node
-	(*Binary)(nil),          // 15: tristore.cluster.Binary
-	(*Roles)(nil),           // 16: tristore.cluster.Roles
-	(*Drive)(nil),           // 17: tristore.cluster.Drive
-	(*DriveReport)(nil),     // 18: tristore.cluster.DriveReport
-	(*Group)(nil),           // 19: tristore.cluster.Group
-	(*FormerDrive)(nil),     // 20: tristore.cluster.FormerDrive
-	(*SlotMove)(nil),        // 21: tristore.cluster.SlotMove
-	(*Cell)(nil),            // 22: tristore.cluster.Cell
-	(*Bucket)(nil),          // 23: tristore.cluster.Bucket
-	(*Tag)(nil),             // 24: tristore.cluster.Tag
-	(*LifecycleRule)(nil),   // 25: tristore.cluster.LifecycleRule
-	(*AccessKey)(nil),       // 26: tristore.cluster.AccessKey
-	(*Scope)(nil),           // 27: tristore.cluster.Scope
-	(*Extent)(nil),          // 28: tristore.cluster.Extent
-	(*GroupSummary)(nil),    // 29: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 30: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 31: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 32: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),   // 33: tristore.cluster.ErasureReport
+	(RetentionMode)(0),              // 0: tristore.cluster.RetentionMode
+	(Versioning)(0),                 // 1: tristore.cluster.Versioning
+	(RepackReason)(0),               // 2: tristore.cluster.RepackReason
+	(Node_State)(0),                 // 3: tristore.cluster.Node.State
+	(Drive_State)(0),                // 4: tristore.cluster.Drive.State
+	(Group_State)(0),                // 5: tristore.cluster.Group.State
+	(Bucket_State)(0),               // 6: tristore.cluster.Bucket.State
+	(Extent_State)(0),               // 7: tristore.cluster.Extent.State
+	(ErasureReport_Kind)(0),         // 8: tristore.cluster.ErasureReport.Kind
+	(*MapUpdate)(nil),               // 9: tristore.cluster.MapUpdate
+	(*KeyRing)(nil),                 // 10: tristore.cluster.KeyRing
+	(*ClusterKey)(nil),              // 11: tristore.cluster.ClusterKey
+	(*MasterKey)(nil),               // 12: tristore.cluster.MasterKey
+	(*Header)(nil),                  // 13: tristore.cluster.Header
+	(*RecoveredSpan)(nil),           // 14: tristore.cluster.RecoveredSpan
+	(*DanglingEntries)(nil),         // 15: tristore.cluster.DanglingEntries
+	(*Site)(nil),                    // 16: tristore.cluster.Site
+	(*Settings)(nil),                // 17: tristore.cluster.Settings
+	(*Node)(nil),                    // 18: tristore.cluster.Node
+	(*Binary)(nil),                  // 19: tristore.cluster.Binary
+	(*Roles)(nil),                   // 20: tristore.cluster.Roles
+	(*Drive)(nil),                   // 21: tristore.cluster.Drive
+	(*DriveReport)(nil),             // 22: tristore.cluster.DriveReport
+	(*Group)(nil),                   // 23: tristore.cluster.Group
+	(*FormerDrive)(nil),             // 24: tristore.cluster.FormerDrive
+	(*SlotMove)(nil),                // 25: tristore.cluster.SlotMove
+	(*Cell)(nil),                    // 26: tristore.cluster.Cell
+	(*Bucket)(nil),                  // 27: tristore.cluster.Bucket
+	(*ObjectLockConfiguration)(nil), // 28: tristore.cluster.ObjectLockConfiguration
+	(*Tag)(nil),                     // 29: tristore.cluster.Tag
+	(*LifecycleRule)(nil),           // 30: tristore.cluster.LifecycleRule
+	(*AccessKey)(nil),               // 31: tristore.cluster.AccessKey
+	(*Scope)(nil),                   // 32: tristore.cluster.Scope
+	(*Extent)(nil),                  // 33: tristore.cluster.Extent
+	(*GroupSummary)(nil),            // 34: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),             // 35: tristore.cluster.ExtentClass
+	(*Locator)(nil),                 // 36: tristore.cluster.Locator
+	(*ExtentBytes)(nil),             // 37: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),           // 38: tristore.cluster.ErasureReport
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
-	14, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
-	17, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
-	19, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
-	22, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
-	23, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
-	26, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
-	12, // 7: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
-	13, // 8: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
-	11, // 9: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
-	10, // 10: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
-	16, // 11: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
-	2,  // 12: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
-	15, // 13: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
-	3,  // 14: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
-	4,  // 15: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
-	21, // 16: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
-	20, // 17: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
-	5,  // 18: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
-	0,  // 19: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
-	25, // 20: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
-	24, // 21: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
-	24, // 22: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
-	27, // 23: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
-	6,  // 24: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
-	1,  // 25: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	30, // 26: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 27: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 28: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 29: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
+	18, // 1: tristore.cluster.MapUpdate.nodes:type_name -> tristore.cluster.Node
+	21, // 2: tristore.cluster.MapUpdate.drives:type_name -> tristore.cluster.Drive
+	23, // 3: tristore.cluster.MapUpdate.groups:type_name -> tristore.cluster.Group
+	26, // 4: tristore.cluster.MapUpdate.cells:type_name -> tristore.cluster.Cell
+	27, // 5: tristore.cluster.MapUpdate.buckets:type_name -> tristore.cluster.Bucket
+	31, // 6: tristore.cluster.MapUpdate.access_keys:type_name -> tristore.cluster.AccessKey
+	12, // 7: tristore.cluster.MapUpdate.master_key:type_name -> tristore.cluster.MasterKey
+	10, // 8: tristore.cluster.MapUpdate.key_ring:type_name -> tristore.cluster.KeyRing
+	11, // 9: tristore.cluster.KeyRing.keys:type_name -> tristore.cluster.ClusterKey
+	16, // 10: tristore.cluster.Header.sites:type_name -> tristore.cluster.Site
+	17, // 11: tristore.cluster.Header.settings:type_name -> tristore.cluster.Settings
+	15, // 12: tristore.cluster.Header.dangling_entries:type_name -> tristore.cluster.DanglingEntries
+	14, // 13: tristore.cluster.Header.recovered_spans:type_name -> tristore.cluster.RecoveredSpan
+	20, // 14: tristore.cluster.Node.roles:type_name -> tristore.cluster.Roles
+	3,  // 15: tristore.cluster.Node.state:type_name -> tristore.cluster.Node.State
+	19, // 16: tristore.cluster.Node.binary:type_name -> tristore.cluster.Binary
+	4,  // 17: tristore.cluster.Drive.state:type_name -> tristore.cluster.Drive.State
+	5,  // 18: tristore.cluster.Group.state:type_name -> tristore.cluster.Group.State
+	25, // 19: tristore.cluster.Group.move:type_name -> tristore.cluster.SlotMove
+	24, // 20: tristore.cluster.Group.former_drives:type_name -> tristore.cluster.FormerDrive
+	6,  // 21: tristore.cluster.Bucket.state:type_name -> tristore.cluster.Bucket.State
+	1,  // 22: tristore.cluster.Bucket.versioning:type_name -> tristore.cluster.Versioning
+	30, // 23: tristore.cluster.Bucket.lifecycle_rules:type_name -> tristore.cluster.LifecycleRule
+	29, // 24: tristore.cluster.Bucket.tags:type_name -> tristore.cluster.Tag
+	28, // 25: tristore.cluster.Bucket.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	0,  // 26: tristore.cluster.ObjectLockConfiguration.default_mode:type_name -> tristore.cluster.RetentionMode
+	29, // 27: tristore.cluster.LifecycleRule.tags:type_name -> tristore.cluster.Tag
+	32, // 28: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
+	7,  // 29: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
+	2,  // 30: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
+	35, // 31: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	7,  // 32: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	2,  // 33: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	8,  // 34: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -3637,14 +4168,14 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 	if File_internal_cluster_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_internal_cluster_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_cluster_clusterpb_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   26,
+			NumEnums:      9,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

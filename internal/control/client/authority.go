@@ -4,8 +4,10 @@ import (
 	"fmt"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -43,6 +45,12 @@ func (c *Client) getNewestMap() *cluster.Map {
 	}
 	return m
 }
+
+// ActiveMasterKey returns that of the cached map or, if it is newer, of the local control replica. It may be nil.
+func (c *Client) ActiveMasterKey() *clusterpb.MasterKey { return c.getNewestMap().MasterKey }
+
+// ClusterVersion returns that of the cached map or, if it is newer, of the local control replica.
+func (c *Client) ClusterVersion() release.Version { return c.getNewestMap().ClusterVersion() }
 
 // FindGrantedRoles returns the roles in the peer's certificate. One of an earlier release has none, and
 // grants those with which its node is registered or, failing that, listed in the local cluster file.

@@ -55,12 +55,13 @@ type Report struct {
 	Drives []*clusterpb.DriveReport
 	// MinimumEpoch is the lowest epoch of the writer's open or uncommitted extents, or zero.
 	MinimumEpoch uint64
-	// RecoveryLagMs is that of controlpb.HeartbeatRequest.
-	RecoveryLagMs int64
+	// These are as in controlpb.HeartbeatRequest.
+	RecoveryLagMs, RunningRebuildBlocks, RunningCopyBlocks int64
 	// IndexFailure and ControlFailure are set while the local store cannot be used.
 	IndexFailure, ControlFailure error
 	Contradiction                controlpb.Contradiction
 	ErasureReports               []*clusterpb.ErasureReport
+	Keys                         *controlpb.KeyReport
 }
 
 // Client is a node's connection to the control group. It implements cluster.Source,
@@ -93,6 +94,8 @@ type Client struct {
 	discoveryToken chan struct{}
 	// searchPacer is guarded by discoveryToken.
 	searchPacer searchPacer
+	// partitions belongs to the goroutine that sends heartbeats.
+	partitions partitionDetector
 
 	mutex          sync.Mutex
 	mapChanged     chan struct{}

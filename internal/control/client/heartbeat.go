@@ -38,6 +38,9 @@ func (c *Client) Refusal() error {
 	return nil
 }
 
+// HasReachedLeader reports whether any leader has answered a heartbeat of this process.
+func (c *Client) HasReachedLeader() bool { return c.refusal.Load() != nil }
+
 func (c *Client) runHeartbeats() {
 	for failureCount := 0; ; {
 		err := c.sendHeartbeat()
@@ -93,13 +96,18 @@ func (c *Client) sendHeartbeat() error {
 		ClusterId: c.config.Identity.ClusterID(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
 	}
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
-	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
+	request.Partitioned = c.config.Node.Roles.GetStorage() && c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())
+	// After a failure the cached map proves no registration: a recovery of control may have lost it.
+	if known := m.Nodes[c.config.Node.Id]; c.HeartbeatError() != nil || !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node
 	}
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()
+		request.Keys = report.Keys
 		request.Drives = report.Drives
 		request.RecoveryLagMs = report.RecoveryLagMs
+		request.RunningRebuildBlocks = report.RunningRebuildBlocks
+		request.RunningCopyBlocks = report.RunningCopyBlocks
 		request.ErasureReports = report.ErasureReports
 		request.Contradiction = report.Contradiction
 		request.IndexFailure, request.ControlFailure = formatFailure(report.IndexFailure), formatFailure(report.ControlFailure)

@@ -6,12 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // execute applies command exactly once, unless ctx ends first, and brings the map up to its result.
@@ -42,7 +42,7 @@ func (c *Client) AllocateExtents(ctx context.Context, request cluster.Allocation
 		WriterId: request.WriterID, Count: uint32(request.Count), UseReserve: request.UseReserve,
 		PreferredGroupIds: request.PreferredGroups, AvoidedGroupIds: request.AvoidedGroups,
 		RepackWidth: uint32(request.RepackWidth), NeedsHeadroom: request.NeedsHeadroom, OutputBytes: request.OutputBytes,
-		Kind: uint32(request.Kind),
+		Kind: uint32(request.Kind), OldestDataMs: request.OldestDataMs,
 	}}})
 	return result.GetExtents(), err
 }
@@ -68,10 +68,7 @@ func (c *Client) UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clus
 
 // DeleteExtent implements cluster.ExtentTable.
 func (c *Client) DeleteExtent(ctx context.Context, row *clusterpb.Extent) error {
-	command := &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: row.Id}}
-	if c.Map().Supports(release.ConditionalDeletion) {
-		command.ExpectedQuarantinedMs = row.QuarantinedMs
-	}
+	command := &controlpb.Command{Operation: &controlpb.Command_DeleteExtentId{DeleteExtentId: row.Id}, ExpectedQuarantinedMs: row.QuarantinedMs}
 	_, err := c.execute(ctx, command)
 	return err
 }
@@ -108,6 +105,7 @@ func (c *Client) ListExtents(ctx context.Context, query cluster.ExtentQuery) ([]
 		pageSize := min(query.Limit-len(rows), control.MaxExtentsPerPage)
 		page, err := c.readExtents(ctx, &controlpb.ExtentsRequest{
 			GroupIds: query.GroupIDs, Filter: uint32(query.Filter), AfterId: query.AfterID, Limit: uint32(pageSize),
+			OmittedReasons: query.OmittedReasons,
 		})
 		if err != nil {
 			return nil, err
@@ -129,15 +127,27 @@ func (c *Client) readExtents(ctx context.Context, request *controlpb.ExtentsRequ
 	return response.Extents, c.RequireMapVersion(ctx, response.MapVersion)
 }
 
-// CreateBucket implements cluster.BucketTable.
+// RevokeKeys revokes an access key, and all that were created at or after createdSince. It needs release.BulkRevocation.
+func (c *Client) RevokeKeys(ctx context.Context, accessKeyID string, createdSince time.Time) error {
+	revocation := &controlpb.Revocation{AccessKeyId: accessKeyID, CreatedSinceMs: createdSince.UnixMilli()}
+	_, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_RevokeKeys{RevokeKeys: revocation}})
+	return err
+}
+
+// CreateBucket is AddBucket for a bucket without a configuration.
 func (c *Client) CreateBucket(ctx context.Context, name, owner string) (*clusterpb.Bucket, error) {
-	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{{Name: name, Owner: owner}}}
+	return c.AddBucket(ctx, &clusterpb.Bucket{Name: name, Owner: owner})
+}
+
+// AddBucket implements cluster.BucketTable.
+func (c *Client) AddBucket(ctx context.Context, bucket *clusterpb.Bucket) (*clusterpb.Bucket, error) {
+	change := &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket.CloneVT()}}
 	result, err := c.execute(ctx, &controlpb.Command{Operation: &controlpb.Command_ChangeMap{ChangeMap: change}})
 	if err != nil {
 		return nil, err
 	}
 	// Another client may have deleted the bucket already, and the map may have dropped it.
-	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: name, Owner: owner, State: clusterpb.Bucket_DELETED}), nil
+	return cmp.Or(c.Map().Buckets[result.CreatedBucketId], &clusterpb.Bucket{Id: result.CreatedBucketId, Name: bucket.Name, Owner: bucket.Owner, State: clusterpb.Bucket_DELETED}), nil
 }
 
 // MarkBucketDeleted implements cluster.BucketTable. A bucket that is already deleted is not an error.
@@ -172,6 +182,13 @@ func (c *Client) ModifyBucket(ctx context.Context, bucketID uint64, modify func(
 			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrBucketNotFound)
 		}
 		modify(bucket)
+		if bucket.ObjectLock != nil && bucket.Versioning != clusterpb.Versioning_VERSIONING_ENABLED {
+			return nil, fmt.Errorf("modify bucket %d: %w", bucketID, cluster.ErrObjectLockConflict)
+		}
+		// Many requests can record the same configuration as applied. Each commit would make the others conflict.
+		if bucket.EqualVT(m.Buckets[bucketID]) {
+			return nil, nil
+		}
 		return &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}}, nil
 	})
 	return bucket, err

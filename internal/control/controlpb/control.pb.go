@@ -133,7 +133,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Command is one entry of the control group's log, and the request that asks for it.
@@ -153,6 +153,7 @@ type Command struct {
 	//	*Command_DeleteExtentId
 	//	*Command_Hints
 	//	*Command_Renew
+	//	*Command_RevokeKeys
 	Operation isCommand_Operation `protobuf_oneof:"operation"`
 	// With delete_extent_id, the quarantined_ms that the row must have. Zero before cluster version 4.
 	ExpectedQuarantinedMs int64 `protobuf:"varint,12,opt,name=expected_quarantined_ms,json=expectedQuarantinedMs,proto3" json:"expected_quarantined_ms,omitempty"`
@@ -288,6 +289,15 @@ func (x *Command) GetRenew() *Renewal {
 	return nil
 }
 
+func (x *Command) GetRevokeKeys() *Revocation {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeKeys); ok {
+			return x.RevokeKeys
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExpectedQuarantinedMs() int64 {
 	if x != nil {
 		return x.ExpectedQuarantinedMs
@@ -329,6 +339,10 @@ type Command_Renew struct {
 	Renew *Renewal `protobuf:"bytes,11,opt,name=renew,proto3,oneof"`
 }
 
+type Command_RevokeKeys struct {
+	RevokeKeys *Revocation `protobuf:"bytes,61,opt,name=revoke_keys,json=revokeKeys,proto3,oneof"` // Needs release.BulkRevocation.
+}
+
 func (*Command_ChangeMap) isCommand_Operation() {}
 
 func (*Command_Allocate) isCommand_Operation() {}
@@ -343,6 +357,61 @@ func (*Command_Hints) isCommand_Operation() {}
 
 func (*Command_Renew) isCommand_Operation() {}
 
+func (*Command_RevokeKeys) isCommand_Operation() {}
+
+// Revocation revokes one access key, and all that were created at or after a time.
+type Revocation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyId    string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	CreatedSinceMs int64                  `protobuf:"varint,2,opt,name=created_since_ms,json=createdSinceMs,proto3" json:"created_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Revocation) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
+func (x *Revocation) GetCreatedSinceMs() int64 {
+	if x != nil {
+		return x.CreatedSinceMs
+	}
+	return 0
+}
+
 type Allocation struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	WriterId          uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
@@ -355,13 +424,14 @@ type Allocation struct {
 	NeedsHeadroom     bool                   `protobuf:"varint,8,opt,name=needs_headroom,json=needsHeadroom,proto3" json:"needs_headroom,omitempty"`
 	OutputBytes       uint64                 `protobuf:"varint,9,opt,name=output_bytes,json=outputBytes,proto3" json:"output_bytes,omitempty"`
 	Kind              uint32                 `protobuf:"varint,20,opt,name=kind,proto3" json:"kind,omitempty"`
+	OldestDataMs      int64                  `protobuf:"varint,21,opt,name=oldest_data_ms,json=oldestDataMs,proto3" json:"oldest_data_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +443,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +456,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Allocation) GetWriterId() uint64 {
@@ -459,6 +529,13 @@ func (x *Allocation) GetKind() uint32 {
 	return 0
 }
 
+func (x *Allocation) GetOldestDataMs() int64 {
+	if x != nil {
+		return x.OldestDataMs
+	}
+	return 0
+}
+
 type Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriterId      uint64                 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
@@ -469,7 +546,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +558,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +571,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Renewal) GetWriterId() uint64 {
@@ -521,7 +598,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +610,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +623,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hints) GetGarbage() []*clusterpb.ExtentBytes {
@@ -574,7 +651,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +663,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +676,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Damage) GetExtentId() uint64 {
@@ -637,7 +714,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +726,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +739,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -714,7 +791,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +803,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +816,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetFormatVersion() uint32 {
@@ -787,7 +864,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +876,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +889,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -840,7 +917,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +929,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +942,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindLeaderResponse) GetIsLeader() bool {
@@ -903,16 +980,21 @@ type HeartbeatRequest struct {
 	ClusterTimeNs   int64                    `protobuf:"fixed64,10,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"` // The sender's cluster time; zero if unknown.
 	Contradiction   Contradiction            `protobuf:"varint,11,opt,name=contradiction,proto3,enum=tristore.control.Contradiction" json:"contradiction,omitempty"`
 	IndexMountPoint string                   `protobuf:"bytes,12,opt,name=index_mount_point,json=indexMountPoint,proto3" json:"index_mount_point,omitempty"` // Empty until the node has used its index directory.
+	Partitioned     bool                     `protobuf:"varint,13,opt,name=partitioned,proto3" json:"partitioned,omitempty"`                                 // As in cluster.Node.
 	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
 	RecoveryLagMs  int64                      `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
 	ErasureReports []*clusterpb.ErasureReport `protobuf:"bytes,30,rep,name=erasure_reports,json=erasureReports,proto3" json:"erasure_reports,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The blocks that the running tasks of the node's groups have completed.
+	RunningRebuildBlocks int64      `protobuf:"varint,90,opt,name=running_rebuild_blocks,json=runningRebuildBlocks,proto3" json:"running_rebuild_blocks,omitempty"`
+	RunningCopyBlocks    int64      `protobuf:"varint,91,opt,name=running_copy_blocks,json=runningCopyBlocks,proto3" json:"running_copy_blocks,omitempty"`
+	Keys                 *KeyReport `protobuf:"bytes,60,opt,name=keys,proto3" json:"keys,omitempty"` // From gateway and control nodes.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1006,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1019,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatRequest) GetClusterId() uint64 {
@@ -1024,6 +1106,13 @@ func (x *HeartbeatRequest) GetIndexMountPoint() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetPartitioned() bool {
+	if x != nil {
+		return x.Partitioned
+	}
+	return false
+}
+
 func (x *HeartbeatRequest) GetRecoveryLagMs() int64 {
 	if x != nil {
 		return x.RecoveryLagMs
@@ -1038,6 +1127,96 @@ func (x *HeartbeatRequest) GetErasureReports() []*clusterpb.ErasureReport {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetRunningRebuildBlocks() int64 {
+	if x != nil {
+		return x.RunningRebuildBlocks
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetRunningCopyBlocks() int64 {
+	if x != nil {
+		return x.RunningCopyBlocks
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetKeys() *KeyReport {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// KeyReport describes the key files in a node's security directory. Each ID is an encryption.KeyID.
+type KeyReport struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MasterKeyIds     []uint64               `protobuf:"fixed64,1,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`        // The key of master-key.json and its predecessors, newest first.
+	RootKeyIds       []uint64               `protobuf:"fixed64,2,rep,packed,name=root_key_ids,json=rootKeyIds,proto3" json:"root_key_ids,omitempty"`              // The root keys that root-key.json and master-key.json hold.
+	RunningRootKeyId uint64                 `protobuf:"fixed64,3,opt,name=running_root_key_id,json=runningRootKeyId,proto3" json:"running_root_key_id,omitempty"` // The root key with which a control node has started.
+	Failure          string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                                                 // Why a file cannot be read.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeyReport) Reset() {
+	*x = KeyReport{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyReport) ProtoMessage() {}
+
+func (x *KeyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyReport.ProtoReflect.Descriptor instead.
+func (*KeyReport) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyReport) GetMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.MasterKeyIds
+	}
+	return nil
+}
+
+func (x *KeyReport) GetRootKeyIds() []uint64 {
+	if x != nil {
+		return x.RootKeyIds
+	}
+	return nil
+}
+
+func (x *KeyReport) GetRunningRootKeyId() uint64 {
+	if x != nil {
+		return x.RunningRootKeyId
+	}
+	return 0
+}
+
+func (x *KeyReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type MapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1048,7 +1227,7 @@ type MapRequest struct {
 
 func (x *MapRequest) Reset() {
 	*x = MapRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1239,7 @@ func (x *MapRequest) String() string {
 func (*MapRequest) ProtoMessage() {}
 
 func (x *MapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1252,7 @@ func (x *MapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapRequest.ProtoReflect.Descriptor instead.
 func (*MapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MapRequest) GetClusterId() uint64 {
@@ -1105,7 +1284,7 @@ type MapResponse struct {
 
 func (x *MapResponse) Reset() {
 	*x = MapResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1296,7 @@ func (x *MapResponse) String() string {
 func (*MapResponse) ProtoMessage() {}
 
 func (x *MapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1309,7 @@ func (x *MapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapResponse.ProtoReflect.Descriptor instead.
 func (*MapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MapResponse) GetVersion() uint64 {
@@ -1169,20 +1348,21 @@ func (x *MapResponse) GetClusterTimeNs() int64 {
 }
 
 type ExtentsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ExtentIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"` // If not empty, selects these rows alone.
-	GroupIds      []uint32               `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
-	Filter        uint32                 `protobuf:"varint,4,opt,name=filter,proto3" json:"filter,omitempty"` // A cluster.ExtentFilter.
-	AfterId       uint64                 `protobuf:"fixed64,5,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
-	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState   `protogen:"open.v1"`
+	ClusterId      uint64                   `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ExtentIds      []uint64                 `protobuf:"fixed64,2,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"` // If not empty, selects these rows alone.
+	GroupIds       []uint32                 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	Filter         uint32                   `protobuf:"varint,4,opt,name=filter,proto3" json:"filter,omitempty"` // A cluster.ExtentFilter.
+	AfterId        uint64                   `protobuf:"fixed64,5,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	Limit          uint32                   `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	OmittedReasons []clusterpb.RepackReason `protobuf:"varint,90,rep,packed,name=omitted_reasons,json=omittedReasons,proto3,enum=tristore.cluster.RepackReason" json:"omitted_reasons,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExtentsRequest) Reset() {
 	*x = ExtentsRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1374,7 @@ func (x *ExtentsRequest) String() string {
 func (*ExtentsRequest) ProtoMessage() {}
 
 func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1387,7 @@ func (x *ExtentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsRequest.ProtoReflect.Descriptor instead.
 func (*ExtentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentsRequest) GetClusterId() uint64 {
@@ -1252,6 +1432,13 @@ func (x *ExtentsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ExtentsRequest) GetOmittedReasons() []clusterpb.RepackReason {
+	if x != nil {
+		return x.OmittedReasons
+	}
+	return nil
+}
+
 type ExtentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -1262,7 +1449,7 @@ type ExtentsResponse struct {
 
 func (x *ExtentsResponse) Reset() {
 	*x = ExtentsResponse{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1461,7 @@ func (x *ExtentsResponse) String() string {
 func (*ExtentsResponse) ProtoMessage() {}
 
 func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1474,7 @@ func (x *ExtentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentsResponse.ProtoReflect.Descriptor instead.
 func (*ExtentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtentsResponse) GetMapVersion() uint64 {
@@ -1313,7 +1500,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1512,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1525,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusRequest) GetClusterId() uint64 {
@@ -1357,19 +1544,20 @@ type Status struct {
 	Groups       []*clusterpb.GroupSummary `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Nodes        []*NodeStatus             `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Shard blocks per second over about the last minute of this leader's term.
-	RepairRate           float64 `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
-	CopyRate             float64 `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
-	ScrubRate            float64 `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
-	OldestScrubMs        int64   `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
-	AbandonedExtentCount uint32  `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
-	ClusterTimeMs        int64   `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"` // Zero if unknown.
+	RepairRate           float64        `protobuf:"fixed64,6,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	CopyRate             float64        `protobuf:"fixed64,7,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	ScrubRate            float64        `protobuf:"fixed64,8,opt,name=scrub_rate,json=scrubRate,proto3" json:"scrub_rate,omitempty"`
+	OldestScrubMs        int64          `protobuf:"varint,9,opt,name=oldest_scrub_ms,json=oldestScrubMs,proto3" json:"oldest_scrub_ms,omitempty"` // The earliest time since which a sealed extent is unscrubbed, or zero.
+	AbandonedExtentCount uint32         `protobuf:"varint,10,opt,name=abandoned_extent_count,json=abandonedExtentCount,proto3" json:"abandoned_extent_count,omitempty"`
+	ClusterTimeMs        int64          `protobuf:"varint,11,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"` // Zero if unknown.
+	OverdueWork          []*OverdueWork `protobuf:"bytes,70,rep,name=overdue_work,json=overdueWork,proto3" json:"overdue_work,omitempty"`          // Sorted by work.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1569,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1582,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Status) GetMapVersion() uint64 {
@@ -1474,6 +1662,90 @@ func (x *Status) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *Status) GetOverdueWork() []*OverdueWork {
+	if x != nil {
+		return x.OverdueWork
+	}
+	return nil
+}
+
+// OverdueWork counts the extents that have needed one kind of background work for longer than its bound.
+type OverdueWork struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Work           uint32                 `protobuf:"varint,1,opt,name=work,proto3" json:"work,omitempty"` // A cluster.Work.
+	ExtentCount    uint64                 `protobuf:"varint,2,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	OldestExtentId uint64                 `protobuf:"fixed64,3,opt,name=oldest_extent_id,json=oldestExtentId,proto3" json:"oldest_extent_id,omitempty"`
+	OldestAgeMs    int64                  `protobuf:"varint,4,opt,name=oldest_age_ms,json=oldestAgeMs,proto3" json:"oldest_age_ms,omitempty"`
+	BoundMs        int64                  `protobuf:"varint,5,opt,name=bound_ms,json=boundMs,proto3" json:"bound_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OverdueWork) Reset() {
+	*x = OverdueWork{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverdueWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverdueWork) ProtoMessage() {}
+
+func (x *OverdueWork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverdueWork.ProtoReflect.Descriptor instead.
+func (*OverdueWork) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *OverdueWork) GetWork() uint32 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetExtentCount() uint64 {
+	if x != nil {
+		return x.ExtentCount
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetOldestExtentId() uint64 {
+	if x != nil {
+		return x.OldestExtentId
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetOldestAgeMs() int64 {
+	if x != nil {
+		return x.OldestAgeMs
+	}
+	return 0
+}
+
+func (x *OverdueWork) GetBoundMs() int64 {
+	if x != nil {
+		return x.BoundMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1486,7 +1758,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1770,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1783,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1546,7 +1818,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xb8\x04\n" +
+	"(internal/control/controlpb/control.proto\x12\x10tristore.control\x1a(internal/cluster/clusterpb/cluster.proto\"\xf9\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1562,9 +1834,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10delete_extent_id\x18\t \x01(\x06H\x00R\x0edeleteExtentId\x12/\n" +
 	"\x05hints\x18\n" +
 	" \x01(\v2\x17.tristore.control.HintsH\x00R\x05hints\x121\n" +
-	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x126\n" +
+	"\x05renew\x18\v \x01(\v2\x19.tristore.control.RenewalH\x00R\x05renew\x12?\n" +
+	"\vrevoke_keys\x18= \x01(\v2\x1c.tristore.control.RevocationH\x00R\n" +
+	"revokeKeys\x126\n" +
 	"\x17expected_quarantined_ms\x18\f \x01(\x03R\x15expectedQuarantinedMsB\v\n" +
-	"\toperation\"\xda\x02\n" +
+	"\toperation\"Z\n" +
+	"\n" +
+	"Revocation\x12\"\n" +
+	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12(\n" +
+	"\x10created_since_ms\x18\x02 \x01(\x03R\x0ecreatedSinceMs\"\x80\x03\n" +
 	"\n" +
 	"Allocation\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x14\n" +
@@ -1577,7 +1855,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\frepack_width\x18\a \x01(\rR\vrepackWidth\x12%\n" +
 	"\x0eneeds_headroom\x18\b \x01(\bR\rneedsHeadroom\x12!\n" +
 	"\foutput_bytes\x18\t \x01(\x04R\voutputBytes\x12\x12\n" +
-	"\x04kind\x18\x14 \x01(\rR\x04kind\"E\n" +
+	"\x04kind\x18\x14 \x01(\rR\x04kind\x12$\n" +
+	"\x0eoldest_data_ms\x18\x15 \x01(\x03R\foldestDataMs\"E\n" +
 	"\aRenewal\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x1d\n" +
 	"\n" +
@@ -1620,7 +1899,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf4\x04\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xad\x06\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1637,9 +1916,19 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fcluster_time_ns\x18\n" +
 	" \x01(\x10R\rclusterTimeNs\x12E\n" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
-	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
+	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12 \n" +
+	"\vpartitioned\x18\r \x01(\bR\vpartitioned\x12&\n" +
 	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\x12H\n" +
-	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\"N\n" +
+	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\x124\n" +
+	"\x16running_rebuild_blocks\x18Z \x01(\x03R\x14runningRebuildBlocks\x12.\n" +
+	"\x13running_copy_blocks\x18[ \x01(\x03R\x11runningCopyBlocks\x12/\n" +
+	"\x04keys\x18< \x01(\v2\x1b.tristore.control.KeyReportR\x04keys\"\x9c\x01\n" +
+	"\tKeyReport\x12$\n" +
+	"\x0emaster_key_ids\x18\x01 \x03(\x06R\fmasterKeyIds\x12 \n" +
+	"\froot_key_ids\x18\x02 \x03(\x06R\n" +
+	"rootKeyIds\x12-\n" +
+	"\x13running_root_key_id\x18\x03 \x01(\x06R\x10runningRootKeyId\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
@@ -1653,7 +1942,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"map_source\x18\x03 \x01(\v2\x1d.tristore.control.NodeAddressR\tmapSource\x12\x1f\n" +
 	"\vrepair_idle\x18\x04 \x01(\bR\n" +
 	"repairIdle\x12&\n" +
-	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\"\xb4\x01\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x10R\rclusterTimeNs\"\xfd\x01\n" +
 	"\x0eExtentsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
@@ -1662,14 +1951,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12\x16\n" +
 	"\x06filter\x18\x04 \x01(\rR\x06filter\x12\x19\n" +
 	"\bafter_id\x18\x05 \x01(\x06R\aafterId\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"f\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12G\n" +
+	"\x0fomitted_reasons\x18Z \x03(\x0e2\x1e.tristore.cluster.RepackReasonR\x0eomittedReasons\"f\n" +
 	"\x0fExtentsResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x122\n" +
 	"\aextents\x18\x02 \x03(\v2\x18.tristore.cluster.ExtentR\aextents\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xc4\x03\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x86\x04\n" +
 	"\x06Status\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12$\n" +
@@ -1685,7 +1975,14 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0foldest_scrub_ms\x18\t \x01(\x03R\roldestScrubMs\x124\n" +
 	"\x16abandoned_extent_count\x18\n" +
 	" \x01(\rR\x14abandonedExtentCount\x12&\n" +
-	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\"\xae\x01\n" +
+	"\x0fcluster_time_ms\x18\v \x01(\x03R\rclusterTimeMs\x12@\n" +
+	"\foverdue_work\x18F \x03(\v2\x1d.tristore.control.OverdueWorkR\voverdueWork\"\xad\x01\n" +
+	"\vOverdueWork\x12\x12\n" +
+	"\x04work\x18\x01 \x01(\rR\x04work\x12!\n" +
+	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12(\n" +
+	"\x10oldest_extent_id\x18\x03 \x01(\x06R\x0eoldestExtentId\x12\"\n" +
+	"\roldest_age_ms\x18\x04 \x01(\x03R\voldestAgeMs\x12\x19\n" +
+	"\bbound_ms\x18\x05 \x01(\x03R\aboundMs\"\xae\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
@@ -1711,61 +2008,69 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(Contradiction)(0),              // 0: tristore.control.Contradiction
 	(Result_Code)(0),                // 1: tristore.control.Result.Code
 	(*Command)(nil),                 // 2: tristore.control.Command
-	(*Allocation)(nil),              // 3: tristore.control.Allocation
-	(*Renewal)(nil),                 // 4: tristore.control.Renewal
-	(*Hints)(nil),                   // 5: tristore.control.Hints
-	(*Damage)(nil),                  // 6: tristore.control.Damage
-	(*Result)(nil),                  // 7: tristore.control.Result
-	(*Counters)(nil),                // 8: tristore.control.Counters
-	(*NodeAddress)(nil),             // 9: tristore.control.NodeAddress
-	(*FindLeaderResponse)(nil),      // 10: tristore.control.FindLeaderResponse
-	(*HeartbeatRequest)(nil),        // 11: tristore.control.HeartbeatRequest
-	(*MapRequest)(nil),              // 12: tristore.control.MapRequest
-	(*MapResponse)(nil),             // 13: tristore.control.MapResponse
-	(*ExtentsRequest)(nil),          // 14: tristore.control.ExtentsRequest
-	(*ExtentsResponse)(nil),         // 15: tristore.control.ExtentsResponse
-	(*StatusRequest)(nil),           // 16: tristore.control.StatusRequest
-	(*Status)(nil),                  // 17: tristore.control.Status
-	(*NodeStatus)(nil),              // 18: tristore.control.NodeStatus
-	(*clusterpb.MapUpdate)(nil),     // 19: tristore.cluster.MapUpdate
-	(*clusterpb.Extent)(nil),        // 20: tristore.cluster.Extent
-	(*clusterpb.ExtentBytes)(nil),   // 21: tristore.cluster.ExtentBytes
-	(*clusterpb.Node)(nil),          // 22: tristore.cluster.Node
-	(*clusterpb.DriveReport)(nil),   // 23: tristore.cluster.DriveReport
-	(*clusterpb.ErasureReport)(nil), // 24: tristore.cluster.ErasureReport
-	(*clusterpb.GroupSummary)(nil),  // 25: tristore.cluster.GroupSummary
+	(*Revocation)(nil),              // 3: tristore.control.Revocation
+	(*Allocation)(nil),              // 4: tristore.control.Allocation
+	(*Renewal)(nil),                 // 5: tristore.control.Renewal
+	(*Hints)(nil),                   // 6: tristore.control.Hints
+	(*Damage)(nil),                  // 7: tristore.control.Damage
+	(*Result)(nil),                  // 8: tristore.control.Result
+	(*Counters)(nil),                // 9: tristore.control.Counters
+	(*NodeAddress)(nil),             // 10: tristore.control.NodeAddress
+	(*FindLeaderResponse)(nil),      // 11: tristore.control.FindLeaderResponse
+	(*HeartbeatRequest)(nil),        // 12: tristore.control.HeartbeatRequest
+	(*KeyReport)(nil),               // 13: tristore.control.KeyReport
+	(*MapRequest)(nil),              // 14: tristore.control.MapRequest
+	(*MapResponse)(nil),             // 15: tristore.control.MapResponse
+	(*ExtentsRequest)(nil),          // 16: tristore.control.ExtentsRequest
+	(*ExtentsResponse)(nil),         // 17: tristore.control.ExtentsResponse
+	(*StatusRequest)(nil),           // 18: tristore.control.StatusRequest
+	(*Status)(nil),                  // 19: tristore.control.Status
+	(*OverdueWork)(nil),             // 20: tristore.control.OverdueWork
+	(*NodeStatus)(nil),              // 21: tristore.control.NodeStatus
+	(*clusterpb.MapUpdate)(nil),     // 22: tristore.cluster.MapUpdate
+	(*clusterpb.Extent)(nil),        // 23: tristore.cluster.Extent
+	(*clusterpb.ExtentBytes)(nil),   // 24: tristore.cluster.ExtentBytes
+	(*clusterpb.Node)(nil),          // 25: tristore.cluster.Node
+	(*clusterpb.DriveReport)(nil),   // 26: tristore.cluster.DriveReport
+	(*clusterpb.ErasureReport)(nil), // 27: tristore.cluster.ErasureReport
+	(clusterpb.RepackReason)(0),     // 28: tristore.cluster.RepackReason
+	(*clusterpb.GroupSummary)(nil),  // 29: tristore.cluster.GroupSummary
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
-	19, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
-	3,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
-	20, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
-	20, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
-	5,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
-	4,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
-	21, // 6: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
-	6,  // 7: tristore.control.Hints.damage:type_name -> tristore.control.Damage
-	1,  // 8: tristore.control.Result.code:type_name -> tristore.control.Result.Code
-	20, // 9: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
-	9,  // 10: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
-	22, // 11: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
-	23, // 12: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
-	0,  // 13: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
-	24, // 14: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
-	9,  // 15: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
-	20, // 16: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
-	25, // 17: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
-	18, // 18: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
-	11, // 19: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 0: tristore.control.Command.change_map:type_name -> tristore.cluster.MapUpdate
+	4,  // 1: tristore.control.Command.allocate:type_name -> tristore.control.Allocation
+	23, // 2: tristore.control.Command.seal:type_name -> tristore.cluster.Extent
+	23, // 3: tristore.control.Command.update:type_name -> tristore.cluster.Extent
+	6,  // 4: tristore.control.Command.hints:type_name -> tristore.control.Hints
+	5,  // 5: tristore.control.Command.renew:type_name -> tristore.control.Renewal
+	3,  // 6: tristore.control.Command.revoke_keys:type_name -> tristore.control.Revocation
+	24, // 7: tristore.control.Hints.garbage:type_name -> tristore.cluster.ExtentBytes
+	7,  // 8: tristore.control.Hints.damage:type_name -> tristore.control.Damage
+	1,  // 9: tristore.control.Result.code:type_name -> tristore.control.Result.Code
+	23, // 10: tristore.control.Result.extents:type_name -> tristore.cluster.Extent
+	10, // 11: tristore.control.FindLeaderResponse.presumed_leader:type_name -> tristore.control.NodeAddress
+	25, // 12: tristore.control.HeartbeatRequest.node:type_name -> tristore.cluster.Node
+	26, // 13: tristore.control.HeartbeatRequest.drives:type_name -> tristore.cluster.DriveReport
+	0,  // 14: tristore.control.HeartbeatRequest.contradiction:type_name -> tristore.control.Contradiction
+	27, // 15: tristore.control.HeartbeatRequest.erasure_reports:type_name -> tristore.cluster.ErasureReport
+	13, // 16: tristore.control.HeartbeatRequest.keys:type_name -> tristore.control.KeyReport
+	10, // 17: tristore.control.MapResponse.map_source:type_name -> tristore.control.NodeAddress
+	28, // 18: tristore.control.ExtentsRequest.omitted_reasons:type_name -> tristore.cluster.RepackReason
+	23, // 19: tristore.control.ExtentsResponse.extents:type_name -> tristore.cluster.Extent
+	29, // 20: tristore.control.Status.groups:type_name -> tristore.cluster.GroupSummary
+	21, // 21: tristore.control.Status.nodes:type_name -> tristore.control.NodeStatus
+	20, // 22: tristore.control.Status.overdue_work:type_name -> tristore.control.OverdueWork
+	12, // 23: tristore.control.NodeStatus.last_heartbeat:type_name -> tristore.control.HeartbeatRequest
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -1781,6 +2086,7 @@ func file_internal_control_controlpb_control_proto_init() {
 		(*Command_DeleteExtentId)(nil),
 		(*Command_Hints)(nil),
 		(*Command_Renew)(nil),
+		(*Command_RevokeKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1788,7 +2094,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

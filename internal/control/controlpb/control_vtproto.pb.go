@@ -55,13 +55,7 @@ func (m *Command_ChangeMap) CloneVT() isCommand_Operation {
 		return (*Command_ChangeMap)(nil)
 	}
 	r := new(Command_ChangeMap)
-	if rhs := m.ChangeMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.MapUpdate }); ok {
-			r.ChangeMap = vtpb.CloneVT()
-		} else {
-			r.ChangeMap = proto.Clone(rhs).(*clusterpb.MapUpdate)
-		}
-	}
+	r.ChangeMap = m.ChangeMap.CloneVT()
 	return r
 }
 
@@ -79,13 +73,7 @@ func (m *Command_Seal) CloneVT() isCommand_Operation {
 		return (*Command_Seal)(nil)
 	}
 	r := new(Command_Seal)
-	if rhs := m.Seal; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Extent }); ok {
-			r.Seal = vtpb.CloneVT()
-		} else {
-			r.Seal = proto.Clone(rhs).(*clusterpb.Extent)
-		}
-	}
+	r.Seal = m.Seal.CloneVT()
 	return r
 }
 
@@ -94,13 +82,7 @@ func (m *Command_Update) CloneVT() isCommand_Operation {
 		return (*Command_Update)(nil)
 	}
 	r := new(Command_Update)
-	if rhs := m.Update; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Extent }); ok {
-			r.Update = vtpb.CloneVT()
-		} else {
-			r.Update = proto.Clone(rhs).(*clusterpb.Extent)
-		}
-	}
+	r.Update = m.Update.CloneVT()
 	return r
 }
 
@@ -131,6 +113,33 @@ func (m *Command_Renew) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_RevokeKeys) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RevokeKeys)(nil)
+	}
+	r := new(Command_RevokeKeys)
+	r.RevokeKeys = m.RevokeKeys.CloneVT()
+	return r
+}
+
+func (m *Revocation) CloneVT() *Revocation {
+	if m == nil {
+		return (*Revocation)(nil)
+	}
+	r := new(Revocation)
+	r.AccessKeyId = m.AccessKeyId
+	r.CreatedSinceMs = m.CreatedSinceMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Revocation) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Allocation) CloneVT() *Allocation {
 	if m == nil {
 		return (*Allocation)(nil)
@@ -143,6 +152,7 @@ func (m *Allocation) CloneVT() *Allocation {
 	r.NeedsHeadroom = m.NeedsHeadroom
 	r.OutputBytes = m.OutputBytes
 	r.Kind = m.Kind
+	r.OldestDataMs = m.OldestDataMs
 	if rhs := m.PreferredGroupIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -199,11 +209,7 @@ func (m *Hints) CloneVT() *Hints {
 	if rhs := m.Garbage; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Garbage = tmpContainer
 	}
@@ -260,11 +266,7 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
 	}
@@ -344,6 +346,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r := new(HeartbeatRequest)
 	r.ClusterId = m.ClusterId
 	r.MapVersion = m.MapVersion
+	r.Node = m.Node.CloneVT()
 	r.WriterId = m.WriterId
 	r.MinimumEpoch = m.MinimumEpoch
 	r.IndexFailure = m.IndexFailure
@@ -352,35 +355,22 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterTimeNs = m.ClusterTimeNs
 	r.Contradiction = m.Contradiction
 	r.IndexMountPoint = m.IndexMountPoint
+	r.Partitioned = m.Partitioned
 	r.RecoveryLagMs = m.RecoveryLagMs
-	if rhs := m.Node; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
-			r.Node = vtpb.CloneVT()
-		} else {
-			r.Node = proto.Clone(rhs).(*clusterpb.Node)
-		}
-	}
+	r.RunningRebuildBlocks = m.RunningRebuildBlocks
+	r.RunningCopyBlocks = m.RunningCopyBlocks
+	r.Keys = m.Keys.CloneVT()
 	if rhs := m.Drives; rhs != nil {
 		tmpContainer := make([]*clusterpb.DriveReport, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.DriveReport }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.DriveReport)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Drives = tmpContainer
 	}
 	if rhs := m.ErasureReports; rhs != nil {
 		tmpContainer := make([]*clusterpb.ErasureReport, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface {
-				CloneVT() *clusterpb.ErasureReport
-			}); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.ErasureReport)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.ErasureReports = tmpContainer
 	}
@@ -392,6 +382,34 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 }
 
 func (m *HeartbeatRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *KeyReport) CloneVT() *KeyReport {
+	if m == nil {
+		return (*KeyReport)(nil)
+	}
+	r := new(KeyReport)
+	r.RunningRootKeyId = m.RunningRootKeyId
+	r.Failure = m.Failure
+	if rhs := m.MasterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MasterKeyIds = tmpContainer
+	}
+	if rhs := m.RootKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RootKeyIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *KeyReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -457,6 +475,11 @@ func (m *ExtentsRequest) CloneVT() *ExtentsRequest {
 		copy(tmpContainer, rhs)
 		r.GroupIds = tmpContainer
 	}
+	if rhs := m.OmittedReasons; rhs != nil {
+		tmpContainer := make([]clusterpb.RepackReason, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedReasons = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -477,11 +500,7 @@ func (m *ExtentsResponse) CloneVT() *ExtentsResponse {
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
 	}
@@ -534,13 +553,7 @@ func (m *Status) CloneVT() *Status {
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*clusterpb.GroupSummary, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface {
-				CloneVT() *clusterpb.GroupSummary
-			}); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.GroupSummary)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Groups = tmpContainer
 	}
@@ -551,6 +564,13 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Nodes = tmpContainer
 	}
+	if rhs := m.OverdueWork; rhs != nil {
+		tmpContainer := make([]*OverdueWork, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OverdueWork = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -559,6 +579,27 @@ func (m *Status) CloneVT() *Status {
 }
 
 func (m *Status) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OverdueWork) CloneVT() *OverdueWork {
+	if m == nil {
+		return (*OverdueWork)(nil)
+	}
+	r := new(OverdueWork)
+	r.Work = m.Work
+	r.ExtentCount = m.ExtentCount
+	r.OldestExtentId = m.OldestExtentId
+	r.OldestAgeMs = m.OldestAgeMs
+	r.BoundMs = m.BoundMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OverdueWork) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -643,13 +684,7 @@ func (this *Command_ChangeMap) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.MapUpdate{}
 		}
-		if equal, ok := interface{}(p).(interface {
-			EqualVT(*clusterpb.MapUpdate) bool
-		}); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -699,11 +734,7 @@ func (this *Command_Seal) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.Extent{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -728,11 +759,7 @@ func (this *Command_Update) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.Extent{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -806,6 +833,53 @@ func (this *Command_Renew) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_RevokeKeys) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RevokeKeys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RevokeKeys, that.RevokeKeys; p != q {
+		if p == nil {
+			p = &Revocation{}
+		}
+		if q == nil {
+			q = &Revocation{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Revocation) EqualVT(that *Revocation) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AccessKeyId != that.AccessKeyId {
+		return false
+	}
+	if this.CreatedSinceMs != that.CreatedSinceMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Revocation) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Revocation)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Allocation) EqualVT(that *Allocation) bool {
 	if this == that {
 		return true
@@ -858,6 +932,9 @@ func (this *Allocation) EqualVT(that *Allocation) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
+		return false
+	}
+	if this.OldestDataMs != that.OldestDataMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -916,13 +993,7 @@ func (this *Hints) EqualVT(that *Hints) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.ExtentBytes) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1012,11 +1083,7 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1124,11 +1191,7 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.MapVersion != that.MapVersion {
 		return false
 	}
-	if equal, ok := interface{}(this.Node).(interface{ EqualVT(*clusterpb.Node) bool }); ok {
-		if !equal.EqualVT(that.Node) {
-			return false
-		}
-	} else if !proto.Equal(this.Node, that.Node) {
+	if !this.Node.EqualVT(that.Node) {
 		return false
 	}
 	if this.WriterId != that.WriterId {
@@ -1149,13 +1212,7 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			if q == nil {
 				q = &clusterpb.DriveReport{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.DriveReport) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1178,6 +1235,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.IndexMountPoint != that.IndexMountPoint {
 		return false
 	}
+	if this.Partitioned != that.Partitioned {
+		return false
+	}
 	if this.RecoveryLagMs != that.RecoveryLagMs {
 		return false
 	}
@@ -1193,22 +1253,65 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			if q == nil {
 				q = &clusterpb.ErasureReport{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.ErasureReport) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
+	}
+	if !this.Keys.EqualVT(that.Keys) {
+		return false
+	}
+	if this.RunningRebuildBlocks != that.RunningRebuildBlocks {
+		return false
+	}
+	if this.RunningCopyBlocks != that.RunningCopyBlocks {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *HeartbeatRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*HeartbeatRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *KeyReport) EqualVT(that *KeyReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.MasterKeyIds) != len(that.MasterKeyIds) {
+		return false
+	}
+	for i, vx := range this.MasterKeyIds {
+		vy := that.MasterKeyIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RootKeyIds) != len(that.RootKeyIds) {
+		return false
+	}
+	for i, vx := range this.RootKeyIds {
+		vy := that.RootKeyIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RunningRootKeyId != that.RunningRootKeyId {
+		return false
+	}
+	if this.Failure != that.Failure {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *KeyReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*KeyReport)
 	if !ok {
 		return false
 	}
@@ -1303,6 +1406,15 @@ func (this *ExtentsRequest) EqualVT(that *ExtentsRequest) bool {
 	if this.Limit != that.Limit {
 		return false
 	}
+	if len(this.OmittedReasons) != len(that.OmittedReasons) {
+		return false
+	}
+	for i, vx := range this.OmittedReasons {
+		vy := that.OmittedReasons[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1334,11 +1446,7 @@ func (this *ExtentsResponse) EqualVT(that *ExtentsResponse) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1405,13 +1513,7 @@ func (this *Status) EqualVT(that *Status) bool {
 			if q == nil {
 				q = &clusterpb.GroupSummary{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.GroupSummary) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1451,11 +1553,59 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.ClusterTimeMs != that.ClusterTimeMs {
 		return false
 	}
+	if len(this.OverdueWork) != len(that.OverdueWork) {
+		return false
+	}
+	for i, vx := range this.OverdueWork {
+		vy := that.OverdueWork[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OverdueWork{}
+			}
+			if q == nil {
+				q = &OverdueWork{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Status) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Status)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OverdueWork) EqualVT(that *OverdueWork) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Work != that.Work {
+		return false
+	}
+	if this.ExtentCount != that.ExtentCount {
+		return false
+	}
+	if this.OldestExtentId != that.OldestExtentId {
+		return false
+	}
+	if this.OldestAgeMs != that.OldestAgeMs {
+		return false
+	}
+	if this.BoundMs != that.BoundMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OverdueWork) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OverdueWork)
 	if !ok {
 		return false
 	}
@@ -1567,24 +1717,12 @@ func (m *Command_ChangeMap) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ChangeMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ChangeMap != nil {
-		if vtmsg, ok := interface{}(m.ChangeMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ChangeMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ChangeMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1617,24 +1755,12 @@ func (m *Command_Seal) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Seal != nil {
-		if vtmsg, ok := interface{}(m.Seal).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Seal)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Seal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1648,24 +1774,12 @@ func (m *Command_Update) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Update != nil {
-		if vtmsg, ok := interface{}(m.Update).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Update)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Update.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -1722,6 +1836,72 @@ func (m *Command_Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_RevokeKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RevokeKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RevokeKeys != nil {
+		size, err := m.RevokeKeys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Revocation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Revocation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatedSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedSinceMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.AccessKeyId) > 0 {
+		i -= len(m.AccessKeyId)
+		copy(dAtA[i:], m.AccessKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessKeyId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Allocation) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1751,6 +1931,13 @@ func (m *Allocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestDataMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDataMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -1955,24 +2142,12 @@ func (m *Hints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Garbage) > 0 {
 		for iNdEx := len(m.Garbage) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Garbage[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Garbage[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Garbage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -2070,24 +2245,12 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Extents[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -2304,26 +2467,40 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunningCopyBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningCopyBlocks))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.RunningRebuildBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningRebuildBlocks))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Keys != nil {
+		size, err := m.Keys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.ErasureReports) > 0 {
 		for iNdEx := len(m.ErasureReports) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.ErasureReports[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.ErasureReports[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.ErasureReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1
 			i--
@@ -2336,6 +2513,16 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Partitioned {
+		i--
+		if m.Partitioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.IndexMountPoint) > 0 {
 		i -= len(m.IndexMountPoint)
@@ -2377,24 +2564,12 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Drives) > 0 {
 		for iNdEx := len(m.Drives) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Drives[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Drives[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Drives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
 		}
@@ -2411,24 +2586,12 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 	}
 	if m.Node != nil {
-		if vtmsg, ok := interface{}(m.Node).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Node)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Node.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -2442,6 +2605,70 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *KeyReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *KeyReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *KeyReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Failure) > 0 {
+		i -= len(m.Failure)
+		copy(dAtA[i:], m.Failure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Failure)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.RunningRootKeyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunningRootKeyId))
+		i--
+		dAtA[i] = 0x19
+	}
+	if len(m.RootKeyIds) > 0 {
+		for iNdEx := len(m.RootKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RootKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RootKeyIds)*8))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.MasterKeyIds) > 0 {
+		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MasterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MasterKeyIds)*8))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2591,6 +2818,29 @@ func (m *ExtentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OmittedReasons) > 0 {
+		var pksize2 int
+		for _, num := range m.OmittedReasons {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.OmittedReasons {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -2608,22 +2858,22 @@ func (m *ExtentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.GroupIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.GroupIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.GroupIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -2677,24 +2927,12 @@ func (m *ExtentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Extents[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -2776,6 +3014,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OverdueWork) > 0 {
+		for iNdEx := len(m.OverdueWork) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OverdueWork[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.ClusterTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
@@ -2823,24 +3075,12 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Groups[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Groups[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -2872,6 +3112,65 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OverdueWork) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OverdueWork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OverdueWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BoundMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.OldestAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestAgeMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.OldestExtentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OldestExtentId))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.ExtentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtentCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Work != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Work))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2972,13 +3271,7 @@ func (m *Command_ChangeMap) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ChangeMap != nil {
-		if size, ok := interface{}(m.ChangeMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ChangeMap)
-		}
+		l = m.ChangeMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3002,13 +3295,7 @@ func (m *Command_Seal) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Seal != nil {
-		if size, ok := interface{}(m.Seal).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Seal)
-		}
+		l = m.Seal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3020,13 +3307,7 @@ func (m *Command_Update) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Update != nil {
-		if size, ok := interface{}(m.Update).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Update)
-		}
+		l = m.Update.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3064,6 +3345,35 @@ func (m *Command_Renew) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RevokeKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RevokeKeys != nil {
+		l = m.RevokeKeys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Revocation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.AccessKeyId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreatedSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedSinceMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Allocation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3112,6 +3422,9 @@ func (m *Allocation) SizeVT() (n int) {
 	if m.Kind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
+	if m.OldestDataMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestDataMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3140,13 +3453,7 @@ func (m *Hints) SizeVT() (n int) {
 	_ = l
 	if len(m.Garbage) > 0 {
 		for _, e := range m.Garbage {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3197,13 +3504,7 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3289,13 +3590,7 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	if m.Node != nil {
-		if size, ok := interface{}(m.Node).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Node)
-		}
+		l = m.Node.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WriterId != 0 {
@@ -3306,13 +3601,7 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if len(m.Drives) > 0 {
 		for _, e := range m.Drives {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3337,20 +3626,50 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Partitioned {
+		n += 2
+	}
 	if m.RecoveryLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryLagMs))
 	}
 	if len(m.ErasureReports) > 0 {
 		for _, e := range m.ErasureReports {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Keys != nil {
+		l = m.Keys.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunningRebuildBlocks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningRebuildBlocks))
+	}
+	if m.RunningCopyBlocks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningCopyBlocks))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *KeyReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.MasterKeyIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
+	}
+	if len(m.RootKeyIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RootKeyIds)*8)) + len(m.RootKeyIds)*8
+	}
+	if m.RunningRootKeyId != 0 {
+		n += 9
+	}
+	l = len(m.Failure)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3427,6 +3746,13 @@ func (m *ExtentsRequest) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	if len(m.OmittedReasons) > 0 {
+		l = 0
+		for _, e := range m.OmittedReasons {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3442,13 +3768,7 @@ func (m *ExtentsResponse) SizeVT() (n int) {
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3490,13 +3810,7 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.Groups) > 0 {
 		for _, e := range m.Groups {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3523,6 +3837,37 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
+	if len(m.OverdueWork) > 0 {
+		for _, e := range m.OverdueWork {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OverdueWork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Work != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Work))
+	}
+	if m.ExtentCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtentCount))
+	}
+	if m.OldestExtentId != 0 {
+		n += 9
+	}
+	if m.OldestAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestAgeMs))
+	}
+	if m.BoundMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BoundMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3692,29 +4037,13 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_ChangeMap); ok {
-				if unmarshal, ok := interface{}(oneof.ChangeMap).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ChangeMap); err != nil {
-						return err
-					}
+				if err := oneof.ChangeMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &clusterpb.MapUpdate{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Operation = &Command_ChangeMap{ChangeMap: v}
 			}
@@ -3790,29 +4119,13 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_Seal); ok {
-				if unmarshal, ok := interface{}(oneof.Seal).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Seal); err != nil {
-						return err
-					}
+				if err := oneof.Seal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &clusterpb.Extent{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Operation = &Command_Seal{Seal: v}
 			}
@@ -3847,29 +4160,13 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_Update); ok {
-				if unmarshal, ok := interface{}(oneof.Update).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Update); err != nil {
-						return err
-					}
+				if err := oneof.Update.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
 				v := &clusterpb.Extent{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Operation = &Command_Update{Update: v}
 			}
@@ -3982,6 +4279,149 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedQuarantinedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokeKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RevokeKeys); ok {
+				if err := oneof.RevokeKeys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Revocation{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RevokeKeys{RevokeKeys: v}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Revocation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Revocation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Revocation: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedSinceMs", wireType)
+			}
+			m.CreatedSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedSinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4391,6 +4831,25 @@ func (m *Allocation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestDataMs", wireType)
+			}
+			m.OldestDataMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestDataMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4585,16 +5044,8 @@ func (m *Hints) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Garbage = append(m.Garbage, &clusterpb.ExtentBytes{})
-			if unmarshal, ok := interface{}(m.Garbage[len(m.Garbage)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Garbage[len(m.Garbage)-1]); err != nil {
-					return err
-				}
+			if err := m.Garbage[len(m.Garbage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4914,16 +5365,8 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
-					return err
-				}
+			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 5:
@@ -5422,16 +5865,8 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Node == nil {
 				m.Node = &clusterpb.Node{}
 			}
-			if unmarshal, ok := interface{}(m.Node).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Node); err != nil {
-					return err
-				}
+			if err := m.Node.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -5493,16 +5928,8 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Drives = append(m.Drives, &clusterpb.DriveReport{})
-			if unmarshal, ok := interface{}(m.Drives[len(m.Drives)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Drives[len(m.Drives)-1]); err != nil {
-					return err
-				}
+			if err := m.Drives[len(m.Drives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 7:
@@ -5640,6 +6067,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IndexMountPoint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partitioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partitioned = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryLagMs", wireType)
@@ -5689,17 +6136,280 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ErasureReports = append(m.ErasureReports, &clusterpb.ErasureReport{})
-			if unmarshal, ok := interface{}(m.ErasureReports[len(m.ErasureReports)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+			if err := m.ErasureReports[len(m.ErasureReports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ErasureReports[len(m.ErasureReports)-1]); err != nil {
-					return err
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Keys == nil {
+				m.Keys = &KeyReport{}
+			}
+			if err := m.Keys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningRebuildBlocks", wireType)
+			}
+			m.RunningRebuildBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningRebuildBlocks |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningCopyBlocks", wireType)
+			}
+			m.RunningCopyBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningCopyBlocks |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *KeyReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: KeyReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: KeyReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RootKeyIds = append(m.RootKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RootKeyIds) == 0 {
+					m.RootKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RootKeyIds = append(m.RootKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootKeyIds", wireType)
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningRootKeyId", wireType)
+			}
+			m.RunningRootKeyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunningRootKeyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6188,6 +6898,75 @@ func (m *ExtentsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType == 0 {
+				var v clusterpb.RepackReason
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= clusterpb.RepackReason(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OmittedReasons = append(m.OmittedReasons, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.OmittedReasons) == 0 {
+					m.OmittedReasons = make([]clusterpb.RepackReason, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v clusterpb.RepackReason
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= clusterpb.RepackReason(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OmittedReasons = append(m.OmittedReasons, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedReasons", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6288,16 +7067,8 @@ func (m *ExtentsResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
-					return err
-				}
+			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -6556,16 +7327,8 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Groups = append(m.Groups, &clusterpb.GroupSummary{})
-			if unmarshal, ok := interface{}(m.Groups[len(m.Groups)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Groups[len(m.Groups)-1]); err != nil {
-					return err
-				}
+			if err := m.Groups[len(m.Groups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 5:
@@ -6688,6 +7451,177 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueWork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OverdueWork = append(m.OverdueWork, &OverdueWork{})
+			if err := m.OverdueWork[len(m.OverdueWork)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OverdueWork) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OverdueWork: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OverdueWork: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Work", wireType)
+			}
+			m.Work = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Work |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentCount", wireType)
+			}
+			m.ExtentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestExtentId", wireType)
+			}
+			m.OldestExtentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestAgeMs", wireType)
+			}
+			m.OldestAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundMs", wireType)
+			}
+			m.BoundMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,27 +50,22 @@ func (m *DeletionState) CloneVT() *DeletionState {
 		return (*DeletionState)(nil)
 	}
 	r := new(DeletionState)
+	r.Group = m.Group.CloneVT()
 	r.QuarantinePeriodMs = m.QuarantinePeriodMs
 	r.DeletionsSuspendedReason = m.DeletionsSuspendedReason
 	r.LastExtentSequence = m.LastExtentSequence
 	r.LastBucketId = m.LastBucketId
-	if rhs := m.Group; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Group }); ok {
-			r.Group = vtpb.CloneVT()
-		} else {
-			r.Group = proto.Clone(rhs).(*clusterpb.Group)
-		}
-	}
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Extents = tmpContainer
+	}
+	if rhs := m.ClusterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ClusterKeyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -123,11 +118,7 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if equal, ok := interface{}(this.Group).(interface{ EqualVT(*clusterpb.Group) bool }); ok {
-		if !equal.EqualVT(that.Group) {
-			return false
-		}
-	} else if !proto.Equal(this.Group, that.Group) {
+	if !this.Group.EqualVT(that.Group) {
 		return false
 	}
 	if len(this.Extents) != len(that.Extents) {
@@ -142,11 +133,7 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -162,6 +149,15 @@ func (this *DeletionState) EqualVT(that *DeletionState) bool {
 	}
 	if this.LastBucketId != that.LastBucketId {
 		return false
+	}
+	if len(this.ClusterKeyIds) != len(that.ClusterKeyIds) {
+		return false
+	}
+	for i, vx := range this.ClusterKeyIds {
+		vy := that.ClusterKeyIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -266,6 +262,15 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ClusterKeyIds) > 0 {
+		for iNdEx := len(m.ClusterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.LastBucketId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBucketId))
 		i--
@@ -290,47 +295,23 @@ func (m *DeletionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Extents[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x12
-		}
-	}
-	if m.Group != nil {
-		if vtmsg, ok := interface{}(m.Group).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Group)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			i--
+			dAtA[i] = 0x12
 		}
+	}
+	if m.Group != nil {
+		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -366,24 +347,12 @@ func (m *DeletionState) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Group != nil {
-		if size, ok := interface{}(m.Group).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Group)
-		}
+		l = m.Group.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -399,6 +368,9 @@ func (m *DeletionState) SizeVT() (n int) {
 	}
 	if m.LastBucketId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBucketId))
+	}
+	if len(m.ClusterKeyIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ClusterKeyIds)*8)) + len(m.ClusterKeyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -617,16 +589,8 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 			if m.Group == nil {
 				m.Group = &clusterpb.Group{}
 			}
-			if unmarshal, ok := interface{}(m.Group).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Group); err != nil {
-					return err
-				}
+			if err := m.Group.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -659,16 +623,8 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
-					return err
-				}
+			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 3:
@@ -759,6 +715,58 @@ func (m *DeletionState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ClusterKeyIds = append(m.ClusterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ClusterKeyIds) == 0 {
+					m.ClusterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ClusterKeyIds = append(m.ClusterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterKeyIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -46,6 +46,7 @@ func BuildLayout(m *cluster.Map, summaries map[uint32]*clusterpb.GroupSummary, i
 		}
 		groups = append(groups, placement.Group{
 			ID: group.Id, Drives: driveIDs, SlotBytes: cluster.CountSlotBlocks(summaries[group.Id]) * drive.BlockSize, SizePercent: getSizePercent(group),
+			RebuildingSlots: group.RebuildingSlots(),
 		})
 	}
 	return placement.NewLayout(drives, groups, random)

@@ -8,7 +8,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/placement"
-	"github.com/tristore/tristore/internal/release"
 )
 
 const (
@@ -16,6 +15,8 @@ const (
 	moveCancelDelay = time.Minute
 	// initialGroupsTimeout is how long a new cluster waits for the last quarter of a site's storage nodes.
 	initialGroupsTimeout = time.Minute
+	// maxMoveDeferral is how long rebuilds keep moves from starting. After it, moves get what the drives' schedulers leave them.
+	maxMoveDeferral = 6 * time.Hour
 )
 
 // CountPausableGroups returns how many groups may refuse new extents at once for one reason: a
@@ -24,10 +25,24 @@ func CountPausableGroups(m *cluster.Map) int {
 	return max(1, m.CountIngestGroups()/4)
 }
 
+// GrowthPlanner holds what one leader remembers between its plans. The zero value is ready for use.
+type GrowthPlanner struct {
+	rebalancer rebalancer
+	// rebuildFreeTime is the last Observation.TermDuration at which no slot awaited a rebuild.
+	rebuildFreeTime time.Duration
+}
+
 // PlanGrowth marks slots as rebuilt, cancels moves that cannot complete, starts moves that drain drives
 // or balance them, and creates groups once no move is left. Existing data is spread over added drives
-// first, so that new groups do not concentrate on those drives.
-func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
+// first, so that new groups do not concentrate on those drives. Moves and new groups wait for rebuilds.
+func (p *GrowthPlanner) PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
+	hasRebuilds := o.hasRebuilds(random)
+	if hasRebuilds {
+		p.rebalancer.recordRebuild()
+	} else {
+		p.rebuildFreeTime = o.TermDuration
+	}
+	isDeferred := hasRebuilds && o.TermDuration-p.rebuildFreeTime < maxMoveDeferral
 	var changed []*clusterpb.Group
 	moveCount := 0
 	for _, group := range o.Map.Groups {
@@ -49,12 +64,18 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 		}
 	}
 	unavailableSites := o.Map.FindUnavailableSites()
-	if len(changed) > 0 || slices.Contains(unavailableSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
+	if len(changed) > 0 || isDeferred || slices.Contains(unavailableSites[:], true) || len(o.Map.Groups) == 0 && !o.areDrivesRegistered() {
 		return changed
 	}
 	layout := BuildLayout(o.Map, o.Summaries, func(uint32) bool { return true }, random)
 	limit := min(int(o.Map.Settings().MaxConcurrentMoves), CountPausableGroups(o.Map)) - moveCount
-	for _, move := range o.planMoves(layout, limit) {
+	moves := o.planDrainMoves(layout, limit)
+	if len(moves) > 0 {
+		p.rebalancer.isRequested = true
+	} else {
+		moves = p.rebalancer.planMoves(o, layout, limit, moveCount, random)
+	}
+	for _, move := range moves {
 		next := o.Map.Groups[move.Group].CloneVT()
 		next.State, next.Generation = clusterpb.Group_FENCING, next.Generation+1
 		next.Move = &clusterpb.SlotMove{Id: next.Generation, Slot: uint32(move.Slot), DestinationDriveId: move.Destination}
@@ -67,7 +88,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	// A site with too few eligible drives gets no group until it has more; the health report says so.
 	created, _ := layout.CreateMissingGroups(ingestWidth, repackWidth)
 	for _, group := range created {
-		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives, SizePercent: group.SizePercent})
+		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: o.Map.ChooseFirstGeneration(), DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
 	return changed
 }
@@ -78,9 +99,16 @@ func (o *Observation) canReceiveMove(driveID uint64) bool {
 		o.Nodes[drive.NodeId].Silence < moveCancelDelay
 }
 
-// planMoves returns at most limit moves: those of draining drives if there are any, otherwise those
-// that balance the drives.
-func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement.Move {
+// hasRebuilds reports whether a slot is being rebuilt, or is about to be replaced.
+func (o *Observation) hasRebuilds(random *rand.Rand) bool {
+	return o.Map.IsRebuilding() || slices.ContainsFunc(PlanSlotChanges(o, func(*clusterpb.Group) bool { return true }, random),
+		func(next *clusterpb.Group) bool {
+			return next.RebuildingSlots() != o.Map.Groups[next.Id].RebuildingSlots()
+		})
+}
+
+// planDrainMoves returns at most limit moves of the slots of draining drives.
+func (o *Observation) planDrainMoves(layout *placement.Layout, limit int) []placement.Move {
 	var moves []placement.Move
 	for _, group := range listByID(o.Map.Groups) {
 		if len(moves) >= limit {
@@ -96,10 +124,7 @@ func (o *Observation) planMoves(layout *placement.Layout, limit int) []placement
 			}
 		}
 	}
-	if len(moves) > 0 {
-		return moves
-	}
-	return layout.PlanMoves(limit, func(groupID uint32) bool { return o.isGroupHealthy(o.Map.Groups[groupID]) })
+	return moves
 }
 
 func (o *Observation) isGroupHealthy(group *clusterpb.Group) bool {
@@ -145,9 +170,5 @@ func (o *Observation) chooseGroupWidths() (ingestWidth, repackWidth int) {
 		node.DriveCount = driveCount
 		topology.Nodes = append(topology.Nodes, node)
 	}
-	ingestWidth, repackWidth = topology.ChooseGroupWidths(int(o.Map.Settings().GroupWidth), int(o.Map.Settings().RepackGroupWidth))
-	if !o.Map.Supports(release.Repacking) {
-		return ingestWidth, ingestWidth
-	}
-	return ingestWidth, repackWidth
+	return topology.ChooseGroupWidths(int(o.Map.Settings().GroupWidth), int(o.Map.Settings().RepackGroupWidth))
 }

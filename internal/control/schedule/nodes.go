@@ -5,9 +5,10 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
-// PlanNodes registers new and reconfigured nodes, and marks nodes down and up.
+// PlanNodes registers new and reconfigured nodes, and marks nodes as down, up or partitioned.
 func PlanNodes(o *Observation) []*clusterpb.Node {
 	timeout := cluster.Duration(o.Map.Settings().NodeDownTimeoutMs)
 	var changed []*clusterpb.Node
@@ -20,6 +21,10 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		if mountPoint := observed.Heartbeat.GetIndexMountPoint(); next != nil && mountPoint != "" && mountPoint != next.IndexMountPoint {
 			next = next.CloneVT()
 			next.IndexMountPoint = mountPoint
+		}
+		if heartbeat := o.getCurrentHeartbeat(nodeID); next != nil && heartbeat != nil && heartbeat.Partitioned != next.Partitioned && o.Map.Supports(release.PartitionedNodes) {
+			next = next.CloneVT()
+			next.Partitioned = heartbeat.Partitioned
 		}
 		switch {
 		case next == nil:
@@ -44,6 +49,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.ModifiedVersion = current.GetModifiedVersion()
 	merged.State = current.GetState()
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
+	merged.Partitioned = current.GetPartitioned()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
 	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
@@ -57,8 +63,8 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 // all nodes support both before and after it, unless the operator holds the current one.
 func PlanClusterVersion(m *cluster.Map, changedNodes []*clusterpb.Node) uint32 {
 	common := m.FindCommonVersion(changedNodes)
-	if m.Supports(common) || m.Settings().HoldClusterVersion {
-		return m.Header.ClusterVersion
+	if m.Settings().HoldClusterVersion {
+		common = min(common, m.ClusterVersion())
 	}
 	return uint32(common)
 }

@@ -16,7 +16,7 @@ func TestMoveKeepsFormerDriveForProvisionalSeal(t *testing.T) {
 	m.Map.Drives[former.DriveId].State = clusterpb.Drive_DRAINING
 	applyPlans := func() *clusterpb.Group {
 		for range 2 {
-			m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+			m.apply(&clusterpb.MapUpdate{Groups: m.planGrowth()})
 			m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
 		}
 		return m.Map.Groups[1]

@@ -20,8 +20,9 @@ const testDriveBytes = 1e12
 // model applies plans to its own Observation. Node i is in site (i-1) mod 3.
 type model struct {
 	*Observation
-	t      *testing.T
-	random *rand.Rand
+	t       *testing.T
+	random  *rand.Rand
+	planner GrowthPlanner
 }
 
 func newModel(t *testing.T, nodesPerSite, drivesPerNode int) *model {
@@ -30,7 +31,7 @@ func newModel(t *testing.T, nodesPerSite, drivesPerNode int) *model {
 		NowMs: 1e12, SinceOutage: [3]time.Duration{time.Hour, time.Hour, time.Hour},
 	}}
 	m.addNodes(nodesPerSite, drivesPerNode, testDriveBytes)
-	m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+	m.apply(&clusterpb.MapUpdate{Groups: m.planGrowth()})
 	return m
 }
 
@@ -96,6 +97,8 @@ func (m *model) addExtent(groupID uint32, dataBytes uint64) {
 	}
 }
 
+func (m *model) planGrowth() []*clusterpb.Group { return m.planner.PlanGrowth(m.Observation, m.random) }
+
 func (m *model) planSlotChanges() []*clusterpb.Group {
 	return PlanSlotChanges(m.Observation, func(*clusterpb.Group) bool { return true }, m.random)
 }
@@ -103,7 +106,7 @@ func (m *model) planSlotChanges() []*clusterpb.Group {
 // completeGrowth runs the schedulers until they are idle, and returns the shard bytes moved.
 func (m *model) completeGrowth() (movedBytes uint64) {
 	for range 1000 {
-		changed := PlanGrowth(m.Observation, m.random)
+		changed := m.planGrowth()
 		if len(changed) == 0 {
 			return movedBytes
 		}
@@ -140,6 +143,7 @@ func (m *model) measureFill() (meanFill, deviation float64) {
 func (m *model) writeUntilFill(fill float64) {
 	const writerCount, extentBytes = 20, 16 << 30
 	m.Map.Header.Settings.ExtentMaxBytes = extentBytes
+	m.TermDuration += minPassInterval
 	lastGroups := make([][]uint32, writerCount)
 	for meanFill := 0.0; meanFill < fill; meanFill, _ = m.measureFill() {
 		allocator := NewAllocator(m.Observation, m.random)
@@ -165,6 +169,7 @@ func TestGrowthEvensOutBytes(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", added), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, initialNodesPerSite, drivesPerNode)
+			m.Map.Header.Settings.RepackGroupWidth = 24 // The limit on groups below counts none that are wider.
 			m.writeUntilFill(added.initialFill)
 			movedBytes := m.completeGrowth()
 			fillBefore, deviationBefore := m.measureFill()
@@ -211,7 +216,7 @@ func TestReplacedSlotIsMarkedUntilItIsRebuilt(t *testing.T) {
 	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
 	for _, missingSlots := range []erasure.SlotSet{erasure.SlotSetOf(0, 2), erasure.SlotSetOf(0)} {
 		m.Summaries[1].Classes[0].SetMissingSlots(missingSlots)
-		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+		m.apply(&clusterpb.MapUpdate{Groups: m.planGrowth()})
 		if actual, expected := m.Map.Groups[1].RebuildingSlots(), missingSlots.Intersect(erasure.SlotSetOf(2)); actual != expected {
 			t.Errorf("with missing slots %v, the rebuilding slots are %v, expected %v", missingSlots, actual, expected)
 		}
@@ -228,7 +233,7 @@ func TestFormerDriveIsRecordedWhileAnExtentLacksItsSlot(t *testing.T) {
 	class.Unrecoverable = true
 	for _, missingSlots := range []erasure.SlotSet{erasure.SlotSetOf(0, 2), erasure.SlotSetOf(0)} {
 		class.SetMissingSlots(missingSlots)
-		m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+		m.apply(&clusterpb.MapUpdate{Groups: m.planGrowth()})
 		actual := m.Map.Groups[1].FormerDrives
 		if isExpected := !class.MissingSlots().Intersect(erasure.SlotSetOf(2)).IsEmpty(); slices.ContainsFunc(actual, former.EqualVT) != isExpected {
 			t.Errorf("with missing slots %v, the former drives are %v; expected %v among them: %t", class.MissingSlots(), actual, former, isExpected)
@@ -350,11 +355,11 @@ func TestDriveRegistration(t *testing.T) {
 func TestMoveIsCancelledWhenItsDestinationFails(t *testing.T) {
 	m := newModel(t, 4, 3)
 	m.addNodes(1, 3, testDriveBytes)
-	moving := PlanGrowth(m.Observation, m.random)
+	moving := m.planGrowth()
 	m.apply(&clusterpb.MapUpdate{Groups: moving})
 	m.failDrives(moving[0].Move.DestinationDriveId)
 	m.apply(&clusterpb.MapUpdate{Groups: m.planSlotChanges()})
-	m.apply(&clusterpb.MapUpdate{Groups: PlanGrowth(m.Observation, m.random)})
+	m.apply(&clusterpb.MapUpdate{Groups: m.planGrowth()})
 	if group := m.Map.Groups[moving[0].Id]; len(moving) > 6 || !cluster.AcceptsExtents(group) || !slices.Equal(group.DriveIds, moving[0].DriveIds) {
 		t.Errorf("%d of 24 groups moved at once; the first became %v", len(moving), group)
 	}

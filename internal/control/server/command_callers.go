@@ -34,6 +34,8 @@ func getOperationCallers(m *cluster.Map, command *controlpb.Command) rpc.Callers
 		return rpc.GatewayNodes | rpc.StorageNodes | rpc.ControlNodes
 	case *controlpb.Command_Update, *controlpb.Command_DeleteExtentId:
 		return rpc.StorageNodes
+	case *controlpb.Command_RevokeKeys:
+		return rpc.ControlNodes
 	default:
 		return rpc.AdminOnly
 	}

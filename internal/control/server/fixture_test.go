@@ -25,6 +25,7 @@ import (
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
 	"github.com/tristore/tristore/internal/timing"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const testDriveBytes = 1 << 40
@@ -243,11 +244,7 @@ func (c *testCluster) check(err error) {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout while waiting for %s", description)
-		}
-	}
+	poll.WaitUntil(c.t, 2*time.Minute, 100*time.Millisecond, description, condition)
 }
 
 func (c *testCluster) waitForAllMaps(description string, condition func(*cluster.Map) bool) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/encryption/keyring"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -35,6 +36,8 @@ type leader struct {
 	progress        progressWindow
 	// busyMaintainers holds the nodes with repair work, or nil if they are unknown.
 	busyMaintainers atomic.Pointer[map[uint32]bool]
+	// overdueWork is nil before the first scan. Its elements are immutable.
+	overdueWork atomic.Pointer[[]*controlpb.OverdueWork]
 
 	membershipWake chan struct{}
 	placementWake  chan struct{}
@@ -63,13 +66,16 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 			}
 		}
 		l.liveness = newLiveness()
+		isFirstLeader := !s.config.Client.HasReachedLeader()
 		s.leader.Store(l)
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
-		goroutines.Go(func() { l.checkSequences(ctx) })
+		goroutines.Go(func() { l.checkSequences(ctx, isFirstLeader) })
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
 		goroutines.Go(func() { l.runRepairSurveys(ctx) })
+		goroutines.Go(func() { l.runOverdueScans(ctx) })
+		goroutines.Go(func() { l.runKeyRing(ctx) })
 		l.runMembership(ctx)
 	})
 	return func() {
@@ -111,6 +117,9 @@ func (l *leader) readExtents(ctx context.Context, read func(state.Lister) error)
 
 func (l *leader) propose(ctx context.Context, command *controlpb.Command) (*controlpb.Result, error) {
 	command.FormatVersion, command.NowMs = state.FormatVersion, l.timeSource.Now().UnixMilli()
+	if err := keyring.EncryptSecrets(command.GetChangeMap().GetAccessKeys(), l.getMap().MasterKey); err != nil {
+		return nil, err
+	}
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode a control command: %w", err)

@@ -9,7 +9,6 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/schedule"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -29,7 +28,7 @@ func (l *leader) runMembership(ctx context.Context) {
 		current := observation.Map.Header
 		header := current.CloneVT()
 		header.ControlNodes = schedule.PlanControlVoters(observation)
-		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) {
+		if nodeIDs, reason := schedule.PlanDeletionSuspension(observation); !slices.Equal(nodeIDs, current.ContradictedNodes) && !current.ControlRolledBack {
 			header.ContradictedNodes = nodeIDs
 			header.DeletionsSuspendedReason = cmp.Or(reason, header.RecoveryHold)
 		}
@@ -41,7 +40,7 @@ func (l *leader) runMembership(ctx context.Context) {
 			Nodes: schedule.PlanNodes(observation), Drives: schedule.PlanDrives(observation), Cells: schedule.PlanCells(observation),
 		}
 		header.ClusterVersion = schedule.PlanClusterVersion(observation.Map, change.Nodes)
-		cluster.ApplyVersionDefaults(header.Settings, release.Version(header.ClusterVersion))
+		header.Settings = observation.Map.Settings()
 		if !header.EqualVT(current) {
 			change.Header = header
 		}
@@ -54,7 +53,8 @@ func (l *leader) runMembership(ctx context.Context) {
 				timing.Notify(l.growthWake)
 			}
 		}
-		l.progress.addSample(observation.Summaries)
+		l.activateMasterKey(ctx, observation)
+		l.progress.addSample(observation)
 		timing.WaitForWakeup(ctx, membershipInterval, l.membershipWake)
 	}
 }

@@ -29,9 +29,10 @@ const (
 // runGrowth starts and cancels slot moves, and creates groups.
 func (l *leader) runGrowth(ctx context.Context) {
 	random := newRandom()
+	var planner schedule.GrowthPlanner
 	for {
 		observation := l.buildObservation()
-		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: schedule.PlanGrowth(observation, random)}) {
+		if l.commitChange(ctx, &clusterpb.MapUpdate{Groups: planner.PlanGrowth(observation, random)}) {
 			timing.Notify(l.placementWake)
 		}
 		l.metrics.update(observation)

@@ -23,13 +23,21 @@ type sequenceCheck struct {
 	hasPassed bool
 }
 
-func (l *leader) checkSequences(ctx context.Context) {
-	defer close(l.sequenceCheck.finished)
+// checkSequences also compares the sequence of extents with the data drives. A restore of control restarts its voters,
+// so that delays commands only if isFirstLeader, which means that this process has known no other leader.
+func (l *leader) checkSequences(ctx context.Context, isFirstLeader bool) {
+	l.sequenceCheck.hasPassed = l.compareSequences(ctx) && (!isFirstLeader || l.checkForRollback(ctx))
+	close(l.sequenceCheck.finished)
+	if !isFirstLeader {
+		l.checkForRollback(ctx)
+	}
+}
+
+func (l *leader) compareSequences(ctx context.Context) bool {
 	for {
 		_, err := l.readDeletionState(ctx, &controlpb.DeletionStateRequest{ReadsOnlySequence: true})
-		l.sequenceCheck.hasPassed = err == nil
 		if err == nil || !timing.Sleep(ctx, control.RetryInterval) {
-			return
+			return err == nil
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
@@ -12,57 +11,6 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/state"
 )
-
-const (
-	progressSampleInterval = 2 * time.Second
-	progressSampleCount    = 30
-)
-
-type progressSample struct {
-	takenAt                    time.Time
-	repaired, copied, scrubbed uint64
-}
-
-// progressWindow derives rates from the cumulative block counts of the group summaries.
-type progressWindow struct {
-	mutex   sync.Mutex
-	samples []progressSample
-}
-
-func (w *progressWindow) addSample(summaries map[uint32]*clusterpb.GroupSummary) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.samples) > 0 && time.Since(w.samples[len(w.samples)-1].takenAt) < progressSampleInterval {
-		return
-	}
-	sample := progressSample{takenAt: time.Now()}
-	for _, summary := range summaries {
-		sample.repaired += summary.RepairedBlocks
-		sample.copied += summary.CopiedBlocks
-		sample.scrubbed += summary.ScrubbedBlocks
-	}
-	if w.samples = append(w.samples, sample); len(w.samples) > progressSampleCount {
-		w.samples = slices.Delete(w.samples, 0, 1)
-	}
-}
-
-// computeRates returns blocks per second. Each rate is measured from the last sample before that
-// kind of work began, so that an idle period does not lower it.
-func (w *progressWindow) computeRates() (repair, copy, scrub float64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	computeRate := func(getCount func(progressSample) uint64) float64 {
-		firstChange := slices.IndexFunc(w.samples, func(sample progressSample) bool { return getCount(sample) != getCount(w.samples[0]) })
-		if firstChange < 0 {
-			return 0
-		}
-		first, last := w.samples[firstChange-1], w.samples[len(w.samples)-1]
-		return float64(getCount(last)-getCount(first)) / last.takenAt.Sub(first.takenAt).Seconds()
-	}
-	return computeRate(func(sample progressSample) uint64 { return sample.repaired }),
-		computeRate(func(sample progressSample) uint64 { return sample.copied }),
-		computeRate(func(sample progressSample) uint64 { return sample.scrubbed })
-}
 
 func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*controlpb.Status, error) {
 	status := &controlpb.Status{LeaderNodeId: l.transport.NodeID(), ClusterTimeMs: time.Duration(l.timeSource.ReadNs()).Milliseconds()}
@@ -74,6 +22,9 @@ func (l *leader) getStatus(ctx context.Context, _ *controlpb.StatusRequest) (*co
 	})
 	if err != nil {
 		return nil, err
+	}
+	if overdueWork := l.overdueWork.Load(); overdueWork != nil {
+		status.OverdueWork = *overdueWork
 	}
 	observation := l.buildObservation()
 	status.MapVersion = observation.Map.Version

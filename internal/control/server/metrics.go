@@ -17,7 +17,7 @@ import (
 type serverMetrics struct {
 	isLeader                           prometheus.Gauge
 	nodesDown, siteUnavailable, drives *prometheus.GaugeVec
-	repackBacklog                      *prometheus.GaugeVec
+	repackBacklog, overdueExtents      *prometheus.GaugeVec
 	backlog, writableGroups            *prometheus.GaugeVec
 	capacityBytes, availableBytes      *prometheus.GaugeVec
 }
@@ -36,13 +36,14 @@ func newServerMetrics(registerer prometheus.Registerer) *serverMetrics {
 		availableBytes:  newVector("available_bytes", "Available space of the online drives.", "site"),
 		backlog:         newVector("repair_backlog_bytes", "Shard bytes that are known to be missing."),
 		repackBacklog:   newVector("repack_backlog_bytes", "Object bytes that await repacking, compaction or re-encoding."),
+		overdueExtents:  newVector("overdue_extents", "Extents that have needed background work for longer than its bound.", "work"),
 		writableGroups:  newVector("writable_groups", "Placement groups that can take new extents."),
 	}
 }
 
 func (s *serverMetrics) reset() {
 	s.isLeader.Set(0)
-	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteUnavailable, s.drives, s.backlog, s.repackBacklog, s.writableGroups, s.capacityBytes, s.availableBytes} {
+	for _, vector := range []*prometheus.GaugeVec{s.nodesDown, s.siteUnavailable, s.drives, s.backlog, s.repackBacklog, s.overdueExtents, s.writableGroups, s.capacityBytes, s.availableBytes} {
 		vector.Reset()
 	}
 }

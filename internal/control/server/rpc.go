@@ -155,6 +155,9 @@ func (l *leader) executeRequest(ctx context.Context, command *controlpb.Command)
 		if err := l.sequenceCheck.waitUntilPassed(ctx); err != nil {
 			return nil, err
 		}
+		if l.getMap().Header.ControlRolledBack {
+			return &controlpb.Result{Code: controlpb.Result_NO_WRITABLE_GROUP, Detail: cluster.ControlRollbackReason}, nil
+		}
 	}
 	allocation := command.GetAllocate()
 	if allocation != nil {
@@ -185,6 +188,7 @@ func (l *leader) listExtents(ctx context.Context, request *controlpb.ExtentsRequ
 		if len(request.ExtentIds) == 0 {
 			response.Extents, err = lister.ListExtents(cluster.ExtentQuery{
 				GroupIDs: request.GroupIds, Filter: filter, AfterID: request.AfterId, Limit: int(request.Limit),
+				OmittedReasons: request.OmittedReasons,
 			})
 			return err
 		}

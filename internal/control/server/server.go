@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/encryption"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
@@ -39,7 +40,7 @@ const (
 )
 
 // FaultPoints lists the fault points of the package.
-var FaultPoints = []fault.Point{FaultBeforeFence, FaultAfterFence}
+var FaultPoints = []fault.Point{FaultBeforeFence, FaultAfterFence, FaultBeforeKeyArchive, FaultAfterKeyArchive}
 
 // Config configures a Server.
 type Config struct {
@@ -61,6 +62,11 @@ type Config struct {
 	SiteNames  [cluster.SiteCount]string
 	Settings   *clusterpb.Settings
 	AccessKeys []*clusterpb.AccessKey
+
+	// GetKeyFiles returns the node's keys. It is required if the nodes report master keys.
+	GetKeyFiles func() encryption.KeyFiles
+	// ArchiveKeyRing returns nil once ring satisfies the durability rule on the data drives. It is required with GetKeyFiles.
+	ArchiveKeyRing func(ctx context.Context, ring *clusterpb.KeyRing) error
 
 	// FenceGroup fences the group's reachable drives at its generation. It returns nil only if no
 	// write of an earlier generation can still be acknowledged.

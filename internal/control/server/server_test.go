@@ -18,6 +18,7 @@ import (
 	controlclient "github.com/tristore/tristore/internal/control/client"
 	"github.com/tristore/tristore/internal/control/schedule"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/pebblestore"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -368,7 +369,7 @@ func TestDivergedControlReplicaIsReplacedWithinAuditPeriod(t *testing.T) {
 			return true, found
 		}
 		c.stop(nodeID)
-		options := replication.MakeDatabaseOptions(replication.Config{FS: node.disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+		options := pebblestore.MakeOptions(replication.MakeDatabaseConfig(replication.Config{FS: node.disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20}))
 		database, err := pebble.Open("/data/control/database", options)
 		c.check(err)
 		c.check(errors.Join(database.Set(strayKey, nil, pebble.Sync), database.Close()))

@@ -10,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/control/overdue"
 	"github.com/tristore/tristore/internal/erasure"
 )
 
@@ -51,6 +52,14 @@ func BenchmarkFourPetabytes(b *testing.B) {
 				b.Fatalf("filter %d selects %d rows", filter, len(rows))
 			}
 		}
+	})
+	tracker := overdue.NewTracker()
+	clusterMap, summaries := s.Snapshot()
+	conditions := overdue.NewConditions(clusterMap, summaries, s.nowMs)
+	measure("FindOverdueWorkInOneGroup", func(groupID uint32) {
+		rows, err := Lister{Reader: s, Map: clusterMap}.ListExtents(cluster.ExtentQuery{GroupIDs: []uint32{groupID}, Limit: extentsPerGroup})
+		s.check(err)
+		tracker.ScanGroup(conditions, clusterMap.Groups[groupID], rows)
 	})
 	measure("ReplaceSlot", func(groupID uint32) {
 		s.expectCode(controlpb.Result_OK, s.changeGroup(groupID, enterFencing))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,11 +39,17 @@ func (m *Machine) allocateExtents(writer Writer, allocation *controlpb.Allocatio
 			GroupGeneration: group.Generation,
 			WriterId:        allocation.WriterId,
 		}
-		if m.workingMap.HasErasurePeriod() {
-			row.ErasedBeforeMs = nowMs
+		if !m.workingMap.PredatesBaseline() { // Other replicas have applied such an entry without the field.
+			row.ErasedBeforeMs = min(nowMs, cmp.Or(allocation.OldestDataMs, nowMs))
 		}
 		if err := m.storeExtent(writer, nil, row); err != nil {
 			return nil, err
+		}
+		// An earlier sweep may have reported the group as erased. A new version of the group voids that report.
+		if allocation.OldestDataMs != 0 && m.workingMap.IsErasureDue(row, nowMs) {
+			if err := m.storeMapChange(writer, &clusterpb.MapUpdate{Groups: []*clusterpb.Group{group.CloneVT()}}); err != nil {
+				return nil, err
+			}
 		}
 		result.Extents = append(result.Extents, row)
 	}
@@ -80,6 +87,7 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	case previous.Revision != next.Revision:
 		return reject(controlpb.Result_REVISION_MISMATCH, "extent %016x has revision %d, expected %d", next.Id, previous.Revision, next.Revision), nil
 	case previous.HasProvisionalSeal && isRepairResult(previous, next):
+	case previous.HasProvisionalSeal && m.workingMap.IsScrubbable(previous) && isScrubResult(previous, next):
 	case previous.State == clusterpb.Extent_OPEN || next.State < clusterpb.Extent_SEALED || next.State > clusterpb.Extent_QUARANTINED:
 		return reject(controlpb.Result_INVALID, "extent %016x cannot be updated from state %s to %s", next.Id, previous.State, next.State), nil
 	case next.State > previous.State && m.areDeletionsSuspended():
@@ -100,6 +108,15 @@ func isRepairResult(previous, next *clusterpb.Extent) bool {
 	repaired.SetMissingSlots(previous.MissingSlots().Intersect(next.MissingSlots()))
 	repaired.CopiedMoveId = next.CopiedMoveId
 	return repaired.EqualVT(next)
+}
+
+// isScrubResult reports whether next differs from previous at most by damaged slots, wrong parity and the time of the scrub.
+func isScrubResult(previous, next *clusterpb.Extent) bool {
+	scrubbed := previous.CloneVT()
+	scrubbed.InvalidateSlots(next.MissingSlots().Intersect(next.UntrustedSlots()))
+	scrubbed.HasWrongParity = previous.HasWrongParity || next.HasWrongParity
+	scrubbed.ScrubbedMs = next.ScrubbedMs
+	return scrubbed.EqualVT(next)
 }
 
 func (m *Machine) deleteExtent(writer Writer, extentID uint64, expectedQuarantinedMs int64) (*controlpb.Result, error) {

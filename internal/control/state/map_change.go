@@ -37,12 +37,17 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
 		checkHeader(current.Header, change.Header, current.Version),
 		checkClusterVersion(current, change),
+		checkMasterKey(current, change.MasterKey),
+		checkKeyRing(current, change.KeyRing),
 		checkGroups(current, change.Groups),
 		checkBuckets(current, change.Buckets),
 		checkBucketBytes(current, change.Buckets),
 	)
 	if rejection != nil {
 		return rejection, nil
+	}
+	if change.Header != nil && current.Supports(release.WorkBounds) {
+		cluster.RecordShortenedBounds(current.Header, change.Header, nowMs)
 	}
 	result := &controlpb.Result{}
 	for _, bucket := range change.Buckets {
@@ -90,7 +95,7 @@ func checkClusterVersion(current *cluster.Map, change *clusterpb.MapUpdate) *con
 		return nil
 	}
 	next := release.Version(change.Header.ClusterVersion)
-	allowed := release.Range{Oldest: current.ClusterVersion(), Newest: current.FindCommonVersion(change.Nodes)}
+	allowed := release.Range{Oldest: release.Version(current.Header.ClusterVersion), Newest: current.FindCommonVersion(change.Nodes)}
 	if !allowed.Contains(next) {
 		return reject(controlpb.Result_INVALID, "the cluster version is %d, expected %v", next, allowed)
 	}
@@ -131,6 +136,7 @@ func checkBuckets(current *cluster.Map, changed []*clusterpb.Bucket) *controlpb.
 	for _, next := range changed {
 		previous := current.Buckets[next.Id]
 		switch {
+		case isRestoredBucket(current, next):
 		case next.Id != 0 && (previous == nil || previous.State == clusterpb.Bucket_DELETED || previous.Name != next.Name):
 			return reject(controlpb.Result_INVALID, "bucket %d is unknown, deleted or renamed", next.Id)
 		case next.Id != 0:
@@ -206,12 +212,26 @@ func (m *Machine) storeMapChange(writer Writer, change *clusterpb.MapUpdate) err
 		key.ModifiedVersion = version
 		store('k', []byte(key.Id), &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}})
 	}
+	if change.MasterKey != nil {
+		change.MasterKey.ModifiedVersion = version
+		store(kindMasterKey, nil, &clusterpb.MapUpdate{MasterKey: change.MasterKey})
+	}
+	if change.KeyRing != nil {
+		change.KeyRing.ModifiedVersion = version
+		store(kindKeyRing, nil, &clusterpb.MapUpdate{KeyRing: change.KeyRing})
+	}
 	change.BaseVersion, change.Version = version-1, version
 	next, err := m.workingMap.Apply(change)
 	if err := errors.Join(append(errs, err)...); err != nil {
 		return err
 	}
 	if next.Header.TombstoneFloor != m.workingMap.Header.TombstoneFloor {
+		// Undelete finds a dropped bucket in the change log, which can lack its changes from before a recovery.
+		for id, bucket := range m.workingMap.Buckets {
+			if next.Buckets[id] == nil {
+				store('b', encodeID(id), &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
+			}
+		}
 		deleteDroppedRows(writer, 'b', m.workingMap.Buckets, next.Buckets, encodeID)
 		deleteDroppedRows(writer, 'k', m.workingMap.AccessKeys, next.AccessKeys, func(id string) []byte { return []byte(id) })
 	}

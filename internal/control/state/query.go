@@ -9,7 +9,6 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -23,7 +22,7 @@ const (
 	measurementIndex workIndex = 'j' // time of the last measurement; 0 if the extent needs one now
 	garbageIndex     workIndex = 'g' // percentage of live bytes
 	quarantineIndex  workIndex = 'q' // time of the quarantine
-	scrubIndex       workIndex = 's' // time of the seal or of the last scrub
+	scrubIndex       workIndex = 's' // time of the final seal or of the last scrub
 	repackIndex      workIndex = 'r' // time of the seal; 0 if the reason is urgent
 )
 
@@ -146,10 +145,22 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 			return err
 		}
 	case cluster.RepackableExtents:
-		maxRanks = map[workIndex]int64{repackIndex: l.NowMs - settings.RepackAgeMs}
-		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
+		isRequested := func(reason clusterpb.RepackReason) bool {
+			return reason > clusterpb.RepackReason_NONE && !slices.Contains(query.OmittedReasons, reason)
+		}
+		if found, err := l.hasClass(group.Id, func(class *clusterpb.ExtentClass) bool { return isRequested(class.RepackReason) }); !found {
+			return err
+		}
+		maxRanks = map[workIndex]int64{repackIndex: 0}
+		if isRequested(clusterpb.RepackReason_PACK) || isRequested(clusterpb.RepackReason_MERGE) {
+			maxRanks[repackIndex] = l.NowMs - settings.RepackAgeMs
+		}
+		isSelected = func(row *clusterpb.Extent) bool {
+			return isRequested(row.RepackReason) && !row.Unrecoverable && row.Epoch <= header.CollectableEpoch
+		}
 	case cluster.UnscrubbedExtents:
-		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs)}
+		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs), openIndex: 0}
+		isSelected = func(row *clusterpb.Extent) bool { return l.Map.IsScrubDue(row, l.NowMs) }
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
 	}
@@ -170,7 +181,7 @@ func (l Lister) listUnassessedExtents(groupID uint32, afterID uint64) (extentIDs
 	found, err := l.hasClass(groupID, func(class *clusterpb.ExtentClass) bool {
 		return isUnassessed(class.State, class.RepackReason, class.RecordBytes, class.Unrecoverable)
 	})
-	if !found || !l.Map.Supports(release.Repacking) {
+	if !found {
 		return nil, err
 	}
 	err = scanGroup(l.Reader, groupID, afterID, func(row *clusterpb.Extent) error {
@@ -191,11 +202,15 @@ func (l Lister) isAbandoned(row *clusterpb.Extent) bool {
 
 // VisitAbandonedExtents visits those of all groups with one scan.
 func (l Lister) VisitAbandonedExtents(visit func(*clusterpb.Extent)) error {
+	return l.visitOpenExtents(l.isAbandoned, visit)
+}
+
+func (l Lister) visitOpenExtents(isSelected func(*clusterpb.Extent) bool, visit func(*clusterpb.Extent)) error {
 	span := replication.Span{Start: buildWorkKey(openIndex, 0, 0, 0), End: buildWorkKey(openIndex+1, 0, 0, 0)}
 	return l.Reader.Scan(span, func(key, _ []byte) error {
 		_, extentID := parseWorkKey(key)
 		row, err := ReadExtent(l.Reader, extentID)
-		if row != nil && l.isAbandoned(row) {
+		if row != nil && isSelected(row) {
 			visit(row)
 		}
 		return err
@@ -251,20 +266,24 @@ func buildWorkSpan(index workIndex, groupID uint32, maxRank int64) replication.S
 	}
 }
 
-// FindOldestScrub returns the earliest time since which a sealed extent has not been scrubbed, or
-// zero if there is no such extent.
+// FindOldestScrub returns the earliest cluster.FindVerifiedMs of the scrubbable extents, or zero if there is none.
 func (l Lister) FindOldestScrub() (int64, error) {
 	var oldestMs int64
+	addTime := func(verifiedMs int64) {
+		if verifiedMs != 0 && (oldestMs == 0 || verifiedMs < oldestMs) {
+			oldestMs = verifiedMs
+		}
+	}
 	for groupID := range l.Map.Groups {
 		err := l.Reader.Scan(buildWorkSpan(scrubIndex, groupID, math.MaxInt64), func(key, _ []byte) error {
-			if rank, _ := parseWorkKey(key); oldestMs == 0 || int64(rank) < oldestMs {
-				oldestMs = int64(rank)
-			}
+			rank, _ := parseWorkKey(key)
+			addTime(int64(rank))
 			return errStopScan
 		})
 		if err != nil && !errors.Is(err, errStopScan) {
 			return 0, fmt.Errorf("scan the scrub index of group %d: %w", groupID, err)
 		}
 	}
-	return oldestMs, nil
+	err := l.visitOpenExtents(l.Map.IsScrubbable, func(row *clusterpb.Extent) { addTime(cluster.FindVerifiedMs(row)) })
+	return oldestMs, err
 }

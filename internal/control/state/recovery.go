@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -50,6 +51,8 @@ type Recovery struct {
 	StorageNodes []*clusterpb.Node
 	// AccessKeys replace the restored ones with the same IDs.
 	AccessKeys []*clusterpb.AccessKey
+	// MergeKeys, unless it is nil, adds the keys that the data drives hold to the restored map.
+	MergeKeys func(restored *clusterpb.MapUpdate) error
 }
 
 // FinishRecovery makes restored rows safe to continue from, although their last commands may be lost. It advances
@@ -75,9 +78,18 @@ func FinishRecovery(writer Writer, recovery Recovery) error {
 	// tombstone floor makes those nodes drop the buckets and access keys whose creation was lost.
 	change := m.workingMap.BuildUpdate(0).CloneVT()
 	change.AccessKeys = append(change.AccessKeys, recovery.AccessKeys...)
+	if recovery.MergeKeys != nil {
+		if err := recovery.MergeKeys(change); err != nil {
+			return err
+		}
+	}
 	change.Header.TombstoneFloor = m.counters.MapVersion
 	change.Header.Epoch += advance
 	change.Header.IndexBootstrapped = true
+	change.Header.ControlRolledBack = false
+	if change.Header.DeletionsSuspendedReason == cluster.ControlRollbackReason {
+		change.Header.DeletionsSuspendedReason = ""
+	}
 	BeginIncarnation(change.Header, recovery.Incarnation, recovery.Hold)
 	for _, group := range change.Groups {
 		group.Generation += advance
@@ -116,6 +128,16 @@ func BeginIncarnation(header *clusterpb.Header, incarnation uint64, hold string)
 	header.RecoveryIncarnation = incarnation
 	header.RecoveryHold = hold
 	header.DeletionsSuspendedReason = cmp.Or(header.DeletionsSuspendedReason, hold)
+	// A recovery of control can lose the value that an earlier recovery of the index has set, so both set it.
+	if release.Version(header.ClusterVersion) >= release.Incarnations {
+		header.AbandonedIndexEpoch = header.Epoch
+	}
 	header.CollectableEpoch = header.Epoch
 	header.Epoch++
+}
+
+// isRestoredBucket reports whether next may replace a deleted or unknown bucket, because a recovery found its objects.
+func isRestoredBucket(current *cluster.Map, next *clusterpb.Bucket) bool {
+	return current.Supports(release.Incarnations) && current.Header.RecoveryHold != "" && next.Id != 0 && current.FindBucket(next.Name) == nil &&
+		cluster.IsSeparatedByRecovery(current.Buckets[next.Id].GetConfigurationVersion(), next.ConfigurationVersion)
 }

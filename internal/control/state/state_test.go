@@ -363,7 +363,8 @@ func matchesFilter(s *testStore, filter cluster.ExtentFilter, row *clusterpb.Ext
 		return isSealed && row.BlockCount > 0 && s.nowMs-max(row.SealedMs, row.ScrubbedMs) >= settings.ScrubPeriodMs
 	}
 	needsCompaction := row.RecordBytes > 0 && 100*row.GarbageBytes >= uint64(settings.CompactionGarbagePercent)*row.RecordBytes
-	return isCollectable && (isSealed && (isTwoSite || needsCompaction || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||
+	isUnassessed := row.RepackReason == clusterpb.RepackReason_UNASSESSED && row.RecordBytes > 0 && !row.Unrecoverable
+	return isCollectable && (isSealed && (isTwoSite || isUnassessed || needsCompaction || s.nowMs-row.MeasuredMs >= settings.AuditPeriodMs) ||
 		row.State == clusterpb.Extent_QUARANTINED && s.nowMs-row.QuarantinedMs >= settings.QuarantinePeriodMs)
 }
 

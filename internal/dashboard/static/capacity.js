@@ -20,7 +20,7 @@ function createCapacity(capacity, buckets) {
   return [
     createElement("div", "title", createElement("span", "", `${formatBytes(usedBytes)} of ${formatBytes(capacity.total_bytes)} used`), `${formatShort(usedPercent.toFixed(1))}%`),
     createBar(parts, capacity.total_bytes),
-    createTable(null, [...rows, ["Available", formatBytes(capacity.available_bytes)], ["To repack", formatBytes(capacity.repack_backlog_bytes)]]),
+    createTable(null, [...rows, ["Available", formatBytes(capacity.available_bytes)]]),
   ];
 }
 

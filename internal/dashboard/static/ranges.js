@@ -6,6 +6,11 @@ import { formatBoundary, formatDateTime, formatInteger } from "./format.js";
 const MAX_PREFIX_COUNT = 8;
 const MAX_SPLIT_COUNT = 50;
 
+let startsByID = new Map();
+
+/** Follows each "range ID" in text with the first key of that range. */
+export const addRangeKeys = (text) => text.replace(/range (\w+)/g, (match, id) => (startsByID.has(id) ? `${match} from ${formatBoundary(startsByID.get(id))}` : match));
+
 function listPrefixRows(ranges) {
   const partsByPrefix = Map.groupBy(ranges.flatMap((range) => range.hot_prefixes ?? []), ({ prefix }) => formatBoundary(prefix));
   const sumField = (parts, field) => parts.reduce((sum, part) => sum + part[field], 0);
@@ -16,14 +21,14 @@ function listPrefixRows(ranges) {
     .map(({ label, writes, reads }) => [label, formatInteger(writes), formatInteger(reads)]);
 }
 
-/** Every descendant of a range reports its split. The first of them has the parent's first key. */
+/** Every descendant of a range reports its split. The first of them has the parent's first key, which names a split without a boundary. */
 function listSplitRows(ranges) {
   const reports = ranges.flatMap((range) => (range.splits ?? []).map((split) => ({ ...split, start: range.start })));
   return [...Map.groupBy(reports, (split) => `${split.parent}/${split.parent_generation}`).values()]
     .map(([split]) => split)
     .sort((a, b) => new Date(b.time) - new Date(a.time))
     .slice(0, MAX_SPLIT_COUNT)
-    .map((split) => [formatBoundary(split.start), formatDateTime(new Date(split.time)), split.reason, formatInteger(split.range_count)]);
+    .map((split) => [split.boundary ? formatBoundary(split.boundary) : `after ${formatBoundary(split.start)}`, formatDateTime(new Date(split.time)), split.reason, formatInteger(split.range_count)]);
 }
 
 function renderKeyTable(id, header, rows, emptyText) {
@@ -32,6 +37,7 @@ function renderKeyTable(id, header, rows, emptyText) {
 }
 
 export function renderRangeLists(ranges) {
+  startsByID = new Map(ranges.map(({ id, start }) => [id, start]));
   renderKeyTable("hot-prefixes", ["Prefix", "Writes/s", "Reads/s"], listPrefixRows(ranges), "No requests.");
-  renderKeyTable("splits", ["Range from", "Time", "Reason", "Into"], listSplitRows(ranges), "No range has split.");
+  renderKeyTable("splits", ["At", "Time", "Reason", "Into"], listSplitRows(ranges), "No range has split.");
 }

@@ -1,11 +1,13 @@
 // The header, the summary tiles, and the cards that describe stored data.
 
 import { createBar, createElement, createPathText, findElement, renderIfChanged, setStyle } from "./dom.js";
-import { formatBytes, formatCount, formatInteger, formatSeconds, formatShort, formatTime } from "./format.js";
-import { findOperation, sumOperations } from "./traffic.js";
+import { formatBytes, formatCount, formatInteger, formatRate, formatSeconds, formatShort, formatTime } from "./format.js";
+import { addRangeKeys } from "./ranges.js";
+import { formatLatency, sumOperations } from "./traffic.js";
 
 const VOTER_COUNT = 9;
 const QUORUM_SIZE = 5;
+const MAX_RECOVERY_POINT_AGE_SECONDS = 10;
 const HISTOGRAM_HEIGHT_PERCENT = 68;
 export const UNKNOWN_TEXT = "Unknown while control is unreachable.";
 
@@ -35,31 +37,35 @@ function createQuorumTile({ control, index }) {
   return createTile("Live voters", `${liveCount} of ${VOTER_COUNT}`, detail, color);
 }
 
+function createIndexTile({ index }) {
+  if (index.range_count === 0) return createTile("Index", "unknown", "no range has a leader");
+  return createTile("Index", formatCount(index.range_count, "range"), `${formatCount(index.cells.length, "cell")}, ${formatShort(index.writes_per_second)} writes/s`);
+}
+
 function createTrafficTiles(traffic) {
-  const put = findOperation(traffic, "PutObject");
+  const put = traffic.uploads;
   const errorRate = sumOperations(traffic, "errors_per_second");
   return [
-    createTile("Requests", `${formatInteger(sumOperations(traffic, "requests_per_second"))}/s`, `${formatInteger(errorRate)} server errors/s`, errorRate > 0 ? "warning" : ""),
+    createTile("Requests", `${formatRate(sumOperations(traffic, "requests_per_second"))}/s`, `${formatRate(errorRate)} server errors/s`, errorRate > 0 ? "warning" : ""),
     createTile("Ingest", `${formatBytes(traffic.received_bytes_per_second)}/s`, `${formatBytes(traffic.sent_bytes_per_second)}/s sent`),
-    createTile("PUT latency, p99", put ? formatSeconds(put.p99_seconds) : "–", put ? `median ${formatSeconds(put.p50_seconds)}` : "no PUTs"),
+    createTile("PUT latency, p99", formatLatency(put?.p99_seconds), put ? `median ${formatLatency(put.p50_seconds)}, ${formatRate(put.requests_per_second)}/s` : "no PUTs"),
   ];
 }
 
 /** Either argument is undefined until its first response. */
 export function renderSummary(status, traffic) {
   if (!status) return;
-  const { index } = status;
   findElement("summary").replaceChildren(
     createMarginTile(status),
     ...(traffic ? createTrafficTiles(traffic) : []),
-    createTile("Index", formatCount(index.range_count, "range"), `${formatCount(index.cells.length, "cell")}, ${formatShort(index.writes_per_second)} writes/s`),
+    createIndexTile(status),
     createQuorumTile(status),
   );
 }
 
 function createFinding(finding) {
   const omittedCount = finding.affected_count - finding.affected.length;
-  const affected = finding.affected.join(", ") + (omittedCount > 0 ? `, and ${formatInteger(omittedCount)} more` : "");
+  const affected = finding.affected.map(addRangeKeys).join(", ") + (omittedCount > 0 ? `, and ${formatInteger(omittedCount)} more` : "");
   const summary = finding.summary[0].toUpperCase() + finding.summary.slice(1);
   return [
     createElement("span", `badge ${finding.severity}`, finding.id),
@@ -96,10 +102,20 @@ function createBacklogRow(name, progress) {
   return createProgressRow(name, `${formatBytes(backlog)} left`, createBar([["warning", peak - backlog]], peak), detail);
 }
 
-function createProgress({ repair, moves, scrub }) {
-  const ageBar = createBar([[scrub.oldest_seconds > scrub.period_seconds ? "warning" : "blue", scrub.oldest_seconds]], scrub.period_seconds);
-  const detail = `oldest unverified extent: ${formatSeconds(Math.ceil(scrub.oldest_seconds))} of ${formatSeconds(scrub.period_seconds)}`;
-  return [createBacklogRow("Repair", repair), createBacklogRow("Moves", moves), createProgressRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, ageBar, detail)];
+/** Shows an age against its limit. ageSeconds is undefined if it is unknown. */
+function createAgeRow(name, state, label, ageSeconds, limitSeconds) {
+  const bar = createBar([[ageSeconds > limitSeconds ? "warning" : "blue", ageSeconds ?? 0]], limitSeconds);
+  return createProgressRow(name, state, bar, `${label}: ${ageSeconds === undefined ? "unknown" : formatSeconds(Math.ceil(ageSeconds))} of ${formatSeconds(limitSeconds)}`);
+}
+
+function createProgress({ repair, moves, scrub, capacity, erasure, recovery }) {
+  return [
+    createBacklogRow("Repair", repair),
+    createBacklogRow("Moves", moves),
+    createAgeRow("Scrub", `${formatBytes(scrub.bytes_per_second)}/s`, "oldest unverified extent", scrub.oldest_seconds, scrub.period_seconds),
+    createAgeRow("Repacking and erasure", `${formatBytes(capacity.repack_backlog_bytes)} to repack`, "oldest unerased deletion", erasure.oldest_seconds, erasure.period_seconds),
+    createAgeRow("Recovery point", "", "oldest change outside it", recovery.point_unknown ? undefined : recovery.point_age_seconds, MAX_RECOVERY_POINT_AGE_SECONDS),
+  ];
 }
 
 export function renderHealth(health) {
@@ -112,7 +128,7 @@ export function renderStatus(status) {
   findElement("topology").textContent = [formatCount(sumSites("node_count"), "node"), formatCount(sumSites("drive_count"), "drive"), ...status.redundancy.codes].join(" · ");
   findElement("updated").textContent = `Updated ${formatTime(Date.now())}`;
   findElement("findings-card").hidden = status.findings.length === 0;
-  renderIfChanged(findElement("findings"), status.findings, () => status.findings.flatMap(createFinding));
+  renderIfChanged(findElement("findings"), [status.findings, status.findings.flatMap(({ affected }) => affected.map(addRangeKeys))], () => status.findings.flatMap(createFinding));
   for (const [id, createChildren] of Object.entries({ histogram: createHistogram, progress: createProgress })) {
     findElement(id).replaceChildren(...(status.control.reachable ? createChildren(status) : [createMuted(UNKNOWN_TEXT)]));
   }

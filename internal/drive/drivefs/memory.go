@@ -146,7 +146,8 @@ func (m *Memory) FlipBit(name string, offset int64) error {
 	}
 	flipped := file.current.readPage(offset / Alignment)
 	flipped[offset%Alignment] ^= 1
-	file.current.pages[offset/Alignment], file.synced.pages[offset/Alignment] = &flipped, &flipped
+	file.current.pages[offset/Alignment] = packPage(flipped[:])
+	file.synced.pages[offset/Alignment] = packPage(flipped[:])
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package drivefs
 
 import (
+	"bytes"
 	"maps"
 	"math"
 	"path"
@@ -10,19 +11,27 @@ import (
 
 const sectorSize = 512
 
-// page is immutable once stored, so that clones and the synced state share it.
 type page = [Alignment]byte
+
+// packPage returns a copy of a page that omits its leading zeros, and is never nil. The copy is immutable, so that
+// clones and the synced state share it.
+func packPage(data []byte) []byte {
+	var zeros [64]byte
+	for len(data) > len(zeros) && bytes.HasPrefix(data, zeros[:]) {
+		data = data[len(zeros):]
+	}
+	return bytes.Clone(data)
+}
 
 type contents struct {
 	size  int64
-	pages map[int64]*page // An absent page holds zeros.
+	pages map[int64][]byte // The values are from packPage. An absent page holds zeros.
 }
 
-func (c contents) readPage(index int64) page {
-	if stored := c.pages[index]; stored != nil {
-		return *stored
-	}
-	return page{}
+func (c contents) readPage(index int64) (unpacked page) {
+	packed := c.pages[index]
+	copy(unpacked[Alignment-len(packed):], packed)
+	return unpacked
 }
 
 // inode is a directory if children is not nil, and otherwise a file.
@@ -36,7 +45,7 @@ type inode struct {
 func newDirectoryInode() *inode { return &inode{children: map[string]*inode{}} }
 
 func newFileInode() *inode {
-	return &inode{current: contents{pages: map[int64]*page{}}, synced: contents{pages: map[int64]*page{}}}
+	return &inode{current: contents{pages: map[int64][]byte{}}, synced: contents{pages: map[int64][]byte{}}}
 }
 
 func (n *inode) visitFiles(name string, visit func(name string, file *inode)) {
@@ -82,9 +91,9 @@ func (n *inode) cloneFile(survives func() bool) *inode {
 				copy(merged[offset:offset+sectorSize], written[offset:])
 			}
 		}
-		result.pages[index] = &merged
+		result.pages[index] = packPage(merged[:])
 	}
-	maps.DeleteFunc(result.pages, func(index int64, _ *page) bool { return index*Alignment >= result.size })
+	maps.DeleteFunc(result.pages, func(index int64, _ []byte) bool { return index*Alignment >= result.size })
 	return &inode{current: result, synced: contents{size: result.size, pages: maps.Clone(result.pages)}}
 }
 
@@ -160,8 +169,7 @@ func (f *memoryFile) writePages(parts [][]byte, offset int64) error {
 				return err
 			}
 			for data := range slices.Chunk(part, Alignment) {
-				stored := page(data)
-				f.current.pages[offset/Alignment] = &stored
+				f.current.pages[offset/Alignment] = packPage(data)
 				f.dirtyPages = append(f.dirtyPages, offset/Alignment)
 				offset += Alignment
 			}

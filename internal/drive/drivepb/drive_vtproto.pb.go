@@ -33,6 +33,8 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.BlockCount = m.BlockCount
 	r.Generation = m.Generation
 	r.PrefersLatency = m.PrefersLatency
+	r.IsExtentDeleted = m.IsExtentDeleted
+	r.Margin = m.Margin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -193,6 +195,12 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 		return false
 	}
 	if this.PrefersLatency != that.PrefersLatency {
+		return false
+	}
+	if this.IsExtentDeleted != that.IsExtentDeleted {
+		return false
+	}
+	if this.Margin != that.Margin {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -383,6 +391,25 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Margin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Margin))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.IsExtentDeleted {
+		i--
+		if m.IsExtentDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PrefersLatency {
 		i--
@@ -743,6 +770,12 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.PrefersLatency {
 		n += 2
 	}
+	if m.IsExtentDeleted {
+		n += 3
+	}
+	if m.Margin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Margin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1012,6 +1045,45 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrefersLatency = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExtentDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExtentDeleted = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Margin", wireType)
+			}
+			m.Margin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Margin |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,6 +26,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/seal"
+	"github.com/tristore/tristore/internal/peerhealth"
 )
 
 const (
@@ -56,11 +57,11 @@ type Location struct {
 type Writer struct {
 	config WriterConfig
 	kind   cluster.ExtentKind
-	health *extent.DriveHealth
 	// current is nil without an extent that takes appends. The retired extents wait for their seals.
 	current         *openExtent
 	retired         []*openExtent
 	preferredGroups []uint32
+	oldestDataMs    int64
 }
 
 type openExtent struct {
@@ -77,7 +78,16 @@ type openExtent struct {
 // NewWriter returns a Writer of extents of kind.
 func NewWriter(config WriterConfig, kind cluster.ExtentKind) *Writer {
 	config.Dependencies = config.ApplyDefaults()
-	return &Writer{config: config, kind: kind, health: extent.NewDriveHealth(config.Dependencies)}
+	return &Writer{config: config, kind: kind}
+}
+
+// SetOldestDataTime declares that the following messages can hold objects that were deleted since the cluster time
+// timeMs. They go to an extent that a later erasure covers. It needs release.DurableChanges.
+func (w *Writer) SetOldestDataTime(timeMs int64) {
+	w.oldestDataMs = timeMs
+	if w.current != nil && w.current.row.ErasedBeforeMs > timeMs {
+		w.retireExtent()
+	}
 }
 
 // Append compresses and stores message. After an error it may have been stored, and otherwise more than once.
@@ -132,16 +142,16 @@ func (w *Writer) appendStripe(ctx context.Context, record format.Record) error {
 
 // selectGeometry returns the preferred geometry that group can take now, or zero, and its unavailable slots.
 func (w *Writer) selectGeometry(clusterMap *cluster.Map, group *clusterpb.Group) (erasure.Geometry, erasure.SlotSet) {
-	geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds)
-	unavailable, _ := w.health.AssessGroup(clusterMap, group.DriveIds)
-	return geometry, unavailable
+	health := w.config.Peers.AssessGroup(peerhealth.BackgroundAppend, clusterMap, group.DriveIds)
+	geometry, _ := extent.SelectGeometry(clusterMap, len(group.DriveIds), health)
+	return geometry, health.Unavailable
 }
 
 func (w *Writer) openExtent(ctx context.Context) error {
-	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups}
+	request := cluster.AllocationRequest{WriterID: w.config.WriterID, Count: 1, Kind: w.kind, PreferredGroups: w.preferredGroups, OldestDataMs: w.oldestDataMs}
 	clusterMap := w.config.Source.Map()
 	for _, group := range clusterMap.Groups {
-		if geometry, _ := w.health.SelectGeometry(clusterMap, group.DriveIds); geometry == 0 || cluster.IsWideGroup(group) {
+		if geometry, _ := w.selectGeometry(clusterMap, group); geometry == 0 || cluster.IsWideGroup(group) {
 			request.AvoidedGroups = append(request.AvoidedGroups, group.Id)
 		}
 	}
@@ -161,7 +171,7 @@ func (w *Writer) openExtent(ctx context.Context) error {
 	e.geometry, e.unavailable = w.selectGeometry(clusterMap, group)
 	e.missing = e.geometry.Slots().Intersect(e.unavailable)
 	e.appender = extent.Appender{
-		Drives: w.config.Drives, Health: w.health, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
+		Drives: w.config.Drives, Peers: w.config.Peers, Timeout: appendTimeout, StragglerTimeout: stragglerTimeout,
 		Geometry: e.geometry, Shards: extent.LocateShards(clusterMap, e.row.Id), GroupGeneration: e.row.GroupGeneration,
 		// The client class leaves the drive's reserve to the rewrites that free space.
 		Class: drive.ClassClient,

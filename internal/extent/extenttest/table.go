@@ -117,7 +117,7 @@ func (t *Table) AllocateExtents(ctx context.Context, request cluster.AllocationR
 		}
 		group := clusterMap.Groups[candidates[t.sequence%uint64(len(candidates))]]
 		t.sequence++
-		row := &clusterpb.Extent{Id: cluster.ExtentID(group.Id, t.sequence), Revision: 1, Epoch: clusterMap.Header.Epoch, GroupGeneration: group.Generation, WriterId: request.WriterID}
+		row := &clusterpb.Extent{Id: request.Kind.MakeExtentID(group.Id, t.sequence), Revision: 1, Epoch: clusterMap.Header.Epoch, GroupGeneration: group.Generation, WriterId: request.WriterID}
 		t.rows[row.Id] = row
 		return []*clusterpb.Extent{row.CloneVT()}, nil
 	}
@@ -180,7 +180,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.CollectableExtents:
 		return isSealed && row.MeasuredMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
-		return isSealed && max(row.SealedMs, row.ScrubbedMs) <= max(time.Now().UnixMilli()-clusterMap.Settings().ScrubPeriodMs, clusterMap.Header.ScrubRequestedMs)
+		return clusterMap.IsScrubDue(row, time.Now().UnixMilli())
 	default:
 		return true
 	}

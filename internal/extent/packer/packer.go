@@ -49,6 +49,8 @@ func (p *Packer) MinimumEpoch() uint64 {
 // error, and always calls Close. It is not safe for concurrent use.
 type Extent struct {
 	extent.Dependencies
+	// Class is drive.ClassRepack, unless the owner changes it.
+	Class    drive.Class
 	packer   *Packer
 	row      *clusterpb.Extent
 	geometry erasure.Geometry
@@ -64,7 +66,7 @@ func (p *Packer) Open(ctx context.Context, request cluster.AllocationRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	e := &Extent{Dependencies: p.dependencies, packer: p, geometry: geometry, encoder: encoder}
+	e := &Extent{Dependencies: p.dependencies, Class: drive.ClassRepack, packer: p, geometry: geometry, encoder: encoder}
 	p.mutex.Lock()
 	p.leases[e] = e.Source.Map().Header.Epoch
 	p.mutex.Unlock()
@@ -83,6 +85,9 @@ func (p *Packer) Open(ctx context.Context, request cluster.AllocationRequest) (*
 	e.shards = extent.LocateShards(e.Source.Map(), e.row.Id)
 	return e, nil
 }
+
+// ID returns that of the extent.
+func (e *Extent) ID() uint64 { return e.row.Id }
 
 // Geometry returns the extent's code.
 func (e *Extent) Geometry() erasure.Geometry { return e.geometry }
@@ -106,7 +111,7 @@ func (e *Extent) AppendStripe(ctx context.Context, records []format.Record) erro
 		return err
 	}
 	appender := extent.Appender{
-		Drives: e.Drives, Class: drive.ClassRepack, Timeout: driveTimeout, StragglerTimeout: driveTimeout,
+		Drives: e.Drives, Class: e.Class, Timeout: driveTimeout, StragglerTimeout: driveTimeout,
 		Geometry: e.geometry, Shards: e.shards, GroupGeneration: e.row.GroupGeneration,
 	}
 	if _, err := appender.AppendStripe(ctx, header.StripeBlock, units, e.geometry.Slots()); err != nil {

@@ -11,12 +11,9 @@ import (
 	"github.com/tristore/tristore/internal/extent/format"
 )
 
-// chunksPerWrite is the number of chunks that a Download copies, verifies and writes at a time. They
-// stay in the processor's L2 cache through all three steps. See journal/read-path.md.
-const chunksPerWrite = 4
-
-// WriteSize is the most efficient size of the storage of CopyNext.
-const WriteSize = chunksPerWrite * format.ChunkSize
+// WriteSize is the number of bytes that stay in the processor's L2 cache from their verification until
+// they are written to a socket. See journal/read-path.md.
+const WriteSize = 4 * format.ChunkSize
 
 // Download is a byte range of a record that is in memory, and is verified while it is written.
 type Download struct {
@@ -31,7 +28,7 @@ type Download struct {
 }
 
 // Fetch obtains length object bytes of the record at locator, starting at offset. The caller releases
-// the Download, which holds about that many bytes, and the chunks of one write during Send.
+// the Download, which holds about that many bytes, and one more chunk during Send.
 func (r *Reader) Fetch(ctx context.Context, locator *clusterpb.Locator, offset, length int, policy CachePolicy) (*Download, error) {
 	if offset < 0 || length < 0 || offset+length > int(locator.Length) {
 		return nil, fmt.Errorf("read %d bytes at offset %d of a record of %d bytes", length, offset, locator.Length)
@@ -94,58 +91,47 @@ func (d *Download) verifyRemainder(ctx context.Context, fetchErr error) error {
 	return nil
 }
 
-// Send writes the remaining bytes to w, each after it is verified, and returns their number.
-func (d *Download) Send(ctx context.Context, w io.Writer) (int, error) {
-	storage := buffer.Get(min(WriteSize, d.end-d.offset))
-	defer storage.Release()
-	sentBytes := 0
-	for d.offset < d.end {
-		verified, err := d.CopyNext(ctx, storage.Bytes)
-		if err != nil {
-			return sentBytes, err
-		}
-		byteCount, err := w.Write(verified)
-		sentBytes += byteCount
-		if err != nil {
-			return sentBytes, err
-		}
-	}
-	return sentBytes, nil
-}
-
-// CopyNext consumes the next bytes, and returns them verified in a part of storage. It uses the drives
-// again, for up to readTimeout, only if a checksum fails.
-func (d *Download) CopyNext(ctx context.Context, storage []byte) ([]byte, error) {
+// Send writes the next length bytes to w, each after it is verified. It uses the drives again, for up to
+// readTimeout, only if a checksum fails. A call that ends within a chunk verifies all remaining bytes.
+func (d *Download) Send(ctx context.Context, w io.Writer, length int) error {
+	end := d.offset + length
 	if d.blocks != nil {
-		if verified := d.copyFromBlocks(storage); verified != nil {
-			d.offset += len(verified)
-			return verified, nil
+		if err := d.sendFromBlocks(w, end); err != nil || d.offset == end {
+			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		if err := d.verifyRemainder(ctx, nil); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	byteCount := copy(storage, d.verified.Bytes)
-	d.verified.Bytes = d.verified.Bytes[byteCount:]
-	d.offset += byteCount
-	return storage[:byteCount], nil
+	piece := d.verified.Bytes[:end-d.offset]
+	d.verified.Bytes = d.verified.Bytes[len(piece):]
+	d.offset = end
+	_, err := w.Write(piece)
+	return err
 }
 
-// copyFromBlocks returns nil if storage is smaller than a chunk, or if a chunk is wrong.
-func (d *Download) copyFromBlocks(storage []byte) []byte {
-	firstChunk := d.offset / format.ChunkSize
-	endChunk := min(firstChunk+len(storage)/format.ChunkSize, format.CountChunks(d.end))
-	if endChunk == firstChunk {
-		return nil
+// sendFromBlocks stops before a chunk that is wrong, or that has requested bytes after end.
+func (d *Download) sendFromBlocks(w io.Writer, end int) error {
+	storage := buffer.Get(format.ChunkSize)
+	defer storage.Release()
+	for d.offset < end {
+		index := d.offset / format.ChunkSize
+		pieceEnd := min((index+1)*format.ChunkSize, d.end)
+		chunk := storage.Bytes[:format.MeasureChunks(d.locator, index, index+1)]
+		payloadOffset, _ := format.LocateChunks(d.locator, index, index+1)
+		cursor := format.PayloadCursor{Layout: d.layout, Windows: d.blocks.windows, Offset: payloadOffset}
+		if pieceEnd > end || format.CopyChunks(chunk, &cursor, d.locator, index, nil) != nil {
+			break
+		}
+		piece := chunk[d.offset%format.ChunkSize:][:pieceEnd-d.offset]
+		d.offset = pieceEnd
+		if _, err := w.Write(piece); err != nil {
+			return err
+		}
 	}
-	chunks := storage[:format.MeasureChunks(d.locator, firstChunk, endChunk)]
-	payloadOffset, _ := format.LocateChunks(d.locator, firstChunk, endChunk)
-	if format.CopyChunks(chunks, &format.PayloadCursor{Layout: d.layout, Windows: d.blocks.windows, Offset: payloadOffset}, d.locator, firstChunk, nil) != nil {
-		return nil
-	}
-	return chunks[d.offset-firstChunk*format.ChunkSize : min(len(chunks), d.end-firstChunk*format.ChunkSize)]
+	return nil
 }
 
 // CountHeldBytes returns the length of the buffers that d keeps in memory.

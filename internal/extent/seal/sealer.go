@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/reader"
-	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -79,7 +78,7 @@ func (s *Sealer) Seal(ctx context.Context, extentID uint64) (*clusterpb.Extent, 
 		}
 	}
 	seal, partial, waitErr := a.findSeal(ctx, cluster.Seal{})
-	if waitErr != nil && (!seal.IsProvisional || !clusterMap.Supports(release.ProvisionalSeals)) {
+	if waitErr != nil && !seal.IsProvisional {
 		return nil, waitErr
 	}
 	a.completeStripes(ctx, seal, partial)
@@ -168,11 +167,16 @@ func (a *attempt) fenceShards(ctx context.Context) error {
 			a.fenced = a.fenced.With(slot)
 		}
 	}
-	trusted := a.fenced.Subtract(a.row.UntrustedSlots())
 	group := a.clusterMap.Groups[cluster.ExtentGroupID(a.row.Id)]
-	isGenerationFenced := group.GetGeneration() > a.row.GroupGeneration && group.State == clusterpb.Group_ACTIVE
-	if width == 0 || !isGenerationFenced && !erasure.IsGroupFenced(width, trusted) {
-		return fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, a.row.Id, trusted)
+	// A fence stops the writer on every drive that it appends to, also on a damaged one. Slots change only in a later
+	// generation, and there any untrusted slot may have a drive that the writer does not know.
+	effective := a.fenced
+	if group.GetGeneration() != a.row.GroupGeneration {
+		effective = effective.Subtract(a.row.UntrustedSlots())
+	}
+	isGenerationFenced := group.GetGeneration() > a.row.GroupGeneration && group.State != clusterpb.Group_FENCING
+	if width == 0 || !isGenerationFenced && !erasure.IsGroupFenced(width, effective) {
+		return fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, a.row.Id, effective)
 	}
 	return nil
 }

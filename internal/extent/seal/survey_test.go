@@ -21,7 +21,7 @@ func TestAcknowledgedBlockIsNeverDroppedDespiteOneRollback(t *testing.T) {
 	for _, geometry := range append(erasure.GroupGeometries(9), erasure.GroupGeometries(12)...) {
 		all := geometry.Slots()
 		for synced := all; !synced.IsEmpty(); synced = findPreviousSubset(synced, all) {
-			if !geometry.CanAcknowledge(synced) {
+			if !geometry.IsDurable(synced) {
 				continue
 			}
 			for rolledBack := range synced.All() {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -32,6 +33,17 @@ func (k Mutation_Kind) HasIdentity() bool { return k < Mutation_RAISE_EPOCH_FLOO
 func (o *Object) Version() *ObjectVersion {
 	return &ObjectVersion{VersionId: o.VersionId, MetadataVersionId: o.MetadataVersionId}
 }
+
+// IsContentEncrypted reports whether all bytes of the object are encrypted.
+func (o *Object) IsContentEncrypted() bool {
+	if len(o.Parts) == 0 {
+		return len(o.Envelope) > 0
+	}
+	return !slices.ContainsFunc(o.Parts, func(part *ObjectPart) bool { return len(part.Envelope) == 0 })
+}
+
+// IsContentEncrypted reports whether the bytes of the part are encrypted.
+func (p *Part) IsContentEncrypted() bool { return len(p.Envelope) > 0 }
 
 // EncodeRow returns the stored form of message.
 func EncodeRow(message rpc.Message) []byte {

@@ -68,7 +68,7 @@ func (x BucketMarker_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BucketMarker_State.Descriptor instead.
 func (BucketMarker_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Object is the row of a key. Fields 1 to 6 are its summary: a listing copies them as a prefix of
@@ -89,13 +89,17 @@ type Object struct {
 	UploadId          []byte                 `protobuf:"bytes,12,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"` // CompleteUpload sets it.
 	Parts             []*ObjectPart          `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
 	MetadataVersionId uint64                 `protobuf:"fixed64,14,opt,name=metadata_version_id,json=metadataVersionId,proto3" json:"metadata_version_id,omitempty"` // Zero until a copy onto itself replaces the metadata; then random.
-	// The next fields need release.Versioning. The range sets version_number and has_version_id.
+	// The range sets version_number and has_version_id.
 	Tags           []*clusterpb.Tag `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	VersionNumber  uint64           `protobuf:"varint,21,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // Orders the versions of a key. Zero if written before versioning was configured.
 	HasVersionId   bool             `protobuf:"varint,22,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"`  // version_id is the S3 version ID. Otherwise this is the key's null version.
 	IsDeleteMarker bool             `protobuf:"varint,23,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Lock           *ObjectLock      `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"` // The range sets it. Needs release.ObjectLock.
+	// The data key and a HeaderList, which replaces headers, under a cluster key. The bytes of a multipart object
+	// use the keys of its parts. Like every envelope, it needs release.Encryption, and is empty without encryption.
+	Envelope      []byte `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -254,6 +258,81 @@ func (x *Object) GetIsDeleteMarker() bool {
 	return false
 }
 
+func (x *Object) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Object) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+// ObjectLock prevents the deletion of a version.
+type ObjectLock struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Mode          clusterpb.RetentionMode `protobuf:"varint,1,opt,name=mode,proto3,enum=tristore.cluster.RetentionMode" json:"mode,omitempty"`
+	RetainUntilMs int64                   `protobuf:"varint,2,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"` // In cluster time. Zero without a mode.
+	LegalHold     *bool                   `protobuf:"varint,3,opt,name=legal_hold,json=legalHold,proto3,oneof" json:"legal_hold,omitempty"`         // Absent if it was never set.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLock) Reset() {
+	*x = ObjectLock{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLock) ProtoMessage() {}
+
+func (x *ObjectLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLock.ProtoReflect.Descriptor instead.
+func (*ObjectLock) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ObjectLock) GetMode() clusterpb.RetentionMode {
+	if x != nil {
+		return x.Mode
+	}
+	return clusterpb.RetentionMode(0)
+}
+
+func (x *ObjectLock) GetRetainUntilMs() int64 {
+	if x != nil {
+		return x.RetainUntilMs
+	}
+	return 0
+}
+
+func (x *ObjectLock) GetLegalHold() bool {
+	if x != nil && x.LegalHold != nil {
+		return *x.LegalHold
+	}
+	return false
+}
+
 type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -264,7 +343,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +355,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[1]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +368,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Header) GetName() string {
@@ -306,19 +385,64 @@ func (x *Header) GetValue() string {
 	return ""
 }
 
+type HeaderList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Headers       []*Header              `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeaderList) Reset() {
+	*x = HeaderList{}
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderList) ProtoMessage() {}
+
+func (x *HeaderList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderList.ProtoReflect.Descriptor instead.
+func (*HeaderList) Descriptor() ([]byte, []int) {
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeaderList) GetHeaders() []*Header {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // ObjectPart is a part boundary of a completed multipart object.
 type ObjectPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      []byte                 `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Envelope      []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // That of the Part.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectPart) Reset() {
 	*x = ObjectPart{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +454,7 @@ func (x *ObjectPart) String() string {
 func (*ObjectPart) ProtoMessage() {}
 
 func (x *ObjectPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[2]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +467,7 @@ func (x *ObjectPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectPart.ProtoReflect.Descriptor instead.
 func (*ObjectPart) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ObjectPart) GetNumber() uint32 {
@@ -367,6 +491,13 @@ func (x *ObjectPart) GetChecksum() []byte {
 	return nil
 }
 
+func (x *ObjectPart) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // Upload is the row of an incomplete multipart upload. The uploads of a key sort by upload_id.
 type Upload struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -377,13 +508,15 @@ type Upload struct {
 	ChecksumAlgorithm uint32                 `protobuf:"varint,5,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
 	ChecksumType      uint32                 `protobuf:"varint,6,opt,name=checksum_type,json=checksumType,proto3" json:"checksum_type,omitempty"`
 	Tags              []*clusterpb.Tag       `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	Lock              *ObjectLock            `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`         // What the completion requests. Needs release.ObjectLock.
+	Envelope          []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // That of the completed Object.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +528,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[3]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +541,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetUploadId() []byte {
@@ -460,6 +593,20 @@ func (x *Upload) GetTags() []*clusterpb.Tag {
 	return nil
 }
 
+func (x *Upload) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Upload) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // Part is the row of one part of an incomplete upload.
 type Part struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -471,13 +618,14 @@ type Part struct {
 	ModifiedMs        int64                  `protobuf:"varint,6,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	Locators          []*clusterpb.Locator   `protobuf:"bytes,7,rep,name=locators,proto3" json:"locators,omitempty"`
 	ChecksumAlgorithm uint32                 `protobuf:"varint,8,opt,name=checksum_algorithm,json=checksumAlgorithm,proto3" json:"checksum_algorithm,omitempty"`
+	Envelope          []byte                 `protobuf:"bytes,70,opt,name=envelope,proto3" json:"envelope,omitempty"` // The data key, under a cluster key.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +637,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[4]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +650,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -561,6 +709,13 @@ func (x *Part) GetChecksumAlgorithm() uint32 {
 	return 0
 }
 
+func (x *Part) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 // BucketMarker is one range's view of a bucket's deletion.
 type BucketMarker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -572,7 +727,7 @@ type BucketMarker struct {
 
 func (x *BucketMarker) Reset() {
 	*x = BucketMarker{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +739,7 @@ func (x *BucketMarker) String() string {
 func (*BucketMarker) ProtoMessage() {}
 
 func (x *BucketMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[5]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +752,7 @@ func (x *BucketMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketMarker.ProtoReflect.Descriptor instead.
 func (*BucketMarker) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BucketMarker) GetState() BucketMarker_State {
@@ -628,7 +783,7 @@ type WriterResults struct {
 
 func (x *WriterResults) Reset() {
 	*x = WriterResults{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +795,7 @@ func (x *WriterResults) String() string {
 func (*WriterResults) ProtoMessage() {}
 
 func (x *WriterResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[6]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +808,7 @@ func (x *WriterResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterResults.ProtoReflect.Descriptor instead.
 func (*WriterResults) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriterResults) GetWriterId() uint64 {
@@ -702,7 +857,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +869,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[7]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +882,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResultRecord) GetCheckpointNumber() uint64 {
@@ -754,7 +909,7 @@ type EpochFloor struct {
 
 func (x *EpochFloor) Reset() {
 	*x = EpochFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +921,7 @@ func (x *EpochFloor) String() string {
 func (*EpochFloor) ProtoMessage() {}
 
 func (x *EpochFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[8]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +934,7 @@ func (x *EpochFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochFloor.ProtoReflect.Descriptor instead.
 func (*EpochFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochFloor) GetEpoch() uint64 {
@@ -800,7 +955,7 @@ type TimeFloor struct {
 
 func (x *TimeFloor) Reset() {
 	*x = TimeFloor{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +967,7 @@ func (x *TimeFloor) String() string {
 func (*TimeFloor) ProtoMessage() {}
 
 func (x *TimeFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[9]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +980,7 @@ func (x *TimeFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeFloor.ProtoReflect.Descriptor instead.
 func (*TimeFloor) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeFloor) GetTimeMs() int64 {
@@ -844,17 +999,18 @@ func (x *TimeFloor) GetEpoch() uint64 {
 
 // BucketConfiguration is one range's copy of the settings that decide what a mutation does.
 type BucketConfiguration struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Version              uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
-	Versioning           clusterpb.Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
-	LifecycleRulesDigest uint64                 `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
+	state                protoimpl.MessageState             `protogen:"open.v1"`
+	Version              uint64                             `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // Bucket.configuration_version.
+	Versioning           clusterpb.Versioning               `protobuf:"varint,2,opt,name=versioning,proto3,enum=tristore.cluster.Versioning" json:"versioning,omitempty"`
+	LifecycleRulesDigest uint64                             `protobuf:"fixed64,4,opt,name=lifecycle_rules_digest,json=lifecycleRulesDigest,proto3" json:"lifecycle_rules_digest,omitempty"` // The start of the SHA-256 of a Bucket with only its rules.
+	ObjectLock           *clusterpb.ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BucketConfiguration) Reset() {
 	*x = BucketConfiguration{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1022,7 @@ func (x *BucketConfiguration) String() string {
 func (*BucketConfiguration) ProtoMessage() {}
 
 func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[10]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1035,7 @@ func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
 func (*BucketConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketConfiguration) GetVersion() uint64 {
@@ -903,6 +1059,13 @@ func (x *BucketConfiguration) GetLifecycleRulesDigest() uint64 {
 	return 0
 }
 
+func (x *BucketConfiguration) GetObjectLock() *clusterpb.ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
 // VersionNumber is an Object.version_number: the target of a lookup row, or the last one that a range assigned.
 type VersionNumber struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +1076,7 @@ type VersionNumber struct {
 
 func (x *VersionNumber) Reset() {
 	*x = VersionNumber{}
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1088,7 @@ func (x *VersionNumber) String() string {
 func (*VersionNumber) ProtoMessage() {}
 
 func (x *VersionNumber) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_index_indexpb_rows_proto_msgTypes[11]
+	mi := &file_internal_index_indexpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1101,7 @@ func (x *VersionNumber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionNumber.ProtoReflect.Descriptor instead.
 func (*VersionNumber) Descriptor() ([]byte, []int) {
-	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_index_indexpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionNumber) GetNumber() uint64 {
@@ -952,7 +1115,7 @@ var File_internal_index_indexpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xac\x05\n" +
+	"!internal/index/indexpb/rows.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\"\xf8\x05\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\fR\x04etag\x12\x1f\n" +
@@ -975,15 +1138,28 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12%\n" +
 	"\x0eversion_number\x18\x15 \x01(\x04R\rversionNumber\x12$\n" +
 	"\x0ehas_version_id\x18\x16 \x01(\bR\fhasVersionId\x12(\n" +
-	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\"2\n" +
+	"\x10is_delete_marker\x18\x17 \x01(\bR\x0eisDeleteMarker\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\x9c\x01\n" +
+	"\n" +
+	"ObjectLock\x123\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x1f.tristore.cluster.RetentionModeR\x04mode\x12&\n" +
+	"\x0fretain_until_ms\x18\x02 \x01(\x03R\rretainUntilMs\x12\"\n" +
+	"\n" +
+	"legal_hold\x18\x03 \x01(\bH\x00R\tlegalHold\x88\x01\x01B\r\n" +
+	"\v_legal_hold\"2\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"T\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\">\n" +
+	"\n" +
+	"HeaderList\x120\n" +
+	"\aheaders\x18\x01 \x03(\v2\x16.tristore.index.HeaderR\aheaders\"p\n" +
 	"\n" +
 	"ObjectPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\fR\bchecksum\"\x9c\x02\n" +
+	"\bchecksum\x18\x03 \x01(\fR\bchecksum\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\xe8\x02\n" +
 	"\x06Upload\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12!\n" +
 	"\finitiated_ms\x18\x02 \x01(\x03R\vinitiatedMs\x12!\n" +
@@ -991,7 +1167,9 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\v2\x16.tristore.index.HeaderR\aheaders\x12-\n" +
 	"\x12checksum_algorithm\x18\x05 \x01(\rR\x11checksumAlgorithm\x12#\n" +
 	"\rchecksum_type\x18\x06 \x01(\rR\fchecksumType\x12)\n" +
-	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\"\x88\x02\n" +
+	"\x04tags\x18\x14 \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\xa4\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -1002,7 +1180,8 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\vmodified_ms\x18\x06 \x01(\x03R\n" +
 	"modifiedMs\x125\n" +
 	"\blocators\x18\a \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x12-\n" +
-	"\x12checksum_algorithm\x18\b \x01(\rR\x11checksumAlgorithm\"\x8f\x01\n" +
+	"\x12checksum_algorithm\x18\b \x01(\rR\x11checksumAlgorithm\x12\x1a\n" +
+	"\benvelope\x18F \x01(\fR\benvelope\"\x8f\x01\n" +
 	"\fBucketMarker\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".tristore.index.BucketMarker.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\"+\n" +
@@ -1024,13 +1203,15 @@ const file_internal_index_indexpb_rows_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\":\n" +
 	"\tTimeFloor\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa9\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf5\x01\n" +
 	"\x13BucketConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1c.tristore.cluster.VersioningR\n" +
 	"versioning\x124\n" +
-	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigestJ\x04\b\x03\x10\x04\"'\n" +
+	"\x16lifecycle_rules_digest\x18\x04 \x01(\x06R\x14lifecycleRulesDigest\x12J\n" +
+	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
+	"objectLockJ\x04\b\x03\x10\x04\"'\n" +
 	"\rVersionNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06numberB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
@@ -1047,41 +1228,50 @@ func file_internal_index_indexpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_index_indexpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_index_indexpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_index_indexpb_rows_proto_goTypes = []any{
-	(BucketMarker_State)(0),     // 0: tristore.index.BucketMarker.State
-	(*Object)(nil),              // 1: tristore.index.Object
-	(*Header)(nil),              // 2: tristore.index.Header
-	(*ObjectPart)(nil),          // 3: tristore.index.ObjectPart
-	(*Upload)(nil),              // 4: tristore.index.Upload
-	(*Part)(nil),                // 5: tristore.index.Part
-	(*BucketMarker)(nil),        // 6: tristore.index.BucketMarker
-	(*WriterResults)(nil),       // 7: tristore.index.WriterResults
-	(*ResultRecord)(nil),        // 8: tristore.index.ResultRecord
-	(*EpochFloor)(nil),          // 9: tristore.index.EpochFloor
-	(*TimeFloor)(nil),           // 10: tristore.index.TimeFloor
-	(*BucketConfiguration)(nil), // 11: tristore.index.BucketConfiguration
-	(*VersionNumber)(nil),       // 12: tristore.index.VersionNumber
-	(*clusterpb.Locator)(nil),   // 13: tristore.cluster.Locator
-	(*clusterpb.Tag)(nil),       // 14: tristore.cluster.Tag
-	(clusterpb.Versioning)(0),   // 15: tristore.cluster.Versioning
+	(BucketMarker_State)(0),                   // 0: tristore.index.BucketMarker.State
+	(*Object)(nil),                            // 1: tristore.index.Object
+	(*ObjectLock)(nil),                        // 2: tristore.index.ObjectLock
+	(*Header)(nil),                            // 3: tristore.index.Header
+	(*HeaderList)(nil),                        // 4: tristore.index.HeaderList
+	(*ObjectPart)(nil),                        // 5: tristore.index.ObjectPart
+	(*Upload)(nil),                            // 6: tristore.index.Upload
+	(*Part)(nil),                              // 7: tristore.index.Part
+	(*BucketMarker)(nil),                      // 8: tristore.index.BucketMarker
+	(*WriterResults)(nil),                     // 9: tristore.index.WriterResults
+	(*ResultRecord)(nil),                      // 10: tristore.index.ResultRecord
+	(*EpochFloor)(nil),                        // 11: tristore.index.EpochFloor
+	(*TimeFloor)(nil),                         // 12: tristore.index.TimeFloor
+	(*BucketConfiguration)(nil),               // 13: tristore.index.BucketConfiguration
+	(*VersionNumber)(nil),                     // 14: tristore.index.VersionNumber
+	(*clusterpb.Locator)(nil),                 // 15: tristore.cluster.Locator
+	(*clusterpb.Tag)(nil),                     // 16: tristore.cluster.Tag
+	(clusterpb.RetentionMode)(0),              // 17: tristore.cluster.RetentionMode
+	(clusterpb.Versioning)(0),                 // 18: tristore.cluster.Versioning
+	(*clusterpb.ObjectLockConfiguration)(nil), // 19: tristore.cluster.ObjectLockConfiguration
 }
 var file_internal_index_indexpb_rows_proto_depIdxs = []int32{
-	2,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
-	13, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
-	3,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
-	14, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
-	2,  // 4: tristore.index.Upload.headers:type_name -> tristore.index.Header
-	14, // 5: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
-	13, // 6: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
-	0,  // 7: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
-	7,  // 8: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
-	15, // 9: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: tristore.index.Object.headers:type_name -> tristore.index.Header
+	15, // 1: tristore.index.Object.locators:type_name -> tristore.cluster.Locator
+	5,  // 2: tristore.index.Object.parts:type_name -> tristore.index.ObjectPart
+	16, // 3: tristore.index.Object.tags:type_name -> tristore.cluster.Tag
+	2,  // 4: tristore.index.Object.lock:type_name -> tristore.index.ObjectLock
+	17, // 5: tristore.index.ObjectLock.mode:type_name -> tristore.cluster.RetentionMode
+	3,  // 6: tristore.index.HeaderList.headers:type_name -> tristore.index.Header
+	3,  // 7: tristore.index.Upload.headers:type_name -> tristore.index.Header
+	16, // 8: tristore.index.Upload.tags:type_name -> tristore.cluster.Tag
+	2,  // 9: tristore.index.Upload.lock:type_name -> tristore.index.ObjectLock
+	15, // 10: tristore.index.Part.locators:type_name -> tristore.cluster.Locator
+	0,  // 11: tristore.index.BucketMarker.state:type_name -> tristore.index.BucketMarker.State
+	9,  // 12: tristore.index.ResultRecord.writers:type_name -> tristore.index.WriterResults
+	18, // 13: tristore.index.BucketConfiguration.versioning:type_name -> tristore.cluster.Versioning
+	19, // 14: tristore.index.BucketConfiguration.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_rows_proto_init() }
@@ -1089,13 +1279,14 @@ func file_internal_index_indexpb_rows_proto_init() {
 	if File_internal_index_indexpb_rows_proto != nil {
 		return
 	}
+	file_internal_index_indexpb_rows_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_index_indexpb_rows_proto_rawDesc), len(file_internal_index_indexpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

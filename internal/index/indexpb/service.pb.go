@@ -47,7 +47,9 @@ const (
 	Status_DELETED_MARKER       Status = 22
 	Status_BUCKET_VERSIONED     Status = 23 // The mutation had no effect, because it lacks the new version that the bucket requires.
 	Status_STALE_CONFIGURATION  Status = 24
-	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space. Needs release.UsageReports.
+	Status_LOCKED               Status = 25 // A retention or a legal hold forbids the mutation.
+	Status_OBJECT_LOCK_DISABLED Status = 26 // The mutation has a lock, and the bucket allows none.
+	Status_STORE_FULL           Status = 30 // This attempt had no effect, because too few voters have space.
 )
 
 // Enum value maps for Status.
@@ -72,6 +74,8 @@ var (
 		22: "DELETED_MARKER",
 		23: "BUCKET_VERSIONED",
 		24: "STALE_CONFIGURATION",
+		25: "LOCKED",
+		26: "OBJECT_LOCK_DISABLED",
 		30: "STORE_FULL",
 	}
 	Status_value = map[string]int32{
@@ -94,6 +98,8 @@ var (
 		"DELETED_MARKER":       22,
 		"BUCKET_VERSIONED":     23,
 		"STALE_CONFIGURATION":  24,
+		"LOCKED":               25,
+		"OBJECT_LOCK_DISABLED": 26,
 		"STORE_FULL":           30,
 	}
 )
@@ -141,6 +147,8 @@ const (
 	Mutation_SET_TAGS               Mutation_Kind = 13
 	Mutation_EXPIRE                 Mutation_Kind = 14
 	Mutation_RESTORE_VERSION        Mutation_Kind = 15 // row is a deleted version, with its version ID, number and time.
+	Mutation_SET_RETENTION          Mutation_Kind = 16
+	Mutation_SET_LEGAL_HOLD         Mutation_Kind = 17
 	Mutation_RAISE_EPOCH_FLOOR      Mutation_Kind = 32
 	Mutation_BEGIN_BUCKET_DELETION  Mutation_Kind = 33
 	Mutation_CLOSE_BUCKET           Mutation_Kind = 34
@@ -169,6 +177,8 @@ var (
 		13: "SET_TAGS",
 		14: "EXPIRE",
 		15: "RESTORE_VERSION",
+		16: "SET_RETENTION",
+		17: "SET_LEGAL_HOLD",
 		32: "RAISE_EPOCH_FLOOR",
 		33: "BEGIN_BUCKET_DELETION",
 		34: "CLOSE_BUCKET",
@@ -193,6 +203,8 @@ var (
 		"SET_TAGS":               13,
 		"EXPIRE":                 14,
 		"RESTORE_VERSION":        15,
+		"SET_RETENTION":          16,
+		"SET_LEGAL_HOLD":         17,
 		"RAISE_EPOCH_FLOOR":      32,
 		"BEGIN_BUCKET_DELETION":  33,
 		"CLOSE_BUCKET":           34,
@@ -462,12 +474,13 @@ type Mutation struct {
 	Kind          Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=tristore.index.Mutation_Kind" json:"kind,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // An index key.
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                              // For RAISE_EPOCH_FLOOR, the floor.
-	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                   // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
-	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                       // Absent from an unconditional PUT or DELETE.
-	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                              // The mutation was delayed or sent before, so it is backlog and not new load.
-	Ambiguous     bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                      // An earlier attempt has an unknown outcome, which a refusal would not resolve.
-	ModifiedMs    int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // That of the Object in row. If it is set, the range's time floor applies.
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // For RAISE_EPOCH_FLOOR, the floor.
+	Row           []byte                 `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`                                       // An Object, Upload or Part in its stored form. For DELETE and EXPIRE, an optional delete marker.
+	Arguments     *Arguments             `protobuf:"bytes,6,opt,name=arguments,proto3" json:"arguments,omitempty"`                           // Absent from an unconditional PUT or DELETE.
+	Retry         bool                   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`                                  // The mutation was delayed or sent before, so it is backlog and not new load.
+	Ambiguous     bool                   `protobuf:"varint,8,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                          // An earlier attempt has an unknown outcome, which a refusal would not resolve.
+	ModifiedMs    int64                  `protobuf:"varint,40,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`     // That of the Object in row. If it is set, the range's time floor applies.
+	AccessKeyId   string                 `protobuf:"bytes,41,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"` // The requester of a DELETE or DELETE_VERSION. It needs release.DeletionAttribution.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +578,13 @@ func (x *Mutation) GetModifiedMs() int64 {
 	return 0
 }
 
+func (x *Mutation) GetAccessKeyId() string {
+	if x != nil {
+		return x.AccessKeyId
+	}
+	return ""
+}
+
 type Arguments struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IfAbsent   bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
@@ -586,8 +606,12 @@ type Arguments struct {
 	Tags          []*clusterpb.Tag     `protobuf:"bytes,41,rep,name=tags,proto3" json:"tags,omitempty"`
 	Configuration *BucketConfiguration `protobuf:"bytes,42,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Expiry        *Expiry              `protobuf:"bytes,43,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields need release.ObjectLock.
+	Lock               *ObjectLock `protobuf:"bytes,61,opt,name=lock,proto3" json:"lock,omitempty"`                                           // For a new version, SET_RETENTION and SET_LEGAL_HOLD.
+	ClusterTimeMs      int64       `protobuf:"varint,62,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"` // Retentions up to this time have ended. Without it, none has.
+	BypassesGovernance bool        `protobuf:"varint,63,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Arguments) Reset() {
@@ -744,6 +768,27 @@ func (x *Arguments) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *Arguments) GetLock() *ObjectLock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Arguments) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
+func (x *Arguments) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
 }
 
 // VersionSelector is an S3 version ID.
@@ -1304,7 +1349,7 @@ type ReadBatch struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Reads          []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
 	RelayToNodeId  uint32                 `protobuf:"varint,2,opt,name=relay_to_node_id,json=relayToNodeId,proto3" json:"relay_to_node_id,omitempty"` // As in WriterBatch.
-	AllowsFollower bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`  // A store that does not lead serves the reads too. Needs release.QuorumReads.
+	AllowsFollower bool                   `protobuf:"varint,3,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`  // A store that does not lead serves the reads too.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1431,19 +1476,21 @@ func (x *Result) GetDetails() *Details {
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index key at which a scan or a span-wide command continues. Empty at the end of the index.
-	NextKey                []byte               `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	EpochFloor             uint64               `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	Marker                 *BucketMarker        `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
-	HasObjects             bool                 `protobuf:"varint,4,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
-	Locators               []*clusterpb.Locator `protobuf:"bytes,5,rep,name=locators,proto3" json:"locators,omitempty"`
-	Upload                 *Upload              `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
-	Parts                  []*Part              `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	Uploads                []*ListedUpload      `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Keys                   []*KeyReferences     `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Route                  *Route               `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                              // GET_EPOCH_FLOOR.
-	ModifiedMs             int64                `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
-	Versions               []*ListedVersion     `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
-	NextBelowVersionNumber *uint64              `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
+	NextKey                []byte                             `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	EpochFloor             uint64                             `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	Marker                 *BucketMarker                      `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	HasObjects             bool                               `protobuf:"varint,4,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
+	Locators               []*clusterpb.Locator               `protobuf:"bytes,5,rep,name=locators,proto3" json:"locators,omitempty"`
+	Upload                 *Upload                            `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	Parts                  []*Part                            `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Uploads                []*ListedUpload                    `protobuf:"bytes,8,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Keys                   []*KeyReferences                   `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Route                  *Route                             `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                              // GET_EPOCH_FLOOR.
+	ModifiedMs             int64                              `protobuf:"varint,11,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"` // Set if the time floor raised the time of the object.
+	Versions               []*ListedVersion                   `protobuf:"bytes,20,rep,name=versions,proto3" json:"versions,omitempty"`
+	NextBelowVersionNumber *uint64                            `protobuf:"varint,21,opt,name=next_below_version_number,json=nextBelowVersionNumber,proto3,oneof" json:"next_below_version_number,omitempty"` // Set if LIST_VERSIONS continues within next_key.
+	IsEncrypted            bool                               `protobuf:"varint,70,opt,name=is_encrypted,json=isEncrypted,proto3" json:"is_encrypted,omitempty"`                                            // REFERENCES: there are locators, and all address encrypted bytes.
+	ObjectLock             *clusterpb.ObjectLockConfiguration `protobuf:"bytes,61,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`                                                // BUCKET_STATE.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1567,6 +1614,20 @@ func (x *Details) GetNextBelowVersionNumber() uint64 {
 		return *x.NextBelowVersionNumber
 	}
 	return 0
+}
+
+func (x *Details) GetIsEncrypted() bool {
+	if x != nil {
+		return x.IsEncrypted
+	}
+	return false
+}
+
+func (x *Details) GetObjectLock() *clusterpb.ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
 }
 
 // ListedVersion is a version or, if object is absent, a common prefix.
@@ -1786,6 +1847,7 @@ type Response struct {
 	Routes          []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	Loads           []*RangeLoad           `protobuf:"bytes,30,rep,name=loads,proto3" json:"loads,omitempty"`                                               // Of the ranges that were offered mutations, unless they have only defaults.
 	CommitLatencyUs uint32                 `protobuf:"varint,31,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"` // The time that mutations spent in the store, without the client's link.
+	IsStoreSlow     bool                   `protobuf:"varint,32,opt,name=is_store_slow,json=isStoreSlow,proto3" json:"is_store_slow,omitempty"`             // Advice to send further reads to another replica.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1846,6 +1908,13 @@ func (x *Response) GetCommitLatencyUs() uint32 {
 		return x.CommitLatencyUs
 	}
 	return 0
+}
+
+func (x *Response) GetIsStoreSlow() bool {
+	if x != nil {
+		return x.IsStoreSlow
+	}
+	return false
 }
 
 // RangeLoad is advice for the admission control of gateways. A client may ignore it.
@@ -2158,7 +2227,7 @@ type RangeStatus struct {
 	Splits                  []*SplitRecord         `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`                                                     // The latest splits of this range and its ancestors, oldest first.
 	ReporterNodeId          uint32                 `protobuf:"varint,9,opt,name=reporter_node_id,json=reporterNodeId,proto3" json:"reporter_node_id,omitempty"`
 	VoterNodeIds            []uint32               `protobuf:"varint,20,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"` // The replicas of the route that vote.
-	HotPrefixes             []*HotPrefix           `protobuf:"bytes,30,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`              // Needs release.UsageReports.
+	HotPrefixes             []*HotPrefix           `protobuf:"bytes,30,rep,name=hot_prefixes,json=hotPrefixes,proto3" json:"hot_prefixes,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -2339,6 +2408,7 @@ type SplitRecord struct {
 	OfferedWritesPerSecond float64                `protobuf:"fixed64,4,opt,name=offered_writes_per_second,json=offeredWritesPerSecond,proto3" json:"offered_writes_per_second,omitempty"`
 	ParentRangeId          uint64                 `protobuf:"fixed64,5,opt,name=parent_range_id,json=parentRangeId,proto3" json:"parent_range_id,omitempty"`
 	ParentGeneration       uint64                 `protobuf:"varint,6,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
+	FirstSplitKey          []byte                 `protobuf:"bytes,7,opt,name=first_split_key,json=firstSplitKey,proto3" json:"first_split_key,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2413,6 +2483,13 @@ func (x *SplitRecord) GetParentGeneration() uint64 {
 		return x.ParentGeneration
 	}
 	return 0
+}
+
+func (x *SplitRecord) GetFirstSplitKey() []byte {
+	if x != nil {
+		return x.FirstSplitKey
+	}
+	return nil
 }
 
 // SplitHistory is the latest splits of a range and its ancestors, oldest first.
@@ -2543,7 +2620,7 @@ var File_internal_index_indexpb_service_proto protoreflect.FileDescriptor
 
 const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\n" +
-	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\xb8\x05\n" +
+	"$internal/index/indexpb/service.proto\x12\x0etristore.index\x1a(internal/cluster/clusterpb/cluster.proto\x1a!internal/index/indexpb/rows.proto\"\x83\x06\n" +
 	"\bMutation\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tristore.index.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2554,7 +2631,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x1c\n" +
 	"\tambiguous\x18\b \x01(\bR\tambiguous\x12\x1f\n" +
 	"\vmodified_ms\x18( \x01(\x03R\n" +
-	"modifiedMs\"\x94\x03\n" +
+	"modifiedMs\x12\"\n" +
+	"\raccess_key_id\x18) \x01(\tR\vaccessKeyId\"\xbb\x03\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2570,7 +2648,9 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bSET_TAGS\x10\r\x12\n" +
 	"\n" +
 	"\x06EXPIRE\x10\x0e\x12\x13\n" +
-	"\x0fRESTORE_VERSION\x10\x0f\x12\x15\n" +
+	"\x0fRESTORE_VERSION\x10\x0f\x12\x11\n" +
+	"\rSET_RETENTION\x10\x10\x12\x12\n" +
+	"\x0eSET_LEGAL_HOLD\x10\x11\x12\x15\n" +
 	"\x11RAISE_EPOCH_FLOOR\x10 \x12\x19\n" +
 	"\x15BEGIN_BUCKET_DELETION\x10!\x12\x10\n" +
 	"\fCLOSE_BUCKET\x10\"\x12\x1a\n" +
@@ -2579,7 +2659,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
 	"\x10CONFIGURE_BUCKET\x100\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xf5\x06\n" +
+	"\x04MOVE\x10'\"\xfe\a\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2605,7 +2685,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bselector\x18( \x01(\v2\x1f.tristore.index.VersionSelectorR\bselector\x12)\n" +
 	"\x04tags\x18) \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12I\n" +
 	"\rconfiguration\x18* \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12.\n" +
-	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\"V\n" +
+	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\x12.\n" +
+	"\x04lock\x18= \x01(\v2\x1a.tristore.index.ObjectLockR\x04lock\x12&\n" +
+	"\x0fcluster_time_ms\x18> \x01(\x03R\rclusterTimeMs\x12/\n" +
+	"\x13bypasses_governance\x18? \x01(\bR\x12bypassesGovernance\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
 	"\n" +
@@ -2682,7 +2765,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x16.tristore.index.StatusR\x06status\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x129\n" +
 	"\breleased\x18\x03 \x03(\v2\x1d.tristore.cluster.ExtentBytesR\breleased\x121\n" +
-	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\x81\x05\n" +
+	"\adetails\x18\x04 \x01(\v2\x17.tristore.index.DetailsR\adetails\"\xf0\x05\n" +
 	"\aDetails\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -2700,7 +2783,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\vmodified_ms\x18\v \x01(\x03R\n" +
 	"modifiedMs\x129\n" +
 	"\bversions\x18\x14 \x03(\v2\x1d.tristore.index.ListedVersionR\bversions\x12>\n" +
-	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01B\x1c\n" +
+	"\x19next_below_version_number\x18\x15 \x01(\x04H\x00R\x16nextBelowVersionNumber\x88\x01\x01\x12!\n" +
+	"\fis_encrypted\x18F \x01(\bR\visEncrypted\x12J\n" +
+	"\vobject_lock\x18= \x01(\v2).tristore.cluster.ObjectLockConfigurationR\n" +
+	"objectLockB\x1c\n" +
 	"\x1a_next_below_version_number\"\x9e\x01\n" +
 	"\rListedVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
@@ -2716,12 +2802,13 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\blocators\x18\x03 \x03(\v2\x19.tristore.cluster.LocatorR\blocators\x120\n" +
 	"\auploads\x18\x04 \x03(\v2\x16.tristore.index.UploadR\auploads\x12#\n" +
 	"\rparts_omitted\x18\x05 \x01(\bR\fpartsOmitted\x12'\n" +
-	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xc8\x01\n" +
+	"\x0fhistory_omitted\x18\x06 \x01(\bR\x0ehistoryOmitted\"\xec\x01\n" +
 	"\bResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.tristore.index.ResultR\aresults\x12-\n" +
 	"\x06routes\x18\x02 \x03(\v2\x15.tristore.index.RouteR\x06routes\x12/\n" +
 	"\x05loads\x18\x1e \x03(\v2\x19.tristore.index.RangeLoadR\x05loads\x12*\n" +
-	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\"\xcf\x01\n" +
+	"\x11commit_latency_us\x18\x1f \x01(\rR\x0fcommitLatencyUs\x12\"\n" +
+	"\ris_store_slow\x18  \x01(\bR\visStoreSlow\"\xcf\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12$\n" +
 	"\x0elimit_delay_us\x18\x02 \x01(\rR\flimitDelayUs\x12E\n" +
@@ -2767,7 +2854,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tHotPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
-	"\x10reads_per_second\x18\x03 \x01(\x01R\x0ereadsPerSecond\"\xcb\x02\n" +
+	"\x10reads_per_second\x18\x03 \x01(\x01R\x0ereadsPerSecond\"\xf3\x02\n" +
 	"\vSplitRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12:\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\".tristore.index.SplitRecord.ReasonR\x06reason\x12\x1f\n" +
@@ -2775,7 +2862,8 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"rangeCount\x129\n" +
 	"\x19offered_writes_per_second\x18\x04 \x01(\x01R\x16offeredWritesPerSecond\x12&\n" +
 	"\x0fparent_range_id\x18\x05 \x01(\x06R\rparentRangeId\x12+\n" +
-	"\x11parent_generation\x18\x06 \x01(\x04R\x10parentGeneration\"6\n" +
+	"\x11parent_generation\x18\x06 \x01(\x04R\x10parentGeneration\x12&\n" +
+	"\x0ffirst_split_key\x18\a \x01(\fR\rfirstSplitKey\"6\n" +
 	"\x06Reason\x12\n" +
 	"\n" +
 	"\x06MANUAL\x10\x00\x12\b\n" +
@@ -2793,7 +2881,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\tspace_low\x18\x04 \x01(\bR\bspaceLow\x1a@\n" +
 	"\x12LedLoadByCellEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x83\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\xa9\x03\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\x14\n" +
@@ -2815,7 +2903,10 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\x14CREATED_NULL_VERSION\x10\x15\x12\x12\n" +
 	"\x0eDELETED_MARKER\x10\x16\x12\x14\n" +
 	"\x10BUCKET_VERSIONED\x10\x17\x12\x17\n" +
-	"\x13STALE_CONFIGURATION\x10\x18\x12\x0e\n" +
+	"\x13STALE_CONFIGURATION\x10\x18\x12\n" +
+	"\n" +
+	"\x06LOCKED\x10\x19\x12\x18\n" +
+	"\x14OBJECT_LOCK_DISABLED\x10\x1a\x12\x0e\n" +
 	"\n" +
 	"STORE_FULL\x10\x1eB5Z3github.com/tristore/tristore/internal/index/indexpbb\x06proto3"
 
@@ -2834,48 +2925,50 @@ func file_internal_index_indexpb_service_proto_rawDescGZIP() []byte {
 var file_internal_index_indexpb_service_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_index_indexpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_index_indexpb_service_proto_goTypes = []any{
-	(Status)(0),                   // 0: tristore.index.Status
-	(Mutation_Kind)(0),            // 1: tristore.index.Mutation.Kind
-	(Expiry_Action)(0),            // 2: tristore.index.Expiry.Action
-	(Read_Kind)(0),                // 3: tristore.index.Read.Kind
-	(RangeLoad_KeyPattern)(0),     // 4: tristore.index.RangeLoad.KeyPattern
-	(SplitRecord_Reason)(0),       // 5: tristore.index.SplitRecord.Reason
-	(*Mutation)(nil),              // 6: tristore.index.Mutation
-	(*Arguments)(nil),             // 7: tristore.index.Arguments
-	(*VersionSelector)(nil),       // 8: tristore.index.VersionSelector
-	(*Expiry)(nil),                // 9: tristore.index.Expiry
-	(*Relocation)(nil),            // 10: tristore.index.Relocation
-	(*ETag)(nil),                  // 11: tristore.index.ETag
-	(*ObjectVersion)(nil),         // 12: tristore.index.ObjectVersion
-	(*PartVersion)(nil),           // 13: tristore.index.PartVersion
-	(*WriterBatch)(nil),           // 14: tristore.index.WriterBatch
-	(*Read)(nil),                  // 15: tristore.index.Read
-	(*ReadBatch)(nil),             // 16: tristore.index.ReadBatch
-	(*Result)(nil),                // 17: tristore.index.Result
-	(*Details)(nil),               // 18: tristore.index.Details
-	(*ListedVersion)(nil),         // 19: tristore.index.ListedVersion
-	(*ListedUpload)(nil),          // 20: tristore.index.ListedUpload
-	(*KeyReferences)(nil),         // 21: tristore.index.KeyReferences
-	(*Response)(nil),              // 22: tristore.index.Response
-	(*RangeLoad)(nil),             // 23: tristore.index.RangeLoad
-	(*Route)(nil),                 // 24: tristore.index.Route
-	(*LookupRequest)(nil),         // 25: tristore.index.LookupRequest
-	(*ListRangesRequest)(nil),     // 26: tristore.index.ListRangesRequest
-	(*RangeStatusList)(nil),       // 27: tristore.index.RangeStatusList
-	(*RangeStatus)(nil),           // 28: tristore.index.RangeStatus
-	(*HotPrefix)(nil),             // 29: tristore.index.HotPrefix
-	(*SplitRecord)(nil),           // 30: tristore.index.SplitRecord
-	(*SplitHistory)(nil),          // 31: tristore.index.SplitHistory
-	(*StoreLoad)(nil),             // 32: tristore.index.StoreLoad
-	nil,                           // 33: tristore.index.StoreLoad.LedLoadByCellEntry
-	(*clusterpb.Locator)(nil),     // 34: tristore.cluster.Locator
-	(*BucketMarker)(nil),          // 35: tristore.index.BucketMarker
-	(*clusterpb.Tag)(nil),         // 36: tristore.cluster.Tag
-	(*BucketConfiguration)(nil),   // 37: tristore.index.BucketConfiguration
-	(*clusterpb.ExtentBytes)(nil), // 38: tristore.cluster.ExtentBytes
-	(*Upload)(nil),                // 39: tristore.index.Upload
-	(*Part)(nil),                  // 40: tristore.index.Part
-	(*Object)(nil),                // 41: tristore.index.Object
+	(Status)(0),                               // 0: tristore.index.Status
+	(Mutation_Kind)(0),                        // 1: tristore.index.Mutation.Kind
+	(Expiry_Action)(0),                        // 2: tristore.index.Expiry.Action
+	(Read_Kind)(0),                            // 3: tristore.index.Read.Kind
+	(RangeLoad_KeyPattern)(0),                 // 4: tristore.index.RangeLoad.KeyPattern
+	(SplitRecord_Reason)(0),                   // 5: tristore.index.SplitRecord.Reason
+	(*Mutation)(nil),                          // 6: tristore.index.Mutation
+	(*Arguments)(nil),                         // 7: tristore.index.Arguments
+	(*VersionSelector)(nil),                   // 8: tristore.index.VersionSelector
+	(*Expiry)(nil),                            // 9: tristore.index.Expiry
+	(*Relocation)(nil),                        // 10: tristore.index.Relocation
+	(*ETag)(nil),                              // 11: tristore.index.ETag
+	(*ObjectVersion)(nil),                     // 12: tristore.index.ObjectVersion
+	(*PartVersion)(nil),                       // 13: tristore.index.PartVersion
+	(*WriterBatch)(nil),                       // 14: tristore.index.WriterBatch
+	(*Read)(nil),                              // 15: tristore.index.Read
+	(*ReadBatch)(nil),                         // 16: tristore.index.ReadBatch
+	(*Result)(nil),                            // 17: tristore.index.Result
+	(*Details)(nil),                           // 18: tristore.index.Details
+	(*ListedVersion)(nil),                     // 19: tristore.index.ListedVersion
+	(*ListedUpload)(nil),                      // 20: tristore.index.ListedUpload
+	(*KeyReferences)(nil),                     // 21: tristore.index.KeyReferences
+	(*Response)(nil),                          // 22: tristore.index.Response
+	(*RangeLoad)(nil),                         // 23: tristore.index.RangeLoad
+	(*Route)(nil),                             // 24: tristore.index.Route
+	(*LookupRequest)(nil),                     // 25: tristore.index.LookupRequest
+	(*ListRangesRequest)(nil),                 // 26: tristore.index.ListRangesRequest
+	(*RangeStatusList)(nil),                   // 27: tristore.index.RangeStatusList
+	(*RangeStatus)(nil),                       // 28: tristore.index.RangeStatus
+	(*HotPrefix)(nil),                         // 29: tristore.index.HotPrefix
+	(*SplitRecord)(nil),                       // 30: tristore.index.SplitRecord
+	(*SplitHistory)(nil),                      // 31: tristore.index.SplitHistory
+	(*StoreLoad)(nil),                         // 32: tristore.index.StoreLoad
+	nil,                                       // 33: tristore.index.StoreLoad.LedLoadByCellEntry
+	(*clusterpb.Locator)(nil),                 // 34: tristore.cluster.Locator
+	(*BucketMarker)(nil),                      // 35: tristore.index.BucketMarker
+	(*clusterpb.Tag)(nil),                     // 36: tristore.cluster.Tag
+	(*BucketConfiguration)(nil),               // 37: tristore.index.BucketConfiguration
+	(*ObjectLock)(nil),                        // 38: tristore.index.ObjectLock
+	(*clusterpb.ExtentBytes)(nil),             // 39: tristore.cluster.ExtentBytes
+	(*Upload)(nil),                            // 40: tristore.index.Upload
+	(*Part)(nil),                              // 41: tristore.index.Part
+	(*clusterpb.ObjectLockConfiguration)(nil), // 42: tristore.cluster.ObjectLockConfiguration
+	(*Object)(nil),                            // 43: tristore.index.Object
 }
 var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	1,  // 0: tristore.index.Mutation.kind:type_name -> tristore.index.Mutation.Kind
@@ -2892,44 +2985,46 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	36, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
 	37, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
-	2,  // 14: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	34, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	34, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
-	6,  // 17: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	3,  // 18: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 19: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	15, // 20: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 21: tristore.index.Result.status:type_name -> tristore.index.Status
-	38, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	18, // 23: tristore.index.Result.details:type_name -> tristore.index.Details
-	35, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	34, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	39, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	40, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
-	20, // 28: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	21, // 29: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	24, // 30: tristore.index.Details.route:type_name -> tristore.index.Route
-	19, // 31: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	41, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	39, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	34, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	39, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	17, // 36: tristore.index.Response.results:type_name -> tristore.index.Result
-	24, // 37: tristore.index.Response.routes:type_name -> tristore.index.Route
-	23, // 38: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 39: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	28, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	24, // 41: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	30, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	29, // 43: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 44: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // 45: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	33, // 46: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	38, // 14: tristore.index.Arguments.lock:type_name -> tristore.index.ObjectLock
+	2,  // 15: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
+	34, // 16: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	34, // 17: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	6,  // 18: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	3,  // 19: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 20: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	15, // 21: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 22: tristore.index.Result.status:type_name -> tristore.index.Status
+	39, // 23: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	18, // 24: tristore.index.Result.details:type_name -> tristore.index.Details
+	35, // 25: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	34, // 26: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	40, // 27: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	41, // 28: tristore.index.Details.parts:type_name -> tristore.index.Part
+	20, // 29: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	21, // 30: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	24, // 31: tristore.index.Details.route:type_name -> tristore.index.Route
+	19, // 32: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	42, // 33: tristore.index.Details.object_lock:type_name -> tristore.cluster.ObjectLockConfiguration
+	43, // 34: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	40, // 35: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 36: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	40, // 37: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 38: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 39: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 40: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 41: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	28, // 42: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 43: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	30, // 44: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 45: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 46: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	30, // 47: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 48: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }

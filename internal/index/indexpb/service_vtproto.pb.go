@@ -34,6 +34,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Retry = m.Retry
 	r.Ambiguous = m.Ambiguous
 	r.ModifiedMs = m.ModifiedMs
+	r.AccessKeyId = m.AccessKeyId
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -64,6 +65,8 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.IfMatch = m.IfMatch.CloneVT()
 	r.PartNumber = m.PartNumber
 	r.VersionId = m.VersionId
+	r.OldLocator = m.OldLocator.CloneVT()
+	r.NewLocator = m.NewLocator.CloneVT()
 	r.Marker = m.Marker.CloneVT()
 	r.SplitReason = m.SplitReason
 	r.CellId = m.CellId
@@ -71,6 +74,9 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.Selector = m.Selector.CloneVT()
 	r.Configuration = m.Configuration.CloneVT()
 	r.Expiry = m.Expiry.CloneVT()
+	r.Lock = m.Lock.CloneVT()
+	r.ClusterTimeMs = m.ClusterTimeMs
+	r.BypassesGovernance = m.BypassesGovernance
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -82,20 +88,6 @@ func (m *Arguments) CloneVT() *Arguments {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parts = tmpContainer
-	}
-	if rhs := m.OldLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.OldLocator = vtpb.CloneVT()
-		} else {
-			r.OldLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
-	}
-	if rhs := m.NewLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.NewLocator = vtpb.CloneVT()
-		} else {
-			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
 	}
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -116,11 +108,7 @@ func (m *Arguments) CloneVT() *Arguments {
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*clusterpb.Tag, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Tag }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Tag)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Tags = tmpContainer
 	}
@@ -186,23 +174,13 @@ func (m *Relocation) CloneVT() *Relocation {
 		return (*Relocation)(nil)
 	}
 	r := new(Relocation)
+	r.NewLocator = m.NewLocator.CloneVT()
 	if rhs := m.OldLocators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.OldLocators = tmpContainer
-	}
-	if rhs := m.NewLocator; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Locator }); ok {
-			r.NewLocator = vtpb.CloneVT()
-		} else {
-			r.NewLocator = proto.Clone(rhs).(*clusterpb.Locator)
-		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -391,11 +369,7 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Released = tmpContainer
 	}
@@ -421,6 +395,8 @@ func (m *Details) CloneVT() *Details {
 	r.Upload = m.Upload.CloneVT()
 	r.Route = m.Route.CloneVT()
 	r.ModifiedMs = m.ModifiedMs
+	r.IsEncrypted = m.IsEncrypted
+	r.ObjectLock = m.ObjectLock.CloneVT()
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -429,11 +405,7 @@ func (m *Details) CloneVT() *Details {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -530,11 +502,7 @@ func (m *KeyReferences) CloneVT() *KeyReferences {
 	if rhs := m.Locators; rhs != nil {
 		tmpContainer := make([]*clusterpb.Locator, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Locator }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*clusterpb.Locator)
-			}
+			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locators = tmpContainer
 	}
@@ -562,6 +530,7 @@ func (m *Response) CloneVT() *Response {
 	}
 	r := new(Response)
 	r.CommitLatencyUs = m.CommitLatencyUs
+	r.IsStoreSlow = m.IsStoreSlow
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -791,6 +760,11 @@ func (m *SplitRecord) CloneVT() *SplitRecord {
 	r.OfferedWritesPerSecond = m.OfferedWritesPerSecond
 	r.ParentRangeId = m.ParentRangeId
 	r.ParentGeneration = m.ParentGeneration
+	if rhs := m.FirstSplitKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FirstSplitKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -885,6 +859,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.ModifiedMs != that.ModifiedMs {
 		return false
 	}
+	if this.AccessKeyId != that.AccessKeyId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -933,18 +910,10 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 	if this.VersionId != that.VersionId {
 		return false
 	}
-	if equal, ok := interface{}(this.OldLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.OldLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.OldLocator, that.OldLocator) {
+	if !this.OldLocator.EqualVT(that.OldLocator) {
 		return false
 	}
-	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.NewLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
+	if !this.NewLocator.EqualVT(that.NewLocator) {
 		return false
 	}
 	if !this.Marker.EqualVT(that.Marker) {
@@ -1000,11 +969,7 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 			if q == nil {
 				q = &clusterpb.Tag{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Tag) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1013,6 +978,15 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		return false
 	}
 	if !this.Expiry.EqualVT(that.Expiry) {
+		return false
+	}
+	if !this.Lock.EqualVT(that.Lock) {
+		return false
+	}
+	if this.ClusterTimeMs != that.ClusterTimeMs {
+		return false
+	}
+	if this.BypassesGovernance != that.BypassesGovernance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1102,20 +1076,12 @@ func (this *Relocation) EqualVT(that *Relocation) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if equal, ok := interface{}(this.NewLocator).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-		if !equal.EqualVT(that.NewLocator) {
-			return false
-		}
-	} else if !proto.Equal(this.NewLocator, that.NewLocator) {
+	if !this.NewLocator.EqualVT(that.NewLocator) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1360,13 +1326,7 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if equal, ok := interface{}(p).(interface {
-				EqualVT(*clusterpb.ExtentBytes) bool
-			}); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1414,11 +1374,7 @@ func (this *Details) EqualVT(that *Details) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1501,6 +1457,12 @@ func (this *Details) EqualVT(that *Details) bool {
 		}
 	}
 	if p, q := this.NextBelowVersionNumber, that.NextBelowVersionNumber; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.ObjectLock.EqualVT(that.ObjectLock) {
+		return false
+	}
+	if this.IsEncrypted != that.IsEncrypted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1587,11 +1549,7 @@ func (this *KeyReferences) EqualVT(that *KeyReferences) bool {
 			if q == nil {
 				q = &clusterpb.Locator{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Locator) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
+			if !p.EqualVT(q) {
 				return false
 			}
 		}
@@ -1687,6 +1645,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if this.CommitLatencyUs != that.CommitLatencyUs {
+		return false
+	}
+	if this.IsStoreSlow != that.IsStoreSlow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1940,9 @@ func (this *SplitRecord) EqualVT(that *SplitRecord) bool {
 	if this.ParentGeneration != that.ParentGeneration {
 		return false
 	}
+	if string(this.FirstSplitKey) != string(that.FirstSplitKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2092,6 +2056,15 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AccessKeyId) > 0 {
+		i -= len(m.AccessKeyId)
+		copy(dAtA[i:], m.AccessKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessKeyId)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.ModifiedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedMs))
 		i--
@@ -2191,6 +2164,37 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BypassesGovernance {
+		i--
+		if m.BypassesGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.ClusterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.Lock != nil {
+		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.Expiry != nil {
 		size, err := m.Expiry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2217,24 +2221,12 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Tags[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Tags[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2
 			i--
@@ -2307,46 +2299,22 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 	}
 	if m.NewLocator != nil {
-		if vtmsg, ok := interface{}(m.NewLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.NewLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
 	if m.OldLocator != nil {
-		if vtmsg, ok := interface{}(m.OldLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.OldLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.OldLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -2557,47 +2525,23 @@ func (m *Relocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.NewLocator != nil {
-		if vtmsg, ok := interface{}(m.NewLocator).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.NewLocator)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.NewLocator.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
 	if len(m.OldLocators) > 0 {
 		for iNdEx := len(m.OldLocators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.OldLocators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.OldLocators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.OldLocators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -3042,24 +2986,12 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Released) > 0 {
 		for iNdEx := len(m.Released) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Released[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Released[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Released[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -3108,6 +3040,30 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsEncrypted {
+		i--
+		if m.IsEncrypted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ObjectLock != nil {
+		size, err := m.ObjectLock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.NextBelowVersionNumber != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NextBelowVersionNumber))
@@ -3193,24 +3149,12 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -3429,24 +3373,12 @@ func (m *KeyReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Locators) > 0 {
 		for iNdEx := len(m.Locators) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Locators[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Locators[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			size, err := m.Locators[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -3495,6 +3427,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStoreSlow {
+		i--
+		if m.IsStoreSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.CommitLatencyUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitLatencyUs))
@@ -4034,6 +3978,13 @@ func (m *SplitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstSplitKey) > 0 {
+		i -= len(m.FirstSplitKey)
+		copy(dAtA[i:], m.FirstSplitKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstSplitKey)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.ParentGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentGeneration))
 		i--
@@ -4230,6 +4181,10 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.ModifiedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedMs))
 	}
+	l = len(m.AccessKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4264,23 +4219,11 @@ func (m *Arguments) SizeVT() (n int) {
 		n += 9
 	}
 	if m.OldLocator != nil {
-		if size, ok := interface{}(m.OldLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.OldLocator)
-		}
+		l = m.OldLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NewLocator != nil {
-		if size, ok := interface{}(m.NewLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.NewLocator)
-		}
+		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Marker != nil {
@@ -4315,13 +4258,7 @@ func (m *Arguments) SizeVT() (n int) {
 	}
 	if len(m.Tags) > 0 {
 		for _, e := range m.Tags {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4332,6 +4269,16 @@ func (m *Arguments) SizeVT() (n int) {
 	if m.Expiry != nil {
 		l = m.Expiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lock != nil {
+		l = m.Lock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
+	if m.BypassesGovernance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4390,24 +4337,12 @@ func (m *Relocation) SizeVT() (n int) {
 	_ = l
 	if len(m.OldLocators) > 0 {
 		for _, e := range m.OldLocators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.NewLocator != nil {
-		if size, ok := interface{}(m.NewLocator).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.NewLocator)
-		}
+		l = m.NewLocator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4579,13 +4514,7 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Released) > 0 {
 		for _, e := range m.Released {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4619,13 +4548,7 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4666,6 +4589,13 @@ func (m *Details) SizeVT() (n int) {
 	}
 	if m.NextBelowVersionNumber != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.NextBelowVersionNumber))
+	}
+	if m.ObjectLock != nil {
+		l = m.ObjectLock.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsEncrypted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4728,13 +4658,7 @@ func (m *KeyReferences) SizeVT() (n int) {
 	}
 	if len(m.Locators) > 0 {
 		for _, e := range m.Locators {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4780,6 +4704,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.CommitLatencyUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitLatencyUs))
+	}
+	if m.IsStoreSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4987,6 +4914,10 @@ func (m *SplitRecord) SizeVT() (n int) {
 	}
 	if m.ParentGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParentGeneration))
+	}
+	l = len(m.FirstSplitKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5287,6 +5218,38 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AccessKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5523,16 +5486,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.OldLocator == nil {
 				m.OldLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.OldLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocator); err != nil {
-					return err
-				}
+			if err := m.OldLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 8:
@@ -5567,16 +5522,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.NewLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
-					return err
-				}
+			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -5821,16 +5768,8 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Tags = append(m.Tags, &clusterpb.Tag{})
-			if unmarshal, ok := interface{}(m.Tags[len(m.Tags)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Tags[len(m.Tags)-1]); err != nil {
-					return err
-				}
+			if err := m.Tags[len(m.Tags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 42:
@@ -5905,6 +5844,81 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lock == nil {
+				m.Lock = &ObjectLock{}
+			}
+			if err := m.Lock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
+			}
+			m.ClusterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesGovernance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6262,16 +6276,8 @@ func (m *Relocation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OldLocators = append(m.OldLocators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.OldLocators[len(m.OldLocators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OldLocators[len(m.OldLocators)-1]); err != nil {
-					return err
-				}
+			if err := m.OldLocators[len(m.OldLocators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -6306,16 +6312,8 @@ func (m *Relocation) UnmarshalVT(dAtA []byte) error {
 			if m.NewLocator == nil {
 				m.NewLocator = &clusterpb.Locator{}
 			}
-			if unmarshal, ok := interface{}(m.NewLocator).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.NewLocator); err != nil {
-					return err
-				}
+			if err := m.NewLocator.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -7376,16 +7374,8 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Released = append(m.Released, &clusterpb.ExtentBytes{})
-			if unmarshal, ok := interface{}(m.Released[len(m.Released)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Released[len(m.Released)-1]); err != nil {
-					return err
-				}
+			if err := m.Released[len(m.Released)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -7614,16 +7604,8 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 6:
@@ -7873,6 +7855,62 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NextBelowVersionNumber = &v
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectLock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ObjectLock == nil {
+				m.ObjectLock = &clusterpb.ObjectLockConfiguration{}
+			}
+			if err := m.ObjectLock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEncrypted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEncrypted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8282,16 +8320,8 @@ func (m *KeyReferences) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Locators = append(m.Locators, &clusterpb.Locator{})
-			if unmarshal, ok := interface{}(m.Locators[len(m.Locators)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Locators[len(m.Locators)-1]); err != nil {
-					return err
-				}
+			if err := m.Locators[len(m.Locators)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -8540,6 +8570,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9768,6 +9818,40 @@ func (m *SplitRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSplitKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstSplitKey = append(m.FirstSplitKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FirstSplitKey == nil {
+				m.FirstSplitKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

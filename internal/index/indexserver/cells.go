@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -52,33 +53,64 @@ func (s *Server) balanceCells(ctx context.Context, ranges []measuredRange, inclu
 	if !isBusy && !includeSize {
 		return nil
 	}
+	downSites := findDownSites(clusterMap, ownCell)
 	var otherCells []*clusterpb.Cell
 	for _, cell := range clusterMap.Cells {
-		if cell.Id != ownCell.Id && len(cell.NodeIds) > 0 && !slices.ContainsFunc(cell.NodeIds, func(id uint32) bool { return clusterMap.Nodes[id].GetDown() }) {
+		if cell.Id != ownCell.Id && len(cell.NodeIds) > 0 && isUpOutside(clusterMap, cell, downSites) {
 			otherCells = append(otherCells, cell)
 		}
 	}
-	targets := s.sampleCells(ctx, otherCells)
+	targets := s.sampleCells(ctx, clusterMap, otherCells)
 	if len(targets) == 0 {
 		return nil
 	}
 	if isBusy {
-		s.moveByLoad(ranges, ownCell, ownLoad, targets)
+		settledRanges := slices.DeleteFunc(slices.Clone(ranges), func(r measuredRange) bool { return !isSettledIn(r.descriptor, ownCell, downSites) })
+		s.moveByLoad(settledRanges, ownCell, ownLoad, targets)
 	}
-	if !includeSize {
+	// Sizes can wait for the end of an outage.
+	if !includeSize || downSites != (siteSet{}) {
 		return nil
 	}
 	// Sizes lag behind moves, so none starts while another is in progress.
 	replicas := s.host.ListReplicas()
-	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool { return !isSettledIn(status.Descriptor, ownCell) }) {
+	if slices.ContainsFunc(replicas, func(status replication.ReplicaStatus) bool {
+		return !isSettledIn(status.Descriptor, ownCell, downSites)
+	}) {
 		return nil
 	}
 	return s.moveBySize(replicas, ranges, targets)
 }
 
-func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell) bool {
+// siteSet is indexed by site.
+type siteSet [cluster.SiteCount]bool
+
+// findDownSites returns the sites in which all nodes of cell are down.
+//
+// A range that moves keeps its voters in those sites, so it always has three in each (I11), and as many
+// live ones as before. Its leader completes the move when the target's stores in those sites return.
+func findDownSites(clusterMap *cluster.Map, cell *clusterpb.Cell) (downSites siteSet) {
+	for site := range downSites {
+		downSites[site] = !slices.ContainsFunc(cell.NodeIds, func(nodeID uint32) bool {
+			node := clusterMap.Nodes[nodeID]
+			return int(node.GetSite()) == site && !node.GetDown()
+		})
+	}
+	return downSites
+}
+
+// isUpOutside reports whether cell has no down node outside downSites.
+func isUpOutside(clusterMap *cluster.Map, cell *clusterpb.Cell, downSites siteSet) bool {
+	return !slices.ContainsFunc(cell.NodeIds, func(nodeID uint32) bool {
+		node := clusterMap.Nodes[nodeID]
+		return node.GetDown() && !downSites[node.Site]
+	})
+}
+
+// isSettledIn reports whether the range has completed its move to cell, as far as downSites allow.
+func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell, downSites siteSet) bool {
 	for _, replica := range descriptor.Replicas {
-		if !slices.Contains(cell.NodeIds, replica.NodeId) {
+		if !slices.Contains(cell.NodeIds, replica.NodeId) && !downSites[replica.Site] {
 			return false
 		}
 	}
@@ -86,12 +118,16 @@ func isSettledIn(descriptor *replication.Descriptor, cell *clusterpb.Cell) bool 
 }
 
 // sampleCells returns the loads of a few cells that can take more ranges.
-func (s *Server) sampleCells(ctx context.Context, cells []*clusterpb.Cell) []cellLoad {
+func (s *Server) sampleCells(ctx context.Context, clusterMap *cluster.Map, cells []*clusterpb.Cell) []cellLoad {
 	ctx, cancel := context.WithTimeout(ctx, getLoadTimeout)
 	defer cancel()
 	var loads []cellLoad
 	for _, i := range rand.Perm(len(cells))[:min(len(cells), sampledCellCount)] {
-		nodeID := cells[i].NodeIds[rand.IntN(len(cells[i].NodeIds))]
+		liveIDs := slices.DeleteFunc(slices.Clone(cells[i].NodeIds), func(nodeID uint32) bool { return clusterMap.Nodes[nodeID].GetDown() })
+		if len(liveIDs) == 0 {
+			continue
+		}
+		nodeID := liveIDs[rand.IntN(len(liveIDs))]
 		if load, err := indexpb.GetLoadMethod.Call(ctx, s.config.Transport, nodeID, rpc.LaneMetadata, &rpc.Empty{}); err == nil && !load.SpaceLow {
 			loads = append(loads, cellLoad{cells[i], load})
 		}
@@ -120,7 +156,7 @@ func (s *Server) moveByLoad(ranges []measuredRange, ownCell *clusterpb.Cell, own
 	s.cellImbalanceSum = 0
 	plan.quota *= s.load.Load().LedLoadByCell[ownCell.Id] / ownLoad
 	for _, i := range rand.Perm(len(ranges)) {
-		if load := s.computeLoad(ranges[i].rates); isSettledIn(ranges[i].descriptor, ownCell) && load >= minLoadShare*ownLoad {
+		if load := s.computeLoad(ranges[i].rates); load >= minLoadShare*ownLoad {
 			if cellID := plan.chooseCell(load); cellID != 0 {
 				s.startMove(ranges[i].descriptor, cellID)
 			}

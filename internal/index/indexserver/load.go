@@ -110,12 +110,9 @@ func (s *Server) estimateRequestRate(rates rangeRates) float64 {
 	return min(max(requestsPerWrite*rates.offered, rates.reads), float64(len(s.requests.lastTimes))/minRequestGap.Seconds())
 }
 
-// estimateLoad returns the load for which a split chooses leaders. While an overload builds a queue in
-// front of the store, operations arrive at as little as half of the rate at which they are offered.
+// estimateLoad returns the load for which a split chooses leaders.
 func (s *Server) estimateLoad(rates rangeRates) float64 {
-	if rates.requests = s.estimateRequestRate(rates); rates.requests > overloadThreshold*s.config.TargetRequestRate {
-		rates.requests = s.estimateRequestRate(rangeRates{offered: 2 * rates.offered, reads: 2 * rates.reads})
-	}
+	rates.requests = s.estimateRequestRate(rates)
 	return s.computeLoad(rates)
 }
 

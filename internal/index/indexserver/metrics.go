@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	admittedMutations prometheus.Counter
 	refusedMutations  prometheus.Counter
+	mutationSeconds   prometheus.Histogram
 	reads             prometheus.Counter
 	splits            *prometheus.CounterVec
 	moves             prometheus.Counter
@@ -24,6 +25,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		refusedMutations: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_refused_mutations_total", Help: "Attempts refused for the write limit, a full queue or low space.",
+		}),
+		mutationSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "tristore_index_mutation_seconds", Help: "Time that a request with mutations spent in this store.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 		}),
 		reads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tristore_index_reads_total", Help: "Linearizable reads that this store served.",

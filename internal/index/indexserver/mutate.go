@@ -61,7 +61,9 @@ func (s *Server) handleMutate(ctx context.Context, request *indexpb.WriterBatch)
 			return nil, ctx.Err()
 		}
 	}
-	response.CommitLatencyUs = uint32(time.Since(startTime).Microseconds())
+	latency := time.Since(startTime)
+	response.CommitLatencyUs = uint32(latency.Microseconds())
+	s.metrics.mutationSeconds.Observe(latency.Seconds())
 	s.config.FaultHook.Reach(PointCommitBeforeReply)
 	addRoutes(s, request.Mutations, response)
 	if len(request.Mutations) == 1 {

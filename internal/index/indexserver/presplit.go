@@ -12,7 +12,7 @@ import (
 // leader, so that tomorrow's load starts as well spread as today's. It is repeated, and idempotent.
 func (s *Server) startPresplit(active *activeRange, descriptor *replication.Descriptor) {
 	lastKey, cell := active.getLastKey(), s.findOwnCell()
-	if len(lastKey) < indexkey.BucketIDSize || cell == nil || !isSettledIn(descriptor, cell) {
+	if len(lastKey) < indexkey.BucketIDSize || cell == nil || !isSettledIn(descriptor, cell, findDownSites(s.config.Source.Map(), cell)) {
 		return
 	}
 	keys := s.presplitter.ChooseKeys(rangestate.GetSpan(descriptor), lastKey)

@@ -50,6 +50,7 @@ func (s *Server) handleRead(ctx context.Context, request *indexpb.ReadBatch) (*i
 			return nil, ctx.Err()
 		}
 	}
+	response.IsStoreSlow = s.host.IsSlow()
 	addRoutes(s, request.Reads, response)
 	if len(request.Reads) == 1 {
 		read := request.Reads[0]

@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/index/rangestate"
 	"github.com/tristore/tristore/internal/index/splitpolicy"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -97,7 +98,7 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 	}
 	s.lastSplit.Store(&recentSplit{span: span, time: time.Now()})
 	s.config.FaultHook.Reach(PointSplitBeforePropose)
-	s.proposeSplitRecord(descriptor, request, len(children)+1)
+	s.proposeSplitRecord(descriptor, request, keys)
 	if err := s.host.Split(ctx, descriptor, children); err != nil {
 		return fmt.Errorf("split range %d into %d ranges: %w", descriptor.GroupId, len(children)+1, err)
 	}
@@ -111,10 +112,13 @@ func (s *Server) split(ctx context.Context, descriptor *replication.Descriptor, 
 }
 
 // proposeSplitRecord does not wait: the history only informs operators, and must not delay a split.
-func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, rangeCount int) {
+func (s *Server) proposeSplitRecord(descriptor *replication.Descriptor, request splitRequest, keys [][]byte) {
 	record := &indexpb.SplitRecord{
-		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(rangeCount), OfferedWritesPerSecond: request.rates.offered,
+		TimeMs: s.config.Now().UnixMilli(), Reason: request.reason, RangeCount: uint32(len(keys) + 1), OfferedWritesPerSecond: request.rates.offered,
 		ParentRangeId: descriptor.GroupId, ParentGeneration: descriptor.Generation,
+	}
+	if s.config.Source.Map().Supports(release.SplitKeys) {
+		record.FirstSplitKey = keys[0]
 	}
 	mutation := &indexpb.Mutation{Kind: indexpb.Mutation_RECORD_SPLIT, Key: descriptor.StartKey, Row: indexpb.EncodeRow(record)}
 	s.host.ProposeAsync(descriptor.GroupId, rangestate.EncodeCommand(0, 0, mutation), func(any, error) {})

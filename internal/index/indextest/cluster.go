@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/index/indexserver"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -182,9 +183,5 @@ func (c *Cluster) Wipe(nodeIDs ...uint32) {
 // WaitUntil fails the test unless condition becomes true within two minutes of virtual time.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	poll.WaitUntil(c.t, 2*time.Minute, 50*time.Millisecond, description, condition)
 }

@@ -1,6 +1,7 @@
 package rangestate
 
 import (
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/replication"
@@ -53,6 +54,11 @@ func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.
 	if _, err := loadRow(r.view.GetLocal, makeMarkerKey(bucketID), details.Marker); err != nil {
 		return 0, err
 	}
+	var configuration indexpb.BucketConfiguration
+	if _, err := loadRow(r.view.GetLocal, makeConfigurationKey(bucketID), &configuration); err != nil {
+		return 0, err
+	}
+	details.ObjectLock = configuration.ObjectLock
 	keys := GetSpan(r.view.Descriptor()).Intersect(indexkey.BucketSpan(bucketID))
 	for _, span := range []replication.Span{makeObjectSpan(keys), makeHistorySpan(keys)} {
 		iterator, err := r.view.NewIterator(span)
@@ -72,6 +78,8 @@ func (r *Reader) readBucketState(key []byte, details *indexpb.Details) (indexpb.
 func advanceMarker(step indexpb.Mutation_Kind, current, requested *indexpb.BucketMarker) *indexpb.BucketMarker {
 	state, attempt := current.GetState(), current.GetAttempt()
 	switch {
+	case step == indexpb.Mutation_FINISH_BUCKET_DELETION && cluster.IsSeparatedByRecovery(attempt, requested.GetAttempt()):
+		return requested // See index.Client.ReconcileBucket.
 	case state == indexpb.BucketMarker_DELETED:
 		return current
 	case step == indexpb.Mutation_BEGIN_BUCKET_DELETION && state == indexpb.BucketMarker_OPEN:

@@ -86,6 +86,11 @@ func (b loggedBatch) Delete(key []byte) {
 	b.destination.Delete(key)
 }
 
+func (b loggedBatch) DeleteWithValue(key, value []byte) {
+	b.Set(key, value)
+	b.Delete(key)
+}
+
 // buildExpectedRows returns the rows of a range that has the uploads of recovered, and its newest version with each ID.
 func buildExpectedRows(recovered *testReplica, keys [][]byte) map[string]string {
 	expected := newTestStore(recovered.t, true).replicas[0]
@@ -115,7 +120,7 @@ func buildExpectedRows(recovered *testReplica, keys [][]byte) map[string]string 
 		writer := change{machine: expected.machine, batch: expected, mutation: &indexpb.Mutation{Key: key}}
 		for _, version := range newestByID {
 			if version == object && isObjectCurrent {
-				writer.setObjectRow(indexpb.EncodeRow(version))
+				writer.batch.Set(writer.makeObjectKey(), indexpb.EncodeRow(version))
 			} else {
 				writer.setHistoryRow(version)
 			}

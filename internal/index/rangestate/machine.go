@@ -9,9 +9,10 @@
 //  4. Locators move between rows only inside one command, and never between keys (I5).
 //  5. A range creates no object in a bucket whose marker is not OPEN (I12).
 //  6. Rows depend only on the sequence of commands. The proposer alone reads the previous row of
-//     an unconditional mutation, to report released bytes; the other replicas only write.
+//     an unconditional PUT, to report released bytes; the other replicas only write.
 //  7. In a bucket with versioning enabled, only DELETE_VERSION and EXPIRE remove a version. Every
 //     replica reads the previous row there.
+//  8. No mutation removes a version while a retention or a legal hold applies to it (I20).
 package rangestate
 
 import (
@@ -74,10 +75,12 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 
 	previousFloor, writer := m.epochFloor, m.results.beginCommand(batch, command.writerID, command.watermark)
 	mutation := &m.mutation
+	var requester attribution
 	for i := range command.mutationCount {
 		if err := command.decodeNext(mutation); err != nil {
 			return nil, err
 		}
+		requester.setRequester(batch, mutation.AccessKeyId)
 		change := change{machine: m, batch: batch, mutation: mutation, result: &m.discardedResult}
 		if results != nil {
 			change.result = &results[i]
@@ -86,6 +89,7 @@ func (m *Machine) Apply(batch Batch, encoded []byte) ([]indexpb.Result, error) {
 			return nil, fmt.Errorf("apply %v of key %s: %w", mutation.Kind, indexkey.Format(mutation.Key), err)
 		}
 	}
+	requester.setRequester(batch, "")
 	if m.epochFloor > previousFloor {
 		m.results.dropWritersBelow(batch, m.epochFloor)
 	}
@@ -149,6 +153,9 @@ func (c *change) changeRows() (indexpb.Status, error) {
 	if status := c.applyTimeFloor(); status != indexpb.Status_OK {
 		return status, nil
 	}
+	if status := c.checkObjectLockEnabled(); status != indexpb.Status_OK {
+		return status, nil
+	}
 	switch c.mutation.Kind {
 	case indexpb.Mutation_PUT, indexpb.Mutation_DELETE:
 		return c.putOrDeleteObject()
@@ -160,6 +167,8 @@ func (c *change) changeRows() (indexpb.Status, error) {
 		return c.restoreVersion()
 	case indexpb.Mutation_SET_TAGS:
 		return c.setTags()
+	case indexpb.Mutation_SET_RETENTION, indexpb.Mutation_SET_LEGAL_HOLD:
+		return c.setLock()
 	case indexpb.Mutation_EXPIRE:
 		return c.expire()
 	case indexpb.Mutation_RELOCATE:

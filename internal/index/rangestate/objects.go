@@ -17,25 +17,34 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 		return c.putVersion()
 	}
 	rowKey := c.makeObjectKey()
-	if c.mutation.Arguments != nil || c.batch.IsProposer() {
-		// Without conditions, the previous row serves only the hint of released bytes.
-		get := c.batch.PeekCommitted
-		if c.mutation.Arguments != nil {
-			get = c.batch.Get
-		}
-		previous, err := loadObjectRow(get, rowKey)
-		if err != nil {
-			return 0, err
-		}
-		if status := checkConditions(c.mutation.Arguments, previous); status != indexpb.Status_OK {
-			return status, nil
-		}
-		c.release(previous.GetLocators())
+	isPut := c.mutation.Kind == indexpb.Mutation_PUT
+	hasConditions := c.mutation.Arguments != nil
+	var previousRow []byte
+	var found bool
+	var err error
+	switch {
+	case hasConditions || !isPut:
+		previousRow, found, err = c.batch.Get(rowKey)
+	case c.batch.IsProposer():
+		// For a PUT without conditions, the previous row serves only the hint of released bytes.
+		previousRow, found, err = c.batch.PeekCommitted(rowKey)
 	}
-	if c.mutation.Kind == indexpb.Mutation_PUT {
+	var previous *indexpb.Object
+	if found && (hasConditions || c.batch.IsProposer()) {
+		previous = new(indexpb.Object)
+		err = indexpb.DecodeRow(previousRow, previous)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if status := checkConditions(c.mutation.Arguments, previous); status != indexpb.Status_OK {
+		return status, nil
+	}
+	c.release(previous.GetLocators())
+	if isPut {
 		c.batch.Set(rowKey, c.mutation.Row)
 	} else {
-		c.batch.Delete(rowKey)
+		c.deleteEncodedVersionRow(rowKey, previousRow)
 	}
 	return indexpb.Status_OK, nil
 }

@@ -33,7 +33,9 @@ func WriteRecoveredConfigurations(batch Batch, buckets map[uint64]*clusterpb.Buc
 			return err
 		}
 		if bucket.ConfigurationVersion > restored.Version {
-			batch.SetLocal(makeConfigurationKey(bucketID), indexpb.EncodeRow(indexpb.NewBucketConfiguration(bucket)))
+			configuration := indexpb.NewBucketConfiguration(bucket)
+			configuration.KeepProtection(&restored)
+			batch.SetLocal(makeConfigurationKey(bucketID), indexpb.EncodeRow(configuration))
 		}
 	}
 	return nil

@@ -35,7 +35,11 @@ func (r *Reader) readReferences(read *indexpb.Read, details *indexpb.Details) (e
 		return err
 	}
 	return visitLocatorRows(r.view, read.Key, read.ExtentIds, func(row locatorRow) {
-		details.Locators = append(details.Locators, selectLocators(*row.locators, read.ExtentIds)...)
+		selected := selectLocators(*row.locators, read.ExtentIds)
+		if len(selected) > 0 {
+			details.IsEncrypted = row.message.IsContentEncrypted() && (details.IsEncrypted || len(details.Locators) == 0)
+		}
+		details.Locators = append(details.Locators, selected...)
 	})
 }
 

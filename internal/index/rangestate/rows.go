@@ -21,6 +21,7 @@ const (
 
 // The first byte of a group-local row key.
 const (
+	localRequester     = 'a'
 	localBucketMarker  = 'b' // + bucket ID
 	localCheckpoint    = 'c'
 	localEpochFloor    = 'f'

@@ -26,6 +26,7 @@ type Batch interface {
 	Set(key, value []byte)
 	SetLocal(key, value []byte)
 	Delete(key []byte)
+	DeleteWithValue(key, value []byte)
 }
 
 // NewStateMachine is Load for a replication host.

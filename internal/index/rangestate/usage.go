@@ -66,10 +66,14 @@ func (s *UsageScan) addRow(rowKey, row []byte) error {
 		usage.ObjectBytes += size
 	case prefixHistory:
 		var version indexpb.Object
-		if err := indexpb.DecodeRow(row, &version); err != nil || version.IsDeleteMarker {
+		if err := indexpb.DecodeRow(row, &version); err != nil {
 			return err
 		}
 		usage := s.findBucket(parseTerminatedKey(rowKey))
+		if version.IsDeleteMarker {
+			usage.DeleteMarkerCount++
+			return nil
+		}
 		usage.NoncurrentCount++
 		usage.NoncurrentBytes += version.Size
 	case prefixUpload:

@@ -30,6 +30,10 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 	if !c.isBucketVersioned() {
 		return indexpb.Status_STALE_CONFIGURATION, nil
 	}
+	if version.Lock != nil && c.getConfiguration().ObjectLock == nil { // The version is from a deleted bucket.
+		version.Lock = nil
+		c.mutation.Row = indexpb.EncodeRow(version)
+	}
 	if existing, _, err := loadVersion(c.batch, key, version.Selector()); existing != nil || err != nil {
 		return indexpb.Status_CONDITION_FAILED, err
 	}
@@ -46,7 +50,7 @@ func (c *change) restoreVersion() (indexpb.Status, error) {
 			return indexpb.Status_CONDITION_FAILED, nil
 		}
 		c.setHistoryRow(current)
-		c.setObjectRow(c.mutation.Row)
+		c.batch.Set(c.makeObjectKey(), c.mutation.Row)
 	} else {
 		c.setHistoryRow(version)
 	}

@@ -71,8 +71,26 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 	}
 }
 
+// deleteVersionRow deletes the object row or history row that holds version, which is nil if the row is absent.
+func (c *change) deleteVersionRow(rowKey []byte, version *indexpb.Object) {
+	var row []byte
+	if version != nil {
+		row = indexpb.EncodeRow(version)
+	}
+	c.deleteEncodedVersionRow(rowKey, row)
+}
+
+// deleteEncodedVersionRow passes row to the change log, so that undelete needs no earlier state.
+func (c *change) deleteEncodedVersionRow(rowKey, row []byte) {
+	if row == nil {
+		c.batch.Delete(rowKey)
+	} else {
+		c.batch.DeleteWithValue(rowKey, row)
+	}
+}
+
 func (c *change) deleteHistoryRow(version *indexpb.Object) {
-	c.batch.Delete(makeHistoryKey(c.mutation.Key, version.VersionNumber))
+	c.deleteVersionRow(makeHistoryKey(c.mutation.Key, version.VersionNumber), version)
 	c.deleteLookupRows(version)
 }
 

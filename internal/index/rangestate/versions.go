@@ -1,9 +1,6 @@
 package rangestate
 
 import (
-	"cmp"
-	"hash/maphash"
-
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -13,13 +10,9 @@ import (
 type versionState struct {
 	configurations map[uint64]*indexpb.BucketConfiguration
 	lastNumber     indexpb.VersionNumber
-	// The remaining fields describe the current batch.
-	isNumberChanged        bool
-	isConfigurationChanged bool
-	writtenKeyHashes       map[uint64]struct{} // Of the keys whose object row setObjectRow wrote.
+	// isNumberChanged describes the current batch.
+	isNumberChanged bool
 }
-
-var keyHashSeed = maphash.MakeSeed()
 
 func (s *versionState) load(view View) error {
 	if _, err := loadRow(view.GetLocal, []byte{localVersionNumber}, &s.lastNumber); err != nil {
@@ -38,8 +31,6 @@ func (s *versionState) finishBatch(batch Batch) {
 		batch.SetLocal([]byte{localVersionNumber}, indexpb.EncodeRow(&s.lastNumber))
 	}
 	s.isNumberChanged = false
-	s.isConfigurationChanged = false
-	s.writtenKeyHashes = nil
 }
 
 // getConfiguration returns the configuration of the mutation's bucket, or nil if it has none.
@@ -55,38 +46,13 @@ func (c *change) isBucketVersioned() bool {
 func (c *change) configureBucket() indexpb.Status {
 	configuration := c.mutation.Arguments.GetConfiguration()
 	if configuration.GetVersion() > c.getConfiguration().GetVersion() {
-		// Only a recovered control can forget that the bucket is versioned. Its keys may have histories.
-		configuration.Versioning = cmp.Or(configuration.Versioning, c.getConfiguration().GetVersioning())
+		configuration.KeepProtection(c.getConfiguration())
 		bucketID := indexkey.BucketID(c.mutation.Key)
 		c.machine.versions.configurations[bucketID] = configuration
-		c.machine.versions.isConfigurationChanged = true
 		c.batch.SetLocal(makeConfigurationKey(bucketID), indexpb.EncodeRow(configuration))
 	}
 	c.result.Details = &indexpb.Details{NextKey: c.batch.Descriptor().EndKey}
 	return indexpb.Status_OK
-}
-
-// setObjectRow is the only way in which a key of a versioned bucket gains an object row.
-func (c *change) setObjectRow(row []byte) {
-	state := &c.machine.versions
-	if state.writtenKeyHashes == nil {
-		state.writtenKeyHashes = make(map[uint64]struct{})
-	}
-	state.writtenKeyHashes[maphash.Bytes(keyHashSeed, c.mutation.Key)] = struct{}{}
-	c.batch.Set(c.makeObjectKey(), row)
-}
-
-// loadReplacedObject is loadObject for a key of a versioned bucket that is probably new. A key that
-// had no object row before the batch, and has gained none in it, has none: that needs no indexed batch.
-func (c *change) loadReplacedObject() (*indexpb.Object, error) {
-	state := &c.machine.versions
-	_, isWritten := state.writtenKeyHashes[maphash.Bytes(keyHashSeed, c.mutation.Key)]
-	if !isWritten && !state.isConfigurationChanged {
-		if _, found, err := c.batch.PeekCommitted(c.makeObjectKey()); !found {
-			return nil, err
-		}
-	}
-	return loadObject(c.batch, c.mutation.Key)
 }
 
 // putVersion is putOrDeleteObject for a versioned bucket.
@@ -94,7 +60,7 @@ func (c *change) putVersion() (indexpb.Status, error) {
 	if len(c.mutation.Row) == 0 {
 		return indexpb.Status_BUCKET_VERSIONED, nil
 	}
-	previous, err := c.loadReplacedObject()
+	previous, err := loadObject(c.batch, c.mutation.Key)
 	if err != nil {
 		return 0, err
 	}
@@ -112,7 +78,7 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 	}
 	// An overwrite does not delete the object row first, because undelete would take that for a deletion.
 	if previous != nil && isDeleteMarker {
-		c.batch.Delete(c.makeObjectKey())
+		c.deleteVersionRow(c.makeObjectKey(), previous)
 	}
 	if c.getConfiguration().Versioning == clusterpb.Versioning_VERSIONING_SUSPENDED {
 		status = indexpb.Status_CREATED_NULL_VERSION
@@ -130,7 +96,10 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 	state.isNumberChanged = true
 	row = indexpb.AppendVersionFields(row, state.lastNumber.Number, status == indexpb.Status_CREATED_VERSION)
 	if !isDeleteMarker {
-		c.setObjectRow(row)
+		if lock := c.buildNewLock(); lock != nil {
+			row = indexpb.AppendLock(row, lock)
+		}
+		c.batch.Set(c.makeObjectKey(), row)
 		return status, nil
 	}
 	var marker indexpb.Object
@@ -153,11 +122,14 @@ func (c *change) deleteVersion() (indexpb.Status, error) {
 	if status := checkConditions(c.mutation.Arguments, version); status != indexpb.Status_OK {
 		return status, nil
 	}
+	if !version.Lock.AllowsDeletion(c.mutation.Arguments.ClusterTimeMs, c.mutation.Arguments.BypassesGovernance) {
+		return indexpb.Status_LOCKED, nil
+	}
 	c.release(version.Locators)
 	if isInHistory {
 		c.deleteHistoryRow(version)
 	} else {
-		c.batch.Delete(c.makeObjectKey())
+		c.deleteVersionRow(c.makeObjectKey(), version)
 	}
 	if version.IsDeleteMarker {
 		return indexpb.Status_DELETED_MARKER, c.promoteNewestVersion()
@@ -177,17 +149,27 @@ func (c *change) promoteNewestVersion() error {
 	c.deleteHistoryRow(newest[0])
 	// An expiry that examined the version before its restoration must fail, even if it becomes noncurrent again.
 	newest[0].MetadataVersionId++
-	c.setObjectRow(indexpb.EncodeRow(newest[0]))
+	c.batch.Set(c.makeObjectKey(), indexpb.EncodeRow(newest[0]))
 	return err
 }
 
 func (c *change) setTags() (indexpb.Status, error) {
+	return c.modifyVersion(func(version *indexpb.Object) indexpb.Status {
+		version.Tags = c.mutation.Arguments.GetTags()
+		version.MetadataVersionId++
+		return indexpb.Status_OK
+	})
+}
+
+// modifyVersion stores the selected version if modify returns OK for it.
+func (c *change) modifyVersion(modify func(*indexpb.Object) indexpb.Status) (indexpb.Status, error) {
 	version, isInHistory, err := loadVersion(c.batch, c.mutation.Key, c.mutation.Arguments.GetSelector())
 	if version == nil || version.IsDeleteMarker || err != nil {
 		return indexpb.Status_NOT_FOUND, err
 	}
-	version.Tags = c.mutation.Arguments.GetTags()
-	version.MetadataVersionId++
+	if status := modify(version); status != indexpb.Status_OK {
+		return status, nil
+	}
 	if isInHistory {
 		c.setHistoryRow(version)
 	} else {

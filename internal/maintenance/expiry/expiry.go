@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -74,7 +75,6 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	firstSeenTimes := map[string]time.Time{}
-	confirmContact := sync.OnceValue(func() error { return confirmContactWithControl(ctx, e.Runner) })
 	err := visitUploads(ctx, e.Index, bucketID, "", func(uploads []*indexpb.ListedUpload) error {
 		for _, listed := range uploads {
 			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
@@ -82,11 +82,14 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 				firstSeenTimes[uploadID] = cmp.Or(e.futureUploads[bucketID][uploadID], time.Now())
 				age = time.Since(firstSeenTimes[uploadID])
 			}
-			if age <= maxAge {
+			if age <= maxAge || e.hasAbortRule(bucketID, listed.Key) {
 				continue
 			}
-			if err := confirmContact(); err != nil {
+			if err := maintenance.ConfirmDeletionsAllowed(ctx, e.Source); err != nil {
 				return err
+			}
+			if e.hasAbortRule(bucketID, listed.Key) { // The refreshed map has a new rule.
+				continue
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}
 			released, err := e.Index.AbortUpload(ctx, key, e.Source.Map().Header.Epoch, listed.Upload.UploadId)
@@ -102,6 +105,12 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 		e.futureUploads[bucketID] = firstSeenTimes
 	}
 	return err
+}
+
+// hasAbortRule reports whether a lifecycle rule, and not abandoned_upload_age, decides when the uploads of key are aborted.
+func (e *expirer) hasAbortRule(bucketID uint64, key string) bool {
+	rules := lifecycle.Rules(e.Source.Map().Buckets[bucketID].GetLifecycleRules())
+	return slices.ContainsFunc(rules.ListPrefixes(lifecycle.ExpiresUploads), func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // visitUploads calls visit for each page of the bucket's uploads whose key has prefix.

@@ -51,9 +51,6 @@ type expiration struct {
 }
 
 func (s *ruleScan) applyRules(ctx context.Context) error {
-	if err := confirmContactWithControl(ctx, s.Runner); err != nil {
-		return err
-	}
 	rules := lifecycle.Rules(s.bucket.LifecycleRules)
 	currentPrefixes := rules.ListPrefixes(lifecycle.ExpiresCurrent)
 	for _, prefix := range currentPrefixes {
@@ -145,10 +142,13 @@ func (s *ruleScan) checkMap() error {
 
 func (s *ruleScan) commitExpirations(ctx context.Context, expirations []expiration) error {
 	for batch := range slices.Chunk(expirations, expiryBatchSize) {
+		start := time.Now()
+		if err := maintenance.ConfirmDeletionsAllowed(ctx, s.Source); err != nil {
+			return err
+		}
 		if err := s.checkMap(); err != nil {
 			return err
 		}
-		start := time.Now()
 		var mutations errgroup.Group
 		for _, expired := range batch {
 			mutations.Go(func() error { return s.commitExpiration(ctx, expired) })
@@ -164,7 +164,7 @@ func (s *ruleScan) commitExpirations(ctx context.Context, expirations []expirati
 func (s *ruleScan) commitExpiration(ctx context.Context, expired expiration) error {
 	released, err := maintenance.CallWithTimeout(ctx, func(ctx context.Context) (index.Released, error) { return s.mutateIndex(ctx, expired) })
 	switch {
-	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload):
+	case errors.Is(err, index.ErrConditionFailed), errors.Is(err, index.ErrNotFound), errors.Is(err, index.ErrNoSuchUpload), errors.Is(err, index.ErrLocked):
 		return nil // A client changed the key after the scan read it.
 	case errors.Is(err, index.ErrOutcomeUnknown):
 		s.logExpiration(expired, "unknown")

@@ -9,29 +9,14 @@ import (
 
 // scheduleWithConfirmedTime runs job once per collection interval, with the earlier of the cluster times at the start
 // of this round and of the previous one.
-//
-// Between heartbeats, the monotonic clocks of the control leader and of this node carry the cluster time. If one of
-// them jumps ahead, the time is wrong until the sites' votes correct it, a few heartbeats later. Such a time is
-// read in at most one round, so it expires nothing.
 func scheduleWithConfirmedTime(runner *maintenance.Runner, task string, job func(ctx context.Context, now time.Time) error) {
-	var lastTime time.Time
+	var guard maintenance.TimeGuard
 	runner.Schedule(task, func(ctx context.Context) error {
-		previousTime := lastTime
-		lastTime = runner.Clock.Now()
-		switch {
-		case previousTime.IsZero():
-			return nil
-		case lastTime.Before(previousTime):
-			return job(ctx, lastTime)
-		default:
-			return job(ctx, previousTime)
+		now := runner.Clock.Now()
+		guard.StartRound(now, 0)
+		if confirmedTime := guard.LimitTime(now); !confirmedTime.IsZero() {
+			return job(ctx, confirmedTime)
 		}
+		return nil
 	})
-}
-
-// confirmContactWithControl refreshes the map before a job deletes anything. Nothing corrects the time of a node that
-// control does not answer, and that node cannot learn that deletions are suspended.
-func confirmContactWithControl(ctx context.Context, runner *maintenance.Runner) error {
-	_, err := maintenance.CallWithTimeout(ctx, runner.Source.RefreshMap)
-	return err
 }

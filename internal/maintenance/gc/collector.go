@@ -15,14 +15,15 @@
 //  5. A shard file is deleted only after its row. Rows precede their files, and extent IDs are never
 //     reused. A file that is found without a row passes through a quarantine of its own.
 //  6. Every step is idempotent, so any number of nodes may collect the same extent.
-//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every record referenced.
+//  7. Extent.ErasedBeforeMs advances only to the start of a complete scan that finds every named record, and
+//     every key of a name table, referenced.
+//  8. A catalog extent keeps its files while it has a cluster key that the ring of control lacks.
 package gc
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,6 @@ import (
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // Crash and pause points of collection.
@@ -79,6 +79,8 @@ type collector struct {
 	*maintenance.Runner
 	config  Config
 	metrics metrics
+	// extentTime limits the time at which the quarantines of extents are judged.
+	extentTime maintenance.TimeGuard
 }
 
 // Start adds the jobs of garbage collection to runner.
@@ -86,13 +88,14 @@ func Start(runner *maintenance.Runner, config Config) {
 	c := &collector{Runner: runner, config: config, metrics: newMetrics(runner)}
 	s := &sweeper{collector: c, previousRound: time.Now(), quarantines: map[uint32]maintenance.FileQuarantine{}, erasures: map[uint32]*groupErasure{}}
 	runner.Schedule("collect extents", c.collectGroups)
-	runner.Schedule("repack extents", (&repacker{collector: c, outputLimit: math.MaxUint64}).repackDueExtents)
+	runner.Schedule("repack extents", (&repacker{collector: c, outputLimits: map[clusterpb.RepackReason]uint64{}}).repackDueExtents)
 	runner.Schedule("sweep stray shard files", s.sweepDueGroups)
-	runner.Schedule("search the index for unrecoverable extents", c.collectUnrecoverable)
+	runner.Schedule("search the index for unrecoverable extents", (&indexSearcher{collector: c}).collectUnrecoverable)
 }
 
 // collectGroups handles every collectable extent. One that fails is tried again in the next round.
 func (c *collector) collectGroups(ctx context.Context) error {
+	c.extentTime.StartRound(c.Clock.Now(), cluster.Duration(c.Source.Map().Settings().CollectionIntervalMs))
 	groupIDs := c.Source.Map().ListMaintainedGroups(c.NodeID)
 	query := cluster.ExtentQuery{GroupIDs: groupIDs, Filter: cluster.CollectableExtents}
 	return c.collectRows(ctx, func(collect func(*clusterpb.Extent) error) error {
@@ -128,13 +131,13 @@ func (c *collector) isWaitingForRewrite(row *clusterpb.Extent) bool {
 	isMeasured := row.State == clusterpb.Extent_SEALED && row.GarbageBytes < row.RecordBytes && 0 <= ageMs && ageMs < clusterMap.Settings().AuditPeriodMs
 	// New garbage can turn a re-encoding into a compaction, which may use the reserve.
 	hasFinalReason := row.RepackReason == clusterpb.RepackReason_COMPACT || cluster.IsUrgent(row.RepackReason) && !repack.IsSparse(row, clusterMap.Settings())
-	return isMeasured && (hasFinalReason || !clusterMap.Supports(release.Repacking))
+	return isMeasured && hasFinalReason
 }
 
 func (c *collector) collectExtent(ctx context.Context, extentID uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	if err := c.executeNextAction(ctx, extentID); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) {
+	if err := c.executeNextAction(ctx, extentID); err != nil && !errors.Is(err, cluster.ErrExtentNotFound) && !errors.Is(err, errPostponed) {
 		return fmt.Errorf("extent %x: %w", extentID, err)
 	}
 	return nil

@@ -79,9 +79,9 @@ func (f *fixture) writeExtent(extentWriter *writer.Writer) {
 	f.drives.Source.Update(&clusterpb.MapUpdate{Header: header})
 }
 
-type knownClock struct{}
+type knownClock struct{ offset time.Duration }
 
-func (knownClock) Now() time.Time    { return time.Now() }
+func (c knownClock) Now() time.Time  { return time.Now().Add(c.offset) }
 func (knownClock) IsTimeKnown() bool { return true }
 
 // timestampingTable sets the start of a quarantine, as control does.
@@ -116,6 +116,9 @@ func (f *fixture) commitRecord(recordIndex int, epoch uint64) error {
 
 func (f *fixture) collectAfter(delay time.Duration) error {
 	time.Sleep(delay)
+	for range 2 { // The second round confirms the time.
+		f.extentTime.StartRound(time.Now(), 0)
+	}
 	return f.collectExtent(f.t.Context(), f.row.Id)
 }
 
@@ -159,6 +162,19 @@ func TestUnreferencedExtentIsDeletedAfterItsQuarantineRowFirst(t *testing.T) {
 		_, err := f.Table.GetExtent(f.t.Context(), f.row.Id)
 		if fileCount := f.countShardFiles(); !errors.Is(err, cluster.ErrExtentNotFound) || fileCountWithoutRow != len(f.drives.Nodes) || fileCount != 0 {
 			f.t.Errorf("GetExtent returned %v; %d files outlived the row, expected all; %d remain, expected 0", err, fileCountWithoutRow, fileCount)
+		}
+	})
+}
+
+func TestOneWrongClockReadingEndsNoQuarantine(t *testing.T) {
+	runWithExtent(t, func(f *fixture) {
+		f.startQuarantine()
+		f.drives.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.QuarantinePeriodMs = time.Hour.Milliseconds() })
+		for _, offset := range []time.Duration{2 * time.Hour, 0, 0, 2 * time.Hour, 0} {
+			f.Clock = knownClock{offset}
+			f.requireNoError(f.collectGroups(f.t.Context()))
+			f.requireNoError(f.collectExtent(f.t.Context(), f.row.Id))
+			f.requireState(clusterpb.Extent_QUARANTINED)
 		}
 	})
 }

@@ -51,12 +51,14 @@ func (c *collector) readPlan(ctx context.Context, extentID uint64) (*clusterpb.E
 		return nil, actionNone, err
 	}
 	row := state.Extents[extentID]
-	period := state.QuarantinePeriod
-	if !cluster.IsRecoveryExtent(extentID) {
-		// The newest recovery point still refers to the extent if it lacks the relocation of its records.
-		period = max(period, cluster.MaxRecoveryPointAge)
+	// Until then, the newest recovery point may have the extent as sealed, or lack the relocation of its records.
+	period := max(state.QuarantinePeriod, cluster.MaxRecoveryPointAge)
+	now := c.Clock.Now()
+	next := planAction(row, c.Source.Map().Header.CollectableEpoch, now, period)
+	if next == actionEndQuarantine && c.extentTime.LimitTime(now).Sub(time.UnixMilli(row.QuarantinedMs)) < period {
+		return row, actionNone, nil
 	}
-	return row, planAction(row, c.Source.Map().Header.CollectableEpoch, c.Clock.Now(), period), nil
+	return row, next, nil
 }
 
 // readDeletionState requires at least one extent, and that all are in one group.
@@ -80,17 +82,25 @@ func (c *collector) endQuarantine(ctx context.Context, row *clusterpb.Extent) er
 	if cluster.IsRecoveryExtent(row.Id) { // No index row refers to it, and newer checkpoints have replaced it.
 		return c.deleteExtent(ctx, row)
 	}
+	if c.mayLackNames(row) {
+		return c.markUnrecoverable(ctx, row)
+	}
 	measured, err := c.measureLiveBytes(ctx, row, nil)
 	if err == nil {
 		return c.deleteOrRestore(ctx, row, measured)
 	}
 	geometry := erasure.Geometry(row.Geometry)
-	if !errors.Is(err, format.ErrCorrupt) && geometry.Margin(geometry.Slots().Subtract(row.MissingSlots())) >= 0 {
+	if !errors.Is(err, format.ErrCorrupt) && !errors.Is(err, errNoNameTable) && geometry.Margin(geometry.Slots().Subtract(row.MissingSlots())) >= 0 {
 		return err
 	}
-	_, err = cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
+	return c.markUnrecoverable(ctx, row)
+}
+
+// markUnrecoverable leaves an extent whose keys are unknown to the search of the whole index.
+func (c *collector) markUnrecoverable(ctx context.Context, row *clusterpb.Extent) error {
+	_, err := cluster.ModifyExtent(ctx, c.Table, row, func(current *clusterpb.Extent) bool {
 		current.Unrecoverable = true
-		return current.State == clusterpb.Extent_QUARANTINED
+		return current.State == row.State
 	})
 	return err
 }
@@ -101,13 +111,22 @@ func (c *collector) deleteOrRestore(ctx context.Context, row *clusterpb.Extent, 
 		c.metrics.restoredExtents.Inc()
 		return c.RestoreExtent(ctx, row)
 	}
-	return c.deleteExtent(ctx, row)
+	if measured.isLastNameTable { // Its extent is quarantined too, and needs it for its own second proof.
+		return nil
+	}
+	if err := c.deleteExtent(ctx, row); err != nil {
+		return err
+	}
+	return c.collectNameTables(ctx, measured.nameTableIDs)
 }
 
 // deleteExtent removes the row of a quarantined extent, and then its shard files, so that an extent that
 // can still be restored has all its files. Files that it fails to delete are left to sweepGroup.
 func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Extent) error {
 	extentID := quarantined.Id
+	if err := c.checkArchivedKeys(ctx, extentID); err != nil {
+		return err
+	}
 	c.config.Hook.Reach(PointBeforeDelete)
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
@@ -125,11 +144,17 @@ func (c *collector) deleteExtent(ctx context.Context, quarantined *clusterpb.Ext
 	}
 	clusterMap := c.Source.Map()
 	var deletions errgroup.Group
-	for slot, driveID := range state.Group.DriveIds {
+	deleteFile := func(slot int, driveID uint64) {
 		if clusterMap.IsDriveOnline(driveID) {
 			shard := drive.Shard{Address: drive.LocateDrive(clusterMap, driveID), ExtentID: extentID, Slot: slot}
-			deletions.Go(func() error { return c.config.Drives.Delete(ctx, shard) })
+			deletions.Go(func() error { return c.config.Drives.DeleteFinally(ctx, shard) })
 		}
+	}
+	for slot, driveID := range state.Group.DriveIds {
+		deleteFile(slot, driveID)
+	}
+	if move := state.Group.Move; move != nil {
+		deleteFile(int(move.Slot), move.DestinationDriveId)
 	}
 	return deletions.Wait()
 }

@@ -25,6 +25,7 @@ const (
 // groupErasure is what the last sweep of a group has found.
 type groupErasure struct {
 	erasedBeforeMs int64
+	mapVersion     uint64
 	// remainingIntervals precede the next sweep on behalf of an erasure.
 	remainingIntervals int
 }
@@ -34,11 +35,14 @@ func (s *sweeper) advanceErasureSchedule(clusterMap *cluster.Map, groupID uint32
 	erasure := s.erasures[groupID]
 	if erasure == nil {
 		periodMs := computeFirstSweepPeriodMs(clusterMap, s.Clock.Now().UnixMilli())
-		return clusterMap.HasErasurePeriod() && maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli())
+		return maintenance.IsDue(uint64(groupID), periodMs, s.previousRound.UnixMilli(), now.UnixMilli())
 	}
 	erasure.remainingIntervals--
 	nowMs := s.Clock.Now().UnixMilli()
-	return erasure.remainingIntervals < 0 && cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+	isDue := cluster.DiscardFutureTime(erasure.erasedBeforeMs, nowMs) < clusterMap.ComputeErasureCutoff(nowMs)
+	isRequestPending := clusterMap.Header.ErasureRequestedMs > clusterMap.Header.ErasedBeforeMs
+	hasGroupChanged := clusterMap.Groups[groupID].ModifiedVersion > erasure.mapVersion
+	return erasure.remainingIntervals < 0 && (isDue || isRequestPending && hasGroupChanged)
 }
 
 // computeFirstSweepPeriodMs returns the time within which a new maintainer sweeps a group. A sweep connects to all
@@ -74,10 +78,7 @@ func (s *sweeper) measureDueExtents(ctx context.Context, rows []*clusterpb.Exten
 // reportErasure publishes the result of a sweep that has read all rows of a group.
 func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files maintenance.FileSweep) {
 	clusterMap := s.Source.Map()
-	if !clusterMap.HasErasurePeriod() {
-		return
-	}
-	erasure := &groupErasure{erasedBeforeMs: files.StartMs, remainingIntervals: len(rows) / rowsPerInterval}
+	erasure := &groupErasure{erasedBeforeMs: files.StartMs, mapVersion: files.MapVersion, remainingIntervals: len(rows) / rowsPerInterval}
 	s.erasures[groupID] = erasure
 	for _, report := range []*clusterpb.ErasureReport{
 		files.BuildReport(clusterpb.ErasureReport_STRAY_FILES, groupID, clusterMap.Settings()),
@@ -91,8 +92,7 @@ func (s *sweeper) reportErasure(groupID uint32, rows []*clusterpb.Extent, files 
 
 func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID uint32, rows []*clusterpb.Extent, startMs int64) *clusterpb.ErasureReport {
 	clusterMap := s.Source.Map()
-	periodMs := clusterMap.Settings().ErasurePeriodMs
-	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, ErasedBeforeMs: startMs, DeadlineMs: startMs + periodMs}
+	report := &clusterpb.ErasureReport{Kind: kind, GroupId: groupID, ErasedBeforeMs: startMs}
 	dueCounts := map[string]int{}
 	for _, row := range rows {
 		if cluster.IsRecoveryExtent(row.Id) != (kind == clusterpb.ErasureReport_RECOVERY_EXTENTS) {
@@ -100,11 +100,6 @@ func (s *sweeper) buildExtentReport(kind clusterpb.ErasureReport_Kind, groupID u
 		}
 		erasedBeforeMs := cluster.DiscardFutureTime(row.ErasedBeforeMs, s.Clock.Now().UnixMilli())
 		report.ErasedBeforeMs = min(report.ErasedBeforeMs, erasedBeforeMs)
-		if erasedBeforeMs == 0 { // The period of an extent from before the upgrade begins with this process.
-			report.DeadlineMs = min(report.DeadlineMs, s.firstSweepMs+periodMs)
-		} else {
-			report.DeadlineMs = min(report.DeadlineMs, erasedBeforeMs+periodMs)
-		}
 		if clusterMap.IsErasureDue(row, startMs) {
 			dueCounts[describeErasureStep(row)]++
 		}

@@ -1,7 +1,9 @@
 package gc
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // lookupBatchSize is the number of records that are looked up in the index together.
@@ -21,17 +22,27 @@ const lookupBatchSize = 1000
 type usage struct {
 	repack.Contents
 	referencedBytes uint64
-	// startedMs is the cluster time before the scan. It is zero for a search of the index, which sees no garbage.
+	// startedMs is the cluster time before the scan. It is zero if the scan proves no erasure, like a search of the index.
 	startedMs int64
+	// nameTableIDs are those of an extent with unnamed records.
+	nameTableIDs []uint64
+	// The other fields describe a name table: its replacement, and whether its extent exists and has no later table.
+	nextTable       repack.NameTable
+	isLastNameTable bool
 }
 
 // reclaimRecords measures a sealed extent, and quarantines it if nothing refers to it.
 func (c *collector) reclaimRecords(ctx context.Context, row *clusterpb.Extent) error {
 	measured, err := c.measureLiveBytes(ctx, row, nil)
-	if err != nil {
+	if errors.Is(err, errNoNameTable) {
+		return c.markUnrecoverable(ctx, row)
+	} else if err != nil {
 		return err
 	}
-	return c.recordUsage(ctx, row, measured)
+	if err := c.recordUsage(ctx, row, measured); err != nil || measured.referencedBytes > 0 {
+		return err
+	}
+	return c.collectNameTables(ctx, measured.nameTableIDs)
 }
 
 // recordUsage stores measured, keeping the garbage hints that arrived since row was read.
@@ -49,10 +60,10 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 		current.RecordBytes = measured.RecordBytes
 		current.GarbageBytes = measured.RecordBytes - measured.referencedBytes
 		current.MeasuredMs = c.Clock.Now().UnixMilli()
-		if current.GarbageBytes == 0 && measured.referencedBytes > 0 && measured.startedMs != 0 && c.Source.Map().HasErasurePeriod() {
+		if !measured.NeedsErasure(current) && measured.referencedBytes > 0 && measured.startedMs != 0 {
 			current.ErasedBeforeMs = measured.startedMs
 		}
-		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable && clusterMap.Supports(release.Repacking) {
+		if clusterMap := c.Source.Map(); measured.referencedBytes > 0 && !row.Unrecoverable {
 			current.RepackReason = repack.ChooseReason(clusterMap, current, measured.Contents, c.config.Rewriter.Limits)
 		}
 		current.GarbageBytes = min(current.GarbageBytes+newHintBytes, measured.RecordBytes)
@@ -67,26 +78,38 @@ func (c *collector) recordUsage(ctx context.Context, row *clusterpb.Extent, meas
 
 // measureLiveBytes scans a sealed extent completely, or fails. If visitReferenced is not nil, it
 // receives the referenced records in batches.
-func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func(context.Context, []format.RecordEntry) error) (usage, error) {
+func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent, visitReferenced func([]repack.Record) error) (usage, error) {
 	measured := usage{startedMs: c.Clock.Now().UnixMilli()}
-	var batch []format.RecordEntry
+	addReferenced := func(referenced []repack.Record) error {
+		for _, record := range referenced {
+			measured.referencedBytes += uint64(record.Locator.Length)
+		}
+		if visitReferenced == nil {
+			return nil
+		}
+		return visitReferenced(referenced)
+	}
+	var batch, tableFragments []format.RecordEntry
 	measureBatch := func() error {
 		referenced, err := c.selectReferenced(ctx, batch, row.Epoch)
 		if err != nil {
 			return err
 		}
-		for _, entry := range referenced {
-			measured.referencedBytes += uint64(entry.Locator.Length)
-		}
 		batch = batch[:0]
-		if visitReferenced == nil {
-			return nil
-		}
-		return visitReferenced(ctx, referenced)
+		return addReferenced(referenced)
 	}
+	var firstTableID uint64
 	err := c.config.Reader.ScanExtent(ctx, row, func(entry format.RecordEntry) error {
 		measured.AddRecord(entry)
-		batch = append(batch, entry)
+		switch tableID, isUnnamed := repack.FindFirstNameTable(entry.Owner); {
+		case isUnnamed:
+			firstTableID = tableID
+			measured.ErasedBytes += uint64(entry.Locator.Length)
+		case repack.IsNameTableRecord(entry.Owner):
+			tableFragments = append(tableFragments, entry)
+		default:
+			batch = append(batch, entry)
+		}
 		if len(batch) < lookupBatchSize {
 			return nil
 		}
@@ -95,12 +118,30 @@ func (c *collector) measureLiveBytes(ctx context.Context, row *clusterpb.Extent,
 	if err == nil && len(batch) > 0 {
 		err = measureBatch()
 	}
+	if err == nil && len(tableFragments) > 0 {
+		err = c.measureNameTable(ctx, row, tableFragments, &measured)
+	}
+	if err != nil || measured.ErasedBytes == 0 {
+		return measured, err
+	}
+	var keys []index.Key
+	if keys, measured.nameTableIDs, err = c.readUnnamedKeys(ctx, row.Id, firstTableID); err != nil {
+		return measured, err
+	}
+	err = c.visitKeyReferences(ctx, keys, row, func(referenced []repack.Record) error {
+		for _, record := range referenced {
+			measured.AddName(record.Key)
+			measured.ErasedBytes -= uint64(record.Locator.Length)
+		}
+		return addReferenced(referenced)
+	})
 	return measured, err
 }
 
 // selectReferenced returns those of one extent's entries, of which there is at least one, that are not
 // proved unreferenced. A referenced record needs no proof, so the floor is raised only on the ranges of the others.
-func (c *collector) selectReferenced(ctx context.Context, entries []format.RecordEntry, epoch uint64) ([]format.RecordEntry, error) {
+// An entry whose locator has no length stands for all records of its key in the extent.
+func (c *collector) selectReferenced(ctx context.Context, entries []format.RecordEntry, epoch uint64) ([]repack.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
 	referenced, undecided, err := c.classifyEntries(ctx, entries, epoch)
@@ -120,7 +161,7 @@ func (c *collector) selectReferenced(ctx context.Context, entries []format.Recor
 }
 
 // classifyEntries reads the index once. An entry in neither result is proved unreferenced.
-func (c *collector) classifyEntries(ctx context.Context, entries []format.RecordEntry, epoch uint64) (referenced, undecided []format.RecordEntry, err error) {
+func (c *collector) classifyEntries(ctx context.Context, entries []format.RecordEntry, epoch uint64) (referenced []repack.Record, undecided []format.RecordEntry, err error) {
 	keys, keyIndexes := collectKeys(entries)
 	// Without the filter, the parts of an upload can exceed a message.
 	references, err := c.Index.GetReferences(ctx, keys, entries[0].Locator.ExtentId)
@@ -130,8 +171,12 @@ func (c *collector) classifyEntries(ctx context.Context, entries []format.Record
 	for i, entry := range entries {
 		current := references[keyIndexes[i]]
 		switch {
+		case entry.Locator.Length == 0 && len(current.Locators) > 0:
+			for _, locator := range listDistinctRecords(current.Locators) {
+				referenced = append(referenced, repack.Record{RecordEntry: format.RecordEntry{Owner: entry.Owner, Locator: locator}, IsEncrypted: current.IsEncrypted})
+			}
 		case slices.ContainsFunc(current.Locators, func(locator *clusterpb.Locator) bool { return isOverlapping(locator, entry.Locator) }):
-			referenced = append(referenced, entry)
+			referenced = append(referenced, repack.Record{RecordEntry: entry, IsEncrypted: current.IsEncrypted})
 		case current.EpochFloor <= epoch:
 			undecided = append(undecided, entry)
 		}
@@ -151,6 +196,14 @@ func collectKeys(entries []format.RecordEntry) (keys []index.Key, keyIndexes []i
 		keyIndexes = append(keyIndexes, known[key])
 	}
 	return keys, keyIndexes
+}
+
+// listDistinctRecords sorts the locators of one extent by position. After a gap in the change log, two rows of a key can share one.
+func listDistinctRecords(locators []*clusterpb.Locator) []*clusterpb.Locator {
+	slices.SortFunc(locators, func(a, b *clusterpb.Locator) int {
+		return cmp.Or(cmp.Compare(a.StripeBlock, b.StripeBlock), cmp.Compare(a.Offset, b.Offset))
+	})
+	return slices.CompactFunc(locators, isOverlapping)
 }
 
 func isOverlapping(a, b *clusterpb.Locator) bool {

@@ -23,15 +23,15 @@ const intervalsPerSweep = 30
 type sweeper struct {
 	*collector
 	previousRound time.Time
+	fileTime      maintenance.TimeGuard
 	quarantines   map[uint32]maintenance.FileQuarantine // By group.
 	erasures      map[uint32]*groupErasure
-	// firstSweepMs is the cluster time of the first round with an erasure period.
-	firstSweepMs int64
 }
 
 func (s *sweeper) sweepDueGroups(ctx context.Context) error {
 	clusterMap := s.Source.Map()
 	groupIDs := clusterMap.ListMaintainedGroups(s.NodeID)
+	s.fileTime.StartRound(s.Clock.Now(), cluster.Duration(clusterMap.Settings().CollectionIntervalMs))
 	s.loadQuarantines(ctx)
 	defer s.saveQuarantines(ctx)
 	maps.DeleteFunc(s.quarantines, func(groupID uint32, _ maintenance.FileQuarantine) bool { return !slices.Contains(groupIDs, groupID) })
@@ -40,9 +40,6 @@ func (s *sweeper) sweepDueGroups(ctx context.Context) error {
 			delete(s.erasures, groupID)
 			s.config.ErasureReports.RemoveGroup(groupID)
 		}
-	}
-	if s.firstSweepMs == 0 && clusterMap.HasErasurePeriod() {
-		s.firstSweepMs = s.Clock.Now().UnixMilli()
 	}
 	now := time.Now()
 	periodMs := intervalsPerSweep * clusterMap.Settings().CollectionIntervalMs
@@ -83,7 +80,7 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 	clusterMap := s.Source.Map()
 	period := cluster.Duration(clusterMap.Settings().QuarantinePeriodMs)
 	for shard := range s.quarantines[groupID] {
-		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.Clock.Now(), period) {
+		if clusterMap.IsDriveOnline(shard.DriveID) && s.quarantines[groupID].HasEnded(shard, s.fileTime.LimitTime(s.Clock.Now()), period) {
 			return !clusterMap.AreDeletionsSuspended()
 		}
 	}
@@ -93,7 +90,7 @@ func (s *sweeper) hasEndedQuarantine(groupID uint32) bool {
 func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
-	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), Quarantine: s.getQuarantine(groupID)}
+	files := maintenance.FileSweep{StartMs: s.Clock.Now().UnixMilli(), MapVersion: s.Source.Map().Version, Quarantine: s.getQuarantine(groupID)}
 	strays, unlistedDriveIDs, listErr := s.listShardFiles(ctx, groupID)
 	var rows []*clusterpb.Extent
 	err := cluster.VisitExtents(ctx, s.Table, cluster.ExtentQuery{GroupIDs: []uint32{groupID}}, func(row *clusterpb.Extent) error {
@@ -122,17 +119,24 @@ func (s *sweeper) sweepGroup(ctx context.Context, groupID uint32) error {
 func (s *sweeper) sweepStrayFiles(ctx context.Context, strays map[uint64][]drive.Shard, quarantine maintenance.FileQuarantine) error {
 	var failures []error
 	for extentIDs := range slices.Chunk(slices.Sorted(maps.Keys(strays)), cluster.MaxDeletionStateExtents) {
-		now := s.Clock.Now()
+		now := s.fileTime.LimitTime(s.Clock.Now())
 		state, err := s.readDeletionState(ctx, extentIDs...)
 		if err != nil {
 			return err
 		}
 		for _, extentID := range extentIDs {
+			hasEnded := func(shard drive.Shard) bool { return quarantine.HasEnded(shard, now, state.QuarantinePeriod) }
+			if state.Extents[extentID] == nil && slices.ContainsFunc(strays[extentID], hasEnded) {
+				if err := s.checkArchivedKeys(ctx, extentID); err != nil {
+					failures = append(failures, err)
+					continue
+				}
+			}
 			for _, shard := range strays[extentID] {
 				switch {
 				case state.Extents[extentID] != nil:
 					delete(quarantine, shard)
-				case quarantine.HasEnded(shard, now, state.QuarantinePeriod):
+				case hasEnded(shard):
 					delete(quarantine, shard)
 					failures = append(failures, s.deleteStrayFile(ctx, shard))
 				default:
@@ -172,7 +176,7 @@ func (s *sweeper) listShardFiles(ctx context.Context, groupID uint32) (shards ma
 func (s *sweeper) deleteStrayFile(ctx context.Context, shard drive.Shard) error {
 	ctx, cancel := context.WithTimeout(ctx, maintenance.CallTimeout)
 	defer cancel()
-	if err := s.config.Drives.Delete(ctx, shard); err != nil {
+	if err := s.config.Drives.DeleteFinally(ctx, shard); err != nil {
 		return err
 	}
 	s.metrics.strayFiles.Inc()

@@ -12,9 +12,10 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/index"
+	"github.com/tristore/tristore/internal/index/indexpb"
 	"github.com/tristore/tristore/internal/maintenance"
 	"github.com/tristore/tristore/internal/maintenance/repack"
-	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -22,48 +23,88 @@ const (
 	searchPageSize = 16384
 	// maxSearchedExtents bounds the extent IDs that each of those requests carries.
 	maxSearchedExtents = 16384
-	// searchPauseFactor times the duration of a search separates it from the next one.
-	searchPauseFactor = 4
+	// maxSearchPauseFactor times the duration of a search is the longest pause before the next one.
+	maxSearchPauseFactor = 4
 	// maxFoundRecords bounds the results of a search that are in memory.
 	maxFoundRecords = 16384
 )
+
+// indexSearcher limits the share of the time in which the index is scanned again for the same extents.
+type indexSearcher struct {
+	*collector
+	searchCounts map[searchedExtent]int
+	lastEndTime  time.Time
+	lastDuration time.Duration
+}
+
+// searchedExtent identifies one proof: an extent needs one before its quarantine, and one after it.
+type searchedExtent struct {
+	extentID uint64
+	state    clusterpb.Extent_State
+}
 
 // collectUnrecoverable collects the extents with a stripe that cannot be decoded, whose record table therefore
 // cannot name its keys. Faults within P1 produce one: recovery keeps a stripe that was never
 // acknowledged because it is decodable, and a site is lost before repair completes it. The proof then
 // needs a scan of the whole index, so one node makes one scan for all such extents of the cluster.
-func (c *collector) collectUnrecoverable(ctx context.Context) error {
-	if !slices.Contains(c.ListOwnShares(), 0) {
+func (s *indexSearcher) collectUnrecoverable(ctx context.Context) error {
+	if !slices.Contains(s.ListOwnShares(), 0) {
 		return nil
 	}
-	rows, err := c.listDueUnrecoverable(ctx)
-	if err != nil || len(rows) == 0 {
+	due, err := s.listDueExtents(ctx)
+	if err != nil || !slices.ContainsFunc(due, s.hasPauseEnded) {
 		return err
 	}
-	start := time.Now()
-	err = c.reclaimUnrecoverable(ctx, rows)
-	timing.Sleep(ctx, searchPauseFactor*time.Since(start))
-	return err
-}
-
-// listDueUnrecoverable returns, by ID, the unrecoverable extents that have new garbage, were not
-// measured within the audit period or since the erasure cutoff, or have reached the end of their quarantine.
-func (c *collector) listDueUnrecoverable(ctx context.Context) (map[uint64]*clusterpb.Extent, error) {
-	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
-	defer cancel()
-	clusterMap := c.Source.Map()
 	rows := map[uint64]*clusterpb.Extent{}
-	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
-	return rows, cluster.VisitExtents(ctx, c.Table, query, func(listed *clusterpb.Extent) error {
-		if len(rows) == maxSearchedExtents || !isSearchDue(listed, c.Clock.Now(), clusterMap) {
-			return nil
+	for _, listed := range due {
+		row, next, err := s.readPlan(ctx, listed.extentID)
+		if err != nil {
+			return err
 		}
-		row, next, err := c.readPlan(ctx, listed.Id)
 		if next == actionReclaim || next == actionEndQuarantine {
 			rows[row.Id] = row
 		}
-		return err
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	for _, listed := range due {
+		s.searchCounts[listed]++
+	}
+	startTime := time.Now()
+	err = s.reclaimUnrecoverable(ctx, rows)
+	s.lastEndTime = time.Now()
+	s.lastDuration = s.lastEndTime.Sub(startTime)
+	return err
+}
+
+// hasPauseEnded reports whether extent may start a search. Its first search and one retry start at once, because
+// its readable records lack redundancy. The pause before each further one grows by the duration of a search.
+func (s *indexSearcher) hasPauseEnded(extent searchedExtent) bool {
+	pauseFactor := min(s.searchCounts[extent]-1, maxSearchPauseFactor)
+	return time.Since(s.lastEndTime) >= time.Duration(pauseFactor)*s.lastDuration
+}
+
+// listDueExtents returns the unrecoverable extents that have new garbage, were not measured within the audit
+// period or since the erasure cutoff, or have reached the end of their quarantine. It prunes s.searchCounts.
+func (s *indexSearcher) listDueExtents(ctx context.Context) (due []searchedExtent, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
+	defer cancel()
+	clusterMap := s.Source.Map()
+	searchCounts := map[searchedExtent]int{}
+	query := cluster.ExtentQuery{GroupIDs: clusterMap.ListGroupIDs(), Filter: cluster.UnrecoverableExtents}
+	err = cluster.VisitExtents(ctx, s.Table, query, func(row *clusterpb.Extent) error {
+		extent := searchedExtent{row.Id, row.State}
+		searchCounts[extent] = s.searchCounts[extent]
+		if len(due) < maxSearchedExtents && isSearchDue(row, s.Clock.Now(), clusterMap) {
+			due = append(due, extent)
+		}
+		return nil
 	})
+	if err == nil {
+		s.searchCounts = searchCounts
+	}
+	return due, err
 }
 
 func isSearchDue(row *clusterpb.Extent, now time.Time, clusterMap *cluster.Map) bool {
@@ -136,14 +177,19 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 	if row.State != clusterpb.Extent_QUARANTINED {
 		plan := repack.Plan{StartedMs: startedMs}
 		for _, entry := range entries {
-			plan.AddRecord(entry)
+			plan.AddRecord(repack.Record{RecordEntry: entry})
 		}
 		readErr, err := c.config.Rewriter.Execute(ctx, &plan, clusterpb.RepackReason_COMPACT)
 		if err != nil || readErr != nil && !errors.Is(readErr, format.ErrCorrupt) {
 			return 0, errors.Join(readErr, err)
 		}
-		if entries, err = c.selectReferenced(ctx, entries, row.Epoch); err != nil {
+		referenced, err := c.selectReferenced(ctx, entries, row.Epoch)
+		if err != nil {
 			return 0, err
+		}
+		entries = nil
+		for _, record := range referenced {
+			entries = append(entries, record.RecordEntry)
 		}
 	}
 	for _, entry := range entries {
@@ -155,20 +201,10 @@ func (c *collector) evacuateRecords(ctx context.Context, entries []format.Record
 // searchIndex visits every record of the sorted extentIDs that the index refers to, or returns an error.
 // Only a page has a timeout, because the whole scan can take hours.
 func (c *collector) searchIndex(ctx context.Context, extentIDs []uint64, visit func(format.RecordEntry)) error {
-	for cursor := []byte(nil); ; {
-		pageContext, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
-		keys, nextCursor, err := c.Index.ScanReferences(pageContext, cursor, searchPageSize, extentIDs...)
-		cancel()
-		if err != nil {
-			return fmt.Errorf("search the index from key %x: %w", cursor, err)
+	search := index.ReferenceSearch{ExtentIDs: extentIDs, PageSize: searchPageSize, PageTimeout: maintenance.TaskTimeout}
+	return c.Index.SearchReferences(ctx, search, func(key *indexpb.KeyReferences) {
+		for _, locator := range key.Locators {
+			visit(format.RecordEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
 		}
-		for _, key := range keys {
-			for _, locator := range key.Locators {
-				visit(format.RecordEntry{Owner: format.Owner{BucketID: key.BucketId, Key: key.Key}, Locator: locator})
-			}
-		}
-		if cursor = nextCursor; cursor == nil {
-			return nil
-		}
-	}
+	})
 }

@@ -46,19 +46,23 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-type purger struct{ Config }
+type purger struct {
+	Config
+	timeGuard *maintenance.TimeGuard
+}
 
 // Start runs the job once per collection interval, until the result is closed.
 func Start(config Config) *worker.Group {
 	workers := worker.NewGroup()
-	maintenance.RepeatEachInterval(workers, config.Source, purger{config}.runRound)
+	maintenance.RepeatEachInterval(workers, config.Source, purger{config, &maintenance.TimeGuard{}}.runRound)
 	return workers
 }
 
 func (p purger) runRound(ctx context.Context) {
-	if !p.Clock.IsTimeKnown() || !p.Source.Map().HasErasurePeriod() {
+	if !p.Clock.IsTimeKnown() {
 		return
 	}
+	p.timeGuard.StartRound(p.Clock.Now(), cluster.Duration(p.Source.Map().Settings().CollectionIntervalMs))
 	host := p.FindHost()
 	times, err := p.loadTimes(host)
 	if err != nil {
@@ -72,6 +76,7 @@ func (p purger) runRound(ctx context.Context) {
 		p.reportStore(times, "being purged")
 		if err := p.purgeStore(ctx, host, times); err != nil {
 			detail = err.Error()
+			p.Logger.Info("the purge of the index store will be repeated", "reason", err)
 		}
 	}
 	p.reportStore(times, detail)
@@ -82,14 +87,14 @@ func (p purger) loadTimes(host *replication.Host) (*replicationpb.ErasureTimes, 
 	if host == nil {
 		return nil, errors.New("the store is not open")
 	}
-	times, err := host.ReadErasureTimes()
+	times, err := host.Purger().ReadErasureTimes()
 	nowMs := p.Clock.Now().UnixMilli()
 	times.ErasedBeforeMs = cluster.DiscardFutureTime(times.ErasedBeforeMs, nowMs)
 	if err != nil || cluster.DiscardFutureTime(times.StartedMs, nowMs) != 0 {
 		return times, err
 	}
 	times.StartedMs = nowMs
-	return times, host.WriteErasureTimes(times)
+	return times, host.Purger().WriteErasureTimes(times)
 }
 
 func (p purger) reportStore(times *replicationpb.ErasureTimes, detail string) {
@@ -109,16 +114,19 @@ func (p purger) isPurgeDue(storeID uint64, times *replicationpb.ErasureTimes) bo
 }
 
 func (p purger) purgeStore(ctx context.Context, host *replication.Host, times *replicationpb.ErasureTimes) error {
-	if p.Source.Map().AreDeletionsSuspended() {
-		return cluster.ErrDeletionsSuspended
+	if err := maintenance.ConfirmDeletionsAllowed(ctx, p.Source); err != nil {
+		return err
 	}
 	start := p.Clock.Now()
-	if err := host.Purge(ctx, p.Surveyor.ReadCommitIndexes(ctx)); err != nil {
+	if err := host.DeleteReplacedRows(p.Source.Map().ReleasedIncarnation()); err != nil {
+		return err
+	}
+	if err := host.Purger().Purge(ctx, p.Surveyor.ReadCommitIndexes(ctx)); err != nil {
 		return err
 	}
 	p.Logger.Info("purged deleted rows from the index store", "duration", p.Clock.Now().Sub(start))
 	times.ErasedBeforeMs = start.UnixMilli()
-	return host.WriteErasureTimes(times)
+	return host.Purger().WriteErasureTimes(times)
 }
 
 // eraseSetAsideStores deletes them once they are due. All were set aside before startedMs, and may then have held
@@ -132,10 +140,10 @@ func (p purger) eraseSetAsideStores(ctx context.Context, host *replication.Host,
 	if nowMs-header.ErasureRequestedMs < periodMs {
 		retentionMs = header.Settings.QuarantinePeriodMs
 	}
-	paths, err := host.ListSetAsideStores()
+	paths, err := host.Purger().ListSetAsideStores()
 	switch {
 	case err != nil || len(paths) == 0:
-	case nowMs-startedMs < retentionMs:
+	case p.timeGuard.LimitTime(p.Clock.Now()).UnixMilli()-startedMs < retentionMs:
 		err = fmt.Errorf("in quarantine until %s", time.UnixMilli(startedMs+retentionMs).UTC().Format(time.RFC3339))
 	default:
 		err = p.deleteSetAsideStores(ctx, host, paths)
@@ -162,5 +170,5 @@ func (p purger) deleteSetAsideStores(ctx context.Context, host *replication.Host
 		return err
 	}
 	p.Logger.Info("deleting the index stores that were set aside", "directories", paths)
-	return host.DeleteSetAsideStores()
+	return host.Purger().DeleteSetAsideStores()
 }

@@ -29,7 +29,13 @@ const (
 
 // Contents describes all records of an extent, referenced or not.
 type Contents struct {
-	RecordBytes  uint64
+	RecordBytes uint64
+	// ErasedBytes is the garbage in unnamed records, which holds nothing of its objects.
+	ErasedBytes uint64
+	// IsNameTable means that the records form a NameTable, with UnreferencedNameCount keys to erase.
+	IsNameTable           bool
+	UnreferencedNameCount int
+
 	payloadBytes uint64
 	planBytes    int
 
@@ -55,6 +61,14 @@ func (c *Contents) AddRecord(entry format.RecordEntry) {
 	}
 }
 
+// AddName accounts for the key of an unnamed record.
+func (c *Contents) AddName(key string) { c.planBytes += len(key) }
+
+// NeedsErasure reports whether the extent of row, whose garbage was just measured, holds anything of a deleted object.
+func (c Contents) NeedsErasure(row *clusterpb.Extent) bool {
+	return row.GarbageBytes > c.ErasedBytes || c.UnreferencedNameCount > 0
+}
+
 // ChooseReason returns why the extent of row, whose garbage was just measured, should be rewritten.
 func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Contents, limits Limits) clusterpb.RepackReason {
 	settings := clusterMap.Settings()
@@ -63,8 +77,10 @@ func ChooseReason(clusterMap *cluster.Map, row *clusterpb.Extent, contents Conte
 		return clusterpb.RepackReason_COMPACT
 	case cluster.NeedsReencoding(row):
 		return clusterpb.RepackReason_REENCODE
-	case row.GarbageBytes > 0 && clusterMap.IsErasureDue(row, row.MeasuredMs):
+	case contents.NeedsErasure(row) && clusterMap.IsErasureDue(row, row.MeasuredMs):
 		return clusterpb.RepackReason_ERASE
+	case contents.IsNameTable:
+		return clusterpb.RepackReason_NONE
 	case contents.gainsFromPacking(row, erasure.DefaultGeometry(clusterMap.FindRepackWidth()), limits):
 		return clusterpb.RepackReason_PACK
 	case row.RecordBytes < settings.ExtentMaxBytes/2 && contents.planBytes < limits.planBytes/2:

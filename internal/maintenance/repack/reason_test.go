@@ -15,12 +15,11 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/extent/format"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // buildMap returns a map with one healthy group of each width, with IDs from 1.
 func buildMap(t *testing.T, widths ...int) *cluster.Map {
-	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings(), ClusterVersion: uint32(release.Repacking)}}
+	update := &clusterpb.MapUpdate{Version: 1, Header: &clusterpb.Header{Settings: cluster.DefaultSettings()}}
 	for index, width := range widths {
 		group := &clusterpb.Group{Id: uint32(index + 1)}
 		for range width {
@@ -50,7 +49,7 @@ func TestStripeAndPlanFitTheirSharesOfMemory(t *testing.T) {
 		for _, recordSize := range []int{1<<10 + 1, 128<<10 + 1, 2<<20 + 1, format.MaxRecordSize} {
 			var plan Plan
 			for !plan.IsFull(64<<20, limits) {
-				plan.AddRecord(format.RecordEntry{Locator: &clusterpb.Locator{Length: uint32(recordSize)}})
+				plan.AddRecord(Record{RecordEntry: format.RecordEntry{Locator: &clusterpb.Locator{Length: uint32(recordSize)}}})
 			}
 			if int64(plan.planBytes) > memoryLimit/16+planBytesPerRecord {
 				t.Errorf("a plan takes %d bytes, expected at most 1/16 of %d", plan.planBytes, memoryLimit)
@@ -77,7 +76,7 @@ func TestOutputIsNeverPackedAgain(t *testing.T) {
 			maxSize := format.MaxRecordSize >> random.IntN(12)
 			minSize := 1 + random.IntN(maxSize)
 			for index := range 1 + random.IntN(1<<random.IntN(11)) {
-				plan.AddRecord(format.RecordEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}})
+				plan.AddRecord(Record{RecordEntry: format.RecordEntry{Owner: format.Owner{Key: fmt.Sprint(index)}, Locator: &clusterpb.Locator{Length: uint32(minSize + random.IntN(maxSize-minSize+1))}}})
 			}
 			for _, writerMemory := range memoryLimits {
 				row, contents := describeOutput(&plan, geometry, ComputeLimits(writerMemory))
@@ -97,12 +96,11 @@ func TestPlanAllocation(t *testing.T) {
 		modify   func(*cluster.Map)
 		expected [3]int // The widths for packing, re-encoding and compaction; zero is a pause.
 	}{
-		"healthy":       {func(*cluster.Map) {}, [3]int{63, 63, 63}},
-		"move":          {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
-		"rebuild":       {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
-		"failed drive":  {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
-		"setting":       {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
-		"older version": {func(m *cluster.Map) { m.Header.ClusterVersion = uint32(release.Baseline) }, [3]int{}},
+		"healthy":      {func(*cluster.Map) {}, [3]int{63, 63, 63}},
+		"move":         {func(m *cluster.Map) { m.Groups[2].Move = &clusterpb.SlotMove{Id: 2} }, [3]int{0, 12, 12}},
+		"rebuild":      {func(m *cluster.Map) { m.Groups[2].SetRebuildingSlots(erasure.SlotSetOf(1)) }, [3]int{0, 12, 12}},
+		"failed drive": {func(m *cluster.Map) { m.Drives[firstWideDrive].State = clusterpb.Drive_FAILED }, [3]int{0, 12, 12}},
+		"setting":      {func(m *cluster.Map) { m.Settings().RepackGroupWidth = 12 }, [3]int{12, 12, 12}},
 		"full drives": {func(m *cluster.Map) {
 			m.Drives[0].Full = true
 			m.Drives[firstWideDrive].Full = true
@@ -129,7 +127,7 @@ func TestFullOutputOfPhotosHasLittlePadding(t *testing.T) {
 		for _, sizes := range workload.PhotoSizes() {
 			if random.Float64() < sizes.Share {
 				for size := sizes.Minimum + random.Int64N(sizes.Maximum-sizes.Minimum); size > 0; size -= format.MaxRecordSize {
-					plan.AddRecord(format.RecordEntry{Owner: format.Owner{Key: strings.Repeat("k", 64)}, Locator: &clusterpb.Locator{Length: uint32(min(size, format.MaxRecordSize))}})
+					plan.AddRecord(Record{RecordEntry: format.RecordEntry{Owner: format.Owner{Key: strings.Repeat("k", 64)}, Locator: &clusterpb.Locator{Length: uint32(min(size, format.MaxRecordSize))}}})
 				}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/buffer"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/packer"
 	"github.com/tristore/tristore/internal/extent/reader"
@@ -23,6 +24,7 @@ import (
 const (
 	PointBeforeAllocate fault.Point = "repack.before_allocate"
 	PointAfterAllocate  fault.Point = "repack.after_allocate"
+	PointAfterNameTable fault.Point = "repack.after_name_table" // Only for a large output with encrypted records.
 	PointAfterStripe    fault.Point = "repack.after_stripe"
 	PointAfterSeal      fault.Point = "repack.after_seal"
 	PointBeforeRelocate fault.Point = "repack.before_relocate" // Before each batch of relocations.
@@ -30,7 +32,7 @@ const (
 )
 
 // FaultPoints lists the package's fault points.
-var FaultPoints = []fault.Point{PointBeforeAllocate, PointAfterAllocate, PointAfterStripe, PointAfterSeal, PointBeforeRelocate, PointAfterRelocate}
+var FaultPoints = []fault.Point{PointBeforeAllocate, PointAfterAllocate, PointAfterNameTable, PointAfterStripe, PointAfterSeal, PointBeforeRelocate, PointAfterRelocate}
 
 // ErrOutdatedPlan reports that the records must be measured again.
 var ErrOutdatedPlan = errors.New("the plan predates an erasure request")
@@ -38,18 +40,18 @@ var ErrOutdatedPlan = errors.New("the plan predates an erasure request")
 // Rewriter executes plans. It holds one stripe in memory at a time.
 type Rewriter struct {
 	maintenance.Dependencies
-	Limits Limits
-	reader *reader.Reader
-	packer *packer.Packer
-	hook   fault.Hook
+	Limits  Limits
+	readers map[drive.Class]*reader.Reader
+	packer  *packer.Packer
+	hook    fault.Hook
 
 	rewrittenBytes, rejectedOutputs prometheus.Counter
 }
 
-// NewRewriter returns a Rewriter. inputs uses drive.ClassRepack.
-func NewRewriter(runner *maintenance.Runner, inputs *reader.Reader, outputs *packer.Packer, limits Limits, hook fault.Hook) *Rewriter {
+// NewRewriter returns a Rewriter. inputs has a reader for drive.ClassRepack and one for drive.ClassRewrite.
+func NewRewriter(runner *maintenance.Runner, inputs map[drive.Class]*reader.Reader, outputs *packer.Packer, limits Limits, hook fault.Hook) *Rewriter {
 	return &Rewriter{
-		Dependencies: runner.Dependencies, Limits: limits, reader: inputs, packer: outputs, hook: hook,
+		Dependencies: runner.Dependencies, Limits: limits, readers: inputs, packer: outputs, hook: hook,
 		rewrittenBytes:  runner.NewCounter("rewritten_bytes_total", "Object bytes moved by repacking, compaction and re-encoding."),
 		rejectedOutputs: runner.NewCounter("unverified_outputs_total", "Repacked extents that were abandoned because reading them back failed."),
 	}
@@ -69,7 +71,7 @@ func PlanAllocation(clusterMap *cluster.Map, reason clusterpb.RepackReason) (clu
 			request.RepackWidth = width
 		}
 	}
-	return request, request.RepackWidth > 0 && clusterMap.Supports(release.Repacking) && !clusterMap.AreDeletionsSuspended()
+	return request, request.RepackWidth > 0 && !clusterMap.AreDeletionsSuspended()
 }
 
 // Execute moves the records of plan to a new extent, and empties plan. A record that cannot be read stays
@@ -95,14 +97,20 @@ func (r *Rewriter) Execute(ctx context.Context, plan *Plan, reason clusterpb.Rep
 		return nil, err
 	}
 	defer output.Close(ctx)
+	if cluster.IsUrgent(reason) && reason != clusterpb.RepackReason_ERASE && r.Source.Map().Supports(release.BackgroundOrder) {
+		output.Class = drive.ClassRewrite
+	}
 	r.hook.Reach(PointAfterAllocate)
 	if err := r.checkErasureRequest(ctx, plan); err != nil {
+		return nil, err
+	}
+	if err := r.moveNamesToTable(ctx, plan, request, output.ID(), output.Geometry()); err != nil {
 		return nil, err
 	}
 
 	var written []*outputRecord
 	for _, stripe := range plan.divideIntoStripes(output.Geometry(), r.Limits) {
-		readable, records, err := r.readStripe(ctx, stripe)
+		readable, records, err := r.readStripe(ctx, output.Class, stripe)
 		readErr = selectReadError(readErr, err)
 		if len(records) == 0 {
 			continue
@@ -142,14 +150,14 @@ func (r *Rewriter) isOutdated(plan *Plan, clusterMap *cluster.Map) bool {
 }
 
 // readStripe returns those of planned whose sources are all readable, their contents, and one failure.
-func (r *Rewriter) readStripe(ctx context.Context, planned []*outputRecord) (readable []*outputRecord, records []format.Record, readErr error) {
+func (r *Rewriter) readStripe(ctx context.Context, class drive.Class, planned []*outputRecord) (readable []*outputRecord, records []format.Record, readErr error) {
 	var entries []format.RecordEntry
 	for _, record := range planned {
 		for _, source := range record.sources {
-			entries = append(entries, format.RecordEntry{Owner: record.Owner, Locator: source})
+			entries = append(entries, format.RecordEntry{Owner: record.getStoredOwner(), Locator: source})
 		}
 	}
-	sources, failures := r.reader.ReadRecords(ctx, entries)
+	sources, failures := r.readers[class].ReadRecords(ctx, entries)
 	for _, record := range planned {
 		count := len(record.sources)
 		if err := errors.Join(failures[:count]...); err == nil {
@@ -208,7 +216,7 @@ func verifyOutput(ctx context.Context, output *packer.Extent, written []*outputR
 
 // matches reports whether data is the concatenation of the sources, by the checksums that were stored with them.
 func (r *outputRecord) matches(owner format.Owner, data []byte) bool {
-	if owner != r.Owner || len(data) != r.countBytes() {
+	if owner != r.getStoredOwner() || len(data) != r.countBytes() {
 		return false
 	}
 	for index, source := range r.sources {

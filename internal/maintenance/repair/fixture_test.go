@@ -30,6 +30,7 @@ import (
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 // fixture is a storage cluster whose nodes run repair, with an in-memory extent table.
@@ -39,6 +40,7 @@ type fixture struct {
 	table    *extenttest.Table
 	services map[uint32]*Service
 	hook     atomic.Pointer[fault.Hook]
+	progress Progress
 	random   *rand.ChaCha8
 }
 
@@ -74,7 +76,7 @@ func (f *fixture) startRepair(node *drivetest.Node) {
 	f.Cleanup(reader.Close)
 	f.services[node.ID] = Start(Config{
 		Transport: node.Transport, Source: f.Source, Table: f.table, Sealer: seal.New(dependencies), Reader: reader,
-		Clock: virtualClock{}, Pacer: &drive.LinkPacer{Site: int(f.Source.Map().Nodes[node.ID].Site), IsEnabled: node.Service.HasRecentClient},
+		Clock: virtualClock{}, Progress: &f.progress,
 		Hook: func(point fault.Point) {
 			if hook := f.hook.Load(); hook != nil {
 				hook.Reach(point)
@@ -205,11 +207,7 @@ func (f *fixture) getRow(stored *storedExtent) *clusterpb.Extent {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(5 * time.Minute); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	poll.WaitUntil(f, 5*time.Minute, 100*time.Millisecond, description, condition)
 }
 
 // requireRestored waits until only stillMissing is marked, and compares the other shards with the writer's.

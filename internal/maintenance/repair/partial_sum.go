@@ -22,14 +22,18 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 	if err != nil {
 		return nil, rpc.Payload{}, err
 	}
-	slots := slices.AppendSeq([]int{t.slot}, request.SecondarySlots().All())
-	if request.BlockCount > windowBlocks || len(slots) > 1+maxSecondarySlots {
-		return nil, rpc.Payload{}, fmt.Errorf("%d partial sums of %d blocks, expected at most %d of %d", len(slots), request.BlockCount, 1+maxSecondarySlots, windowBlocks)
+	if sumCount := 1 + request.SecondarySlots().Count(); request.BlockCount > windowBlocks || sumCount > 1+maxSecondarySlots {
+		return nil, rpc.Payload{}, fmt.Errorf("%d partial sums of %d blocks, expected at most %d of %d", sumCount, request.BlockCount, 1+maxSecondarySlots, windowBlocks)
 	}
 	if err := s.partialSumLimit.acquire(ctx, t.Priority); err != nil {
 		return nil, rpc.Payload{}, err
 	}
 	defer s.partialSumLimit.release()
+	return t.computePartialSums(ctx, request)
+}
+
+// computePartialSums reads the request's subset of the sources, and returns their sum for each of its slots.
+func (t *target) computePartialSums(ctx context.Context, request *repairpb.PartialSumRequest) (*repairpb.PartialSumResponse, rpc.Payload, error) {
 	subset := request.SubsetSlots()
 	failed, shards := subset, make([][]byte, t.geometry.Width())
 	buffers, latenciesMs := t.readSources(ctx, subset, request.FirstBlock, request.BlockCount)
@@ -44,8 +48,10 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 		response.SetFailedSlots(failed)
 		return response, rpc.Payload{}, nil
 	}
+	slots := slices.AppendSeq([]int{t.slot}, request.SecondarySlots().All())
 	sumBytes := int(request.BlockCount) * drive.BlockSize
 	sums := buffer.Get(len(slots) * sumBytes)
+	var err error
 	for index := 0; index < len(slots) && err == nil; index++ {
 		err = t.geometry.ComputePartialSum(sums.Bytes[index*sumBytes:][:sumBytes], slots[index], shards, request.SourceSlots(), subset)
 	}
@@ -59,13 +65,12 @@ func countSites(slots erasure.SlotSet) (siteCount int) {
 	return siteCount
 }
 
-// selectSources returns k independent candidates, from the site of slot and as few other sites as possible,
-// because each of those costs one inter-site transfer. Among those sites it follows sortSlots, which receives
-// them in random order. It returns the rest of the triple if that needs no more transfers,
-// or is the single mirror of a two-site code.
+// selectSources returns the rest of the triple of slot if it is among candidates: two reads, or one in a two-site code.
+// Otherwise it returns k independent candidates, from the site of slot and as few other sites as possible, because each
+// of those costs one inter-site transfer. Among those sites it follows sortSlots, which receives them in random order.
 func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotSet, sortSlots func([]int)) erasure.SlotSet {
-	if mirror := geometry.LocalSources(slot); mirror.Count() == 1 && geometry.CanDecodeLocally(slot, candidates) {
-		return mirror
+	if geometry.CanDecodeLocally(slot, candidates) {
+		return geometry.LocalSources(slot)
 	}
 	local := erasure.SlotSite(slot)
 	first, second := (local+1)%erasure.SiteCount, (local+2)%erasure.SiteCount
@@ -78,48 +83,117 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 			break
 		}
 	}
-	transferCount := countSites(candidates.OutsideSite(local))
-	if geometry.CanDecodeLocally(slot, candidates) && geometry.LocalSources(slot).Count() <= transferCount {
-		return geometry.LocalSources(slot)
-	}
 	slots := slices.Collect(candidates.All())
 	rand.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
 	sortSlots(slots)
 	return geometry.SelectSources(erasure.SlotSet{}, slices.Values(slots), 0)
 }
 
-// decodeWindow fills blocks from partial sums. It avoids the slots that are marked missing if it can,
-// and replaces the sources that fail.
-func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
+// decodedWindow holds one window of the primary shard and then of each secondary one, unless sources have failed.
+type decodedWindow struct {
+	rpc.Payload
+	// suspected are the slots of another site in which a read or a sum has failed. The whole site may be unreachable.
+	failed, suspected erasure.SlotSet
+}
+
+// decodeWindows fills blocks from the triple or from partial sums, all windows at once. It avoids the slots
+// that are marked missing if it can, and replaces the sources that fail.
+func (r *rebuild) decodeWindows(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
+	outputs := slices.Collect(slices.Chunk(blocks, windowBlocks*drive.BlockSize))
 	for ctx.Err() == nil {
-		candidates := r.findReachableSlots().Without(r.slot).Subtract(r.failedSources)
-		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources} {
-			if r.geometry.CanDecode(r.slot, candidates.Subtract(avoided)) {
-				candidates = candidates.Subtract(avoided)
-			}
+		if err := r.updateSources(); err != nil {
+			return nil, err
 		}
-		if !r.geometry.CanDecode(r.slot, candidates) {
-			return nil, fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
-		}
-		r.sources = selectSources(r.geometry, r.slot, candidates, func(slots []int) { r.service.latencies.sortSlots(slots, r.DriveIds) })
 		r.selectSecondaries(firstBlock)
-		windows, failed := r.addPartialSums(ctx, firstBlock, len(blocks))
-		if failed.IsEmpty() {
-			copy(blocks, windows.Bytes)
-			r.appendToSecondaries(ctx, windows.Bytes[len(blocks):], len(blocks))
-			windows.Release()
+		decode := r.addPartialSums
+		if r.sources == r.geometry.LocalSources(r.slot) {
+			decode = r.readTriple
+		}
+		windows := make([]decodedWindow, len(outputs))
+		var decoders sync.WaitGroup
+		for index, output := range outputs {
+			request := r.newPartialSumRequest(firstBlock+uint32(index)*windowBlocks, len(output))
+			decoders.Go(func() { windows[index] = decode(ctx, request) })
+		}
+		decoders.Wait()
+		if r.storeWindows(ctx, windows, outputs) {
 			return r.decoded.addTrailers(firstBlock, blocks), nil
 		}
-		windows.Release()
-		r.failedSources = r.failedSources.Union(failed)
 	}
 	return nil, ctx.Err()
 }
 
-// addPartialSums returns windowBytes of the primary shard and then of each secondary one, unless sources have failed.
-func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowBytes int) (windows rpc.Payload, failed erasure.SlotSet) {
-	maxPacingDelay := time.Duration(maxPartialSums*r.sources.Count()) * drive.MaxTransferInterval
-	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout+maxPacingDelay)
+func (r *rebuild) updateSources() error {
+	candidates := r.findReachableSlots().Without(r.slot).Subtract(r.failedSources)
+	for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources, r.service.congestion.listCongestedSlots()} {
+		if r.geometry.CanDecode(r.slot, candidates.Subtract(avoided)) {
+			candidates = candidates.Subtract(avoided)
+		}
+	}
+	if !r.geometry.CanDecode(r.slot, candidates) {
+		return fmt.Errorf("%w: slots %v", erasure.ErrTooFewShards, candidates)
+	}
+	r.sources = selectSources(r.geometry, r.slot, candidates, func(slots []int) { r.service.latencies.sortSlots(slots, r.DriveIds) })
+	return nil
+}
+
+// storeWindows releases windows. It copies them to outputs and to the secondary shards and returns true, unless a source has failed.
+func (r *rebuild) storeWindows(ctx context.Context, windows []decodedWindow, outputs [][]byte) bool {
+	var failed erasure.SlotSet
+	for _, window := range windows {
+		defer window.Release()
+		failed = failed.Union(window.failed)
+		r.suspectedSources = r.suspectedSources.Union(window.suspected)
+	}
+	if !failed.IsEmpty() {
+		r.failedSources = r.failedSources.Union(failed)
+		return false
+	}
+	secondarySlots := r.listSecondarySlots()
+	for index, output := range outputs {
+		copy(output, windows[index].Bytes)
+		r.appendToSecondaries(ctx, secondarySlots, windows[index].Bytes[len(output):], len(output))
+	}
+	return true
+}
+
+// newPartialSumRequest returns the request for all of r.sources.
+func (r *rebuild) newPartialSumRequest(firstBlock uint32, windowBytes int) *repairpb.PartialSumRequest {
+	request := &repairpb.PartialSumRequest{Target: r.CloneVT(), FirstBlock: firstBlock, BlockCount: uint32(windowBytes / drive.BlockSize)}
+	request.Target.Priority = r.computePriority()
+	request.SetSecondarySlots(r.listSecondarySlots())
+	request.SetSourceSlots(r.sources)
+	request.SetSubsetSlots(r.sources)
+	return request
+}
+
+// computePriority lowers the maintainer's margin by the slots that this node cannot reach. Control needs seconds to mark
+// a site down, and the reads that are queued meanwhile must not wait behind the later ones of stronger extents.
+func (r *rebuild) computePriority() int32 {
+	reachable := r.findReachableSlots()
+	if r.Priority == copyPriority || reachable == r.online {
+		return r.Priority
+	}
+	return int32(r.geometry.Margin(reachable.Subtract(r.suspectedSources).Subtract(r.missing)))
+}
+
+// readTriple decodes on this node: each site has one source, so a sum there would save no transfer.
+func (r *rebuild) readTriple(ctx context.Context, request *repairpb.PartialSumRequest) decodedWindow {
+	response, sum, err := r.computePartialSums(ctx, request)
+	if err != nil {
+		return decodedWindow{Payload: sum, failed: r.sources}
+	}
+	r.countInterSiteBytes(r.sources.Subtract(response.FailedSlots()), int(request.BlockCount)*drive.BlockSize)
+	window := decodedWindow{Payload: sum, failed: response.FailedSlots()}
+	for slot := range window.failed.All() {
+		window.suspected = window.suspected.Union(r.online.InSite(erasure.SlotSite(slot)))
+	}
+	return window
+}
+
+func (r *rebuild) addPartialSums(ctx context.Context, wholeRequest *repairpb.PartialSumRequest) (window decodedWindow) {
+	windowBytes := int(wholeRequest.BlockCount) * drive.BlockSize
+	ctx, cancel := context.WithTimeout(ctx, partialSumTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
@@ -130,11 +204,9 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowB
 		}
 		// The node of a source combines each site, which spreads the received bytes over the whole group.
 		slots := slices.Collect(subset.All())
-		combinerSlot := slots[r.ExtentId%uint64(len(slots))]
+		combinerSlot := slots[(r.ExtentId+uint64(wholeRequest.FirstBlock/windowBlocks))%uint64(len(slots))]
 		requests.Go(func() {
-			request := &repairpb.PartialSumRequest{Target: r.Target, FirstBlock: firstBlock, BlockCount: uint32(windowBytes / drive.BlockSize)}
-			request.SetSecondarySlots(r.listSecondarySlots())
-			request.SetSourceSlots(r.sources)
+			request := wholeRequest.CloneVT()
 			request.SetSubsetSlots(subset)
 			response, sum, err := partialSumMethod.CallWithPayload(ctx, r.service.config.Transport, r.NodeIds[combinerSlot], rpc.LaneRepair, request, rpc.Payload{})
 			defer sum.Release()
@@ -148,18 +220,18 @@ func (r *rebuild) addPartialSums(ctx context.Context, firstBlock uint32, windowB
 			defer mutex.Unlock()
 			switch failedSources := response.FailedSlots().Intersect(subset); {
 			case !failedSources.IsEmpty():
-				failed = failed.Union(failedSources)
+				window.failed = window.failed.Union(failedSources)
 			case err != nil || len(sum.Bytes) != (1+len(r.secondaries))*windowBytes:
-				failed = failed.With(combinerSlot)
+				window.failed = window.failed.With(combinerSlot)
 				// If another site is unreachable, trying its other nodes would cost one connection timeout each.
-				r.suspectedSources = r.suspectedSources.Union(r.online.InSite(site).OutsideSite(erasure.SlotSite(r.slot)))
-			case windows.Buffer == nil:
-				windows = rpc.Payload{Buffer: sum.Buffer.Retain(), Bytes: sum.Bytes}
+				window.suspected = window.suspected.Union(r.online.InSite(site).OutsideSite(erasure.SlotSite(r.slot)))
+			case window.Buffer == nil:
+				window.Payload = rpc.Payload{Buffer: sum.Buffer.Retain(), Bytes: sum.Bytes}
 			default:
-				subtle.XORBytes(windows.Bytes, windows.Bytes, sum.Bytes)
+				subtle.XORBytes(window.Bytes, window.Bytes, sum.Bytes)
 			}
 		})
 	}
 	requests.Wait()
-	return windows, failed
+	return window
 }

@@ -21,9 +21,12 @@ import (
 // timeSlice is how long a rebuild waits or runs before the maintainer computes its priority again.
 const timeSlice = 3 * time.Second
 
+// maxConcurrentWindows is the number of windows that one rebuild may decode at once.
+const maxConcurrentWindows = 4
+
 // rebuild completes one shard file on a drive of this node. It takes each unit from the cheapest version
 // that passes verification: the file itself, which makes it resumable; the slot's present drive, during
-// a move; partial sums; and finally the valid blocks of all slots.
+// a move; the triple or partial sums; and finally the valid blocks of all slots.
 type rebuild struct {
 	*target
 	destination drive.Shard
@@ -64,7 +67,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 	if source := t.locateShard(t.slot); t.online.Contains(t.slot) && source != r.destination {
 		r.copied = r.newFileReader(source, r.blockCount)
 	}
-	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
+	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindows}
 	defer r.releaseBuffers()
 	r.startSecondaries(ctx, request.SecondarySlots(), request.GroupGeneration, request.FirstBlock)
 	if err := r.rebuildUnits(ctx, request.FirstBlock); err != nil {
@@ -96,15 +99,12 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 	var failure error // A drive that failed once is not awaited again for every unit.
 	reader.fetch = func(ctx context.Context, firstBlock uint32, blocks []byte) (states drive.BlockStates, _ error) {
 		if failure == nil {
-			blockCount := uint32(len(blocks) / drive.BlockSize)
-			if shard.NodeID != r.destination.NodeID {
-				r.service.drives.WaitForPacer(ctx, r.class, blockCount)
-			}
-			var read *buffer.Buffer
-			read, states, failure = r.readShard(ctx, shard, firstBlock, blockCount)
+			var read shardRead
+			read, failure = r.readShard(ctx, shard, firstBlock, uint32(len(blocks)/drive.BlockSize))
 			if failure == nil {
-				copy(blocks, read.Bytes)
-				read.Release()
+				states = read.states
+				copy(blocks, read.blocks.Bytes)
+				read.blocks.Release()
 			}
 		}
 		return states, failure
@@ -114,6 +114,8 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 
 // rebuildUnits proceeds from position until the end of the file or of the time slice.
 func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
+	progress := r.service.config.Progress.newShare(r.Priority)
+	defer progress.setBlockCount(0)
 	for endTime, firstPosition := time.Now().Add(timeSlice), position; position < r.blockCount; {
 		if !time.Now().Before(endTime) && r.canEndSlice(firstPosition, position) {
 			break
@@ -131,6 +133,7 @@ func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
 			}
 		}
 		position = nextPosition
+		progress.setBlockCount(int64(position-firstPosition) * int64(1+len(r.secondaries)))
 	}
 	r.response.NextBlock = position
 	return r.writePending(ctx)
@@ -146,6 +149,7 @@ func (r *rebuild) canEndSlice(firstPosition, position uint32) bool {
 
 // recoverUnit returns the verified unit at position, or nil if it is undecodable, and the next position.
 func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uint32, error) {
+	r.decoded.windowCount = r.countConcurrentWindows()
 	// A reader reads ahead only as far as the cheaper ones are known to lack blocks.
 	gapEnd := r.existing.findGapEnd(position, r.blockCount)
 	for _, reader := range []*unitReader{&r.copied, &r.decoded} {
@@ -166,6 +170,15 @@ func (r *rebuild) recoverUnit(ctx context.Context, position uint32) ([]byte, uin
 	r.countInterSiteBytes(r.online, int(nextPosition-position)*drive.BlockSize)
 	r.response.HasLostStripe = r.response.HasLostStripe || errors.Is(err, format.ErrCorrupt)
 	return unit, nextPosition, nil
+}
+
+// countConcurrentWindows divides the node's windows among its rebuilds, because those of the weakest and of the last extents
+// are few. Partial sums take one window: the link scheduler paces their reads, but not their arrival at this node.
+func (r *rebuild) countConcurrentWindows() int {
+	if !r.geometry.CanDecodeLocally(r.slot, r.online.Subtract(r.missing).Subtract(r.suspectedSources).Subtract(r.service.congestion.listCongestedSlots())) {
+		return 1
+	}
+	return min(maxRebuilds/(maxRebuilds-r.service.rebuildLimit.countFree()), maxConcurrentWindows)
 }
 
 func (r *rebuild) queueWrite(ctx context.Context, position uint32, unit []byte) error {
@@ -197,7 +210,7 @@ func (r *rebuild) writePending(ctx context.Context) error {
 
 func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock uint32, units rpc.Payload) error {
 	r.service.config.Hook.Reach(PointBeforeWrite)
-	if err := r.service.drives.WriteRepair(ctx, r.class, shard, firstBlock, units); err != nil {
+	if err := r.drives.WriteRepair(ctx, r.class, shard, firstBlock, units); err != nil {
 		return err
 	}
 	r.service.metrics.writtenBytes.Add(float64(len(units.Bytes)))
@@ -217,8 +230,9 @@ func (r *rebuild) releaseBuffers() {
 }
 
 func (r *rebuild) findReachableSlots() (reachable erasure.SlotSet) {
+	nodes := r.service.config.Source.Map().Nodes // It may be newer than the request.
 	for slot := range r.online.All() {
-		if r.service.drives.IsReachable(r.NodeIds[slot]) {
+		if r.service.drives.IsReachable(r.NodeIds[slot]) && !nodes[r.NodeIds[slot]].GetDown() {
 			reachable = reachable.With(slot)
 		}
 	}

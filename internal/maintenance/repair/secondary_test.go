@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/drive/drivetest"
 	"github.com/tristore/tristore/internal/erasure"
-	"github.com/tristore/tristore/internal/release"
 )
 
 // countShardReads counts the later reads of shard files on nodes.
@@ -30,25 +28,21 @@ func countShardReads(nodes []*drivetest.Node) *atomic.Int64 {
 }
 
 func TestShardsOfOneSiteShareSourceReads(t *testing.T) {
-	for version, passCount := range map[release.Version]int64{release.Baseline: 2, release.SecondaryShards: 1} {
-		runWithCluster(t, 12, 1, func(f *fixture) {
-			stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
-			header := f.Source.Map().Header.CloneVT()
-			header.ClusterVersion = uint32(version)
-			f.Source.Update(&clusterpb.MapUpdate{Header: header})
-			f.replaceSlots(1, 0, 9)
-			readCount := countShardReads(f.Nodes)
-			f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
-			const sourceCount, windowCount = 6, 3
-			if expected := passCount * sourceCount * windowCount; readCount.Load() != expected {
-				f.Errorf("cluster version %d: %d source reads, expected %d", version, readCount.Load(), expected)
-			}
-			f.requireRestored(stored, erasure.SlotSet{})
-			if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != written {
-				f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, 2*len(stored.shards[0]))
-			}
-		})
-	}
+	runWithCluster(t, 12, 1, func(f *fixture) {
+		stored := f.writeExtent(1, true, 4_000_000, 4_000_000, 1_100_000, 4_000_000)
+		f.replaceSlots(1, 0, 9)
+		f.cutOffSite(2)
+		readCount := countShardReads(f.Nodes)
+		f.waitUntil("no slot is missing", func() bool { return f.getRow(stored).MissingSlots().IsEmpty() })
+		const sourceCount, windowCount = 6, 3
+		if expected := int64(sourceCount * windowCount); readCount.Load() != expected {
+			f.Errorf("%d source reads, expected %d", readCount.Load(), expected)
+		}
+		f.requireRestored(stored, erasure.SlotSet{})
+		if written, interSite := f.sumBytes(); written != 2*len(stored.shards[0]) || interSite != written {
+			f.Errorf("%d bytes written and %d between sites, expected %d", written, interSite, 2*len(stored.shards[0]))
+		}
+	})
 }
 
 func TestMoreMissingShardsThanOneRebuildTakes(t *testing.T) {
@@ -82,6 +76,7 @@ func TestFaultOfSecondaryDestinationIsNotRecordedAsCompletion(t *testing.T) {
 						node.Throttled.SetSpeed(drivefs.Speed{SeekTime: timeSlice})
 					}
 					f.replaceSlots(1, 3, 9)
+					f.cutOffSite(2)
 					resume := f.pauseAt(PointAfterWrite)
 					injectFault(f, stored, slot)
 					resume()
@@ -97,6 +92,7 @@ func TestWrongSourceIsNotPropagatedToSecondaryShard(t *testing.T) {
 		stored := f.writeExtent(1, true, 100_000, 100_000, 100_000)
 		f.falsifyBlock(stored, 3, stored.stripes[1].StripeBlock+2) // Every choice of six sources in two sites includes slot 3.
 		f.replaceSlots(1, 0, 9)
+		f.cutOffSite(2)
 		f.requireRestored(stored, erasure.SlotSet{})
 	})
 }
@@ -108,6 +104,7 @@ func TestExistingFileIsNotRewrittenAsSecondaryShard(t *testing.T) {
 			f.corruptBlock(stored, slots[0], stored.stripes[1].StripeBlock+1)
 			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slots[0]))
 			f.replaceSlots(1, slots[1])
+			f.cutOffSite(2)
 			f.requireRestored(stored, erasure.SlotSet{})
 			expected := len(stored.shards[0]) + int(stored.stripes[1].UnitBlockCount)*drive.BlockSize
 			if written, interSite := f.sumBytes(); written != expected || interSite != expected {

@@ -2,9 +2,10 @@
 // copies slots that move, and deletes the files that a move or replacement leaves behind.
 //
 // A group's maintainer orders its extents by margin and asks the node of each destination drive to
-// rebuild one shard file. That node obtains one partial sum from its own site and one from
-// another, in place of those sites' shards. The same source reads yield the extent's other missing
-// shards in that node's site. All progress is in shard files and extent rows.
+// rebuild one shard file. That node reads the other two shards of the slot's triple. If the triple lacks one, or
+// an inter-site link is congested, it obtains one partial sum from its own site and one from another, in place of k
+// shards. The same source reads then yield the extent's other missing shards in that node's site. All progress is in
+// shard files and extent rows.
 //
 // Invariants:
 //  1. A unit is written only if it matches the checksum that its writer stored in the unit header.
@@ -55,6 +56,8 @@ const (
 	pollInterval = 2 * time.Second
 	// callTimeout bounds one call to control or to a drive, including its wait in the drive's scheduler.
 	callTimeout = 30 * time.Second
+	// partialSumTimeout also covers the waits for a node's admission and for its link.
+	partialSumTimeout = 3 * time.Minute
 	// maxRebuilds and maxPartialSums bound the work of one node. A partial sum holds one window of each
 	// source in a site, at most 12 MiB with the 18+18 code.
 	maxRebuilds    = 8
@@ -77,11 +80,10 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Hook       fault.Hook
-	// Pacer spaces the source reads, which leaves most of the link to clients.
-	Pacer *drive.LinkPacer
 	// QuarantineFile keeps the quarantines of the files whose slots have moved.
 	QuarantineFile *drive.QuarantineFile
 	ErasureReports *maintenance.ErasureReports
+	Progress       *Progress
 }
 
 // Service performs the repair work of one storage node.
@@ -92,6 +94,7 @@ type Service struct {
 	rebuildLimit, partialSumLimit *prioritySemaphore
 	workers                       *worker.Group
 	latencies                     sourceLatencies
+	congestion                    congestionDetector
 	maintained                    atomic.Pointer[maintainedGroups]
 }
 
@@ -105,7 +108,7 @@ type maintainedGroups struct {
 func Start(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Service{
-		config: config, drives: drive.NewClient(config.Transport).WithPacer(config.Pacer), metrics: newMetrics(config.Registerer),
+		config: config, drives: drive.NewClient(config.Transport), metrics: newMetrics(config.Registerer),
 		rebuildLimit: newPrioritySemaphore(maxRebuilds), partialSumLimit: newPrioritySemaphore(maxPartialSums), workers: worker.NewGroup(),
 	}
 	rebuildMethod.Handle(config.Transport, s.handleRebuild)
@@ -130,10 +133,15 @@ func (s *Service) listGroupsToPoll(clusterMap *cluster.Map) []uint32 {
 		maintained = &maintainedGroups{clusterMap, clusterMap.ListMaintainedGroups(s.config.Transport.NodeID())}
 		s.maintained.Store(maintained)
 	}
-	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, func(groupID uint32) bool { return clusterMap.Groups[groupID].Move != nil }) {
+	hasWork := func(groupID uint32) bool { return hasSlotWork(clusterMap.Groups[groupID]) }
+	if s.config.Table.IsRepairIdle() && !slices.ContainsFunc(maintained.groupIDs, hasWork) {
 		return nil
 	}
 	return slices.Clone(maintained.groupIDs)
+}
+
+func hasSlotWork(group *clusterpb.Group) bool {
+	return group.Move != nil || !group.RebuildingSlots().IsEmpty()
 }
 
 func (s *Service) listExtents(ctx context.Context, groupIDs []uint32, filter cluster.ExtentFilter) (rows []*clusterpb.Extent, err error) {

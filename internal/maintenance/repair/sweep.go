@@ -12,6 +12,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -38,6 +39,7 @@ type sweeper struct {
 	// staleFiles holds the files that the current sweep has found.
 	staleFiles map[drive.Shard]bool
 	sweepCount int
+	timeGuard  maintenance.TimeGuard
 }
 
 func waitForSweep(ctx context.Context) bool { return timing.Sleep(ctx, sweepInterval) }
@@ -51,8 +53,9 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	s.cleanMemberships = map[membership]bool{}
 	s.staleFiles = map[drive.Shard]bool{}
 	s.sweepCount++
+	s.timeGuard.StartRound(s.config.Clock.Now(), sweepInterval)
 	maps.Copy(s.quarantine, s.config.QuarantineFile.LoadOnce(ctx))
-	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), Quarantine: s.quarantine}
+	result := maintenance.FileSweep{StartMs: s.config.Clock.Now().UnixMilli(), MapVersion: clusterMap.Version, Quarantine: s.quarantine}
 	// A drive that did not answer keeps its quarantines. It may not have been opened yet.
 	isUnlisted := map[uint64]bool{}
 	for _, local := range clusterMap.Drives {
@@ -70,10 +73,8 @@ func (s *sweeper) sweepDrives(ctx context.Context) {
 	}
 	maps.DeleteFunc(s.quarantine, func(shard drive.Shard, _ time.Time) bool { return !s.staleFiles[shard] && !isUnlisted[shard.DriveID] })
 	s.config.QuarantineFile.Save(ctx, s.quarantine)
-	if clusterMap.HasErasurePeriod() {
-		result.FileCount = len(s.staleFiles)
-		s.config.ErasureReports.Publish(result.BuildReport(clusterpb.ErasureReport_MOVED_FILES, 0, clusterMap.Settings()))
-	}
+	result.FileCount = len(s.staleFiles)
+	s.config.ErasureReports.Publish(result.BuildReport(clusterpb.ErasureReport_MOVED_FILES, 0, clusterMap.Settings()))
 }
 
 func (s *sweeper) sweepDrive(ctx context.Context, address drive.Address, wasClean map[membership]bool) error {
@@ -117,6 +118,7 @@ func selectStaleFiles(files []drive.ShardFile, group *clusterpb.Group, driveID u
 // and copies them too: it may have held the slot before, and the move cannot finish without them.
 func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID uint32, files []drive.ShardFile) error {
 	now := s.config.Clock.Now()
+	confirmedTime := s.timeGuard.LimitTime(now)
 	clusterMap := s.config.Source.Map()
 	isDue := s.sweepCount%sweepsPerRecheck == 0 || !clusterMap.Groups[groupID].RebuildingSlots().IsEmpty()
 	var extentIDs []uint64
@@ -124,7 +126,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 		shard := drive.Shard{Address: address, ExtentID: file.ExtentID, Slot: file.Slot}
 		s.staleFiles[shard] = true
 		extentIDs = append(extentIDs, file.ExtentID)
-		isDue = isDue || !s.quarantine.HasBegun(shard, now) || s.quarantine.HasEnded(shard, now, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
+		isDue = isDue || !s.quarantine.HasBegun(shard, now) || s.quarantine.HasEnded(shard, confirmedTime, cluster.Duration(clusterMap.Settings().QuarantinePeriodMs))
 	}
 	if !isDue {
 		return nil
@@ -152,7 +154,7 @@ func (s *sweeper) sweepFiles(ctx context.Context, address drive.Address, groupID
 			}
 		case state.Group.Move.GetDestinationDriveId() == address.DriveID && int(state.Group.Move.GetSlot()) == file.Slot:
 			delete(s.quarantine, shard)
-		case s.quarantine.HasEnded(shard, now, state.QuarantinePeriod):
+		case s.quarantine.HasEnded(shard, confirmedTime, state.QuarantinePeriod):
 			firstErr = cmp.Or(firstErr, s.deleteStaleFile(ctx, clusterMap, state, shard, blockCount))
 		default:
 			s.quarantine.Add(shard, s.config.Clock.Now())
@@ -169,7 +171,12 @@ func (s *sweeper) deleteStaleFile(ctx context.Context, clusterMap *cluster.Map, 
 		if !clusterMap.IsDriveOnline(current.DriveID) {
 			return nil
 		}
-		if err := s.restoreShard(ctx, drive.ClassRepair, shard, current, 0, blockCount); err != nil {
+		if err := s.restoreShard(ctx, selectMoveClass(clusterMap), shard, current, 0, blockCount); err != nil {
+			return err
+		}
+	}
+	if state.Extents[shard.ExtentID] == nil {
+		if err := backup.CheckArchivedKeys(ctx, clusterMap, s.drives, s.config.Table, shard.ExtentID); err != nil {
 			return err
 		}
 	}

@@ -10,12 +10,14 @@ import (
 	"github.com/tristore/tristore/internal/drive"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/maintenance/repair/repairpb"
+	"github.com/tristore/tristore/internal/rpc"
 )
 
 // target is a validated repairpb.Target.
 type target struct {
 	*repairpb.Target
 	service  *Service
+	drives   *drive.Client // It has the extent's margin.
 	geometry erasure.Geometry
 	slot     int
 	class    drive.Class
@@ -29,6 +31,10 @@ func (s *Service) parseTarget(message *repairpb.Target) (*target, error) {
 	}
 	if width := t.geometry.Width(); !t.geometry.Slots().Contains(t.slot) || len(t.DriveIds) != width || len(t.NodeIds) != width {
 		return nil, fmt.Errorf("slot %d, %d drives and %d nodes do not fit geometry %v", t.slot, len(t.DriveIds), len(t.NodeIds), t.geometry)
+	}
+	t.drives = s.drives
+	if t.Priority != copyPriority {
+		t.drives = s.drives.WithMargin(int(t.Priority))
 	}
 	for slot := range t.geometry.Slots().All() {
 		if t.DriveIds[slot] != 0 {
@@ -49,33 +55,44 @@ func (t *target) readSources(ctx context.Context, slots erasure.SlotSet, firstBl
 	latenciesMs = make([]uint32, t.geometry.Width())
 	var readers sync.WaitGroup
 	for slot := range slots.Intersect(t.online).All() {
-		t.service.drives.WaitForPacer(ctx, t.class, blockCount)
-		if ctx.Err() != nil {
-			break
-		}
 		readers.Go(func() {
-			startTime := time.Now()
-			buffers[slot] = t.readSource(ctx, slot, firstBlock, blockCount)
-			latenciesMs[slot] = uint32(time.Since(startTime).Milliseconds())
+			buffers[slot], latenciesMs[slot] = t.readSource(ctx, slot, firstBlock, blockCount)
 		})
 	}
 	readers.Wait()
 	return buffers, latenciesMs
 }
 
-func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) *buffer.Buffer {
-	blocks, states, err := t.readShard(ctx, t.locateShard(slot), firstBlock, blockCount)
-	if err == nil && !states.AllValid() {
-		blocks.Release()
+func (t *target) readSource(ctx context.Context, slot int, firstBlock, blockCount uint32) (blocks *buffer.Buffer, latencyMs uint32) {
+	read, err := t.readShard(ctx, t.locateShard(slot), firstBlock, blockCount)
+	switch {
+	case err != nil:
+	case read.states.AllValid():
+		blocks = read.blocks
+		t.checkCongestion(ctx, slot, firstBlock, blockCount, read.transferTime)
+	default:
+		read.blocks.Release()
 		t.service.config.Table.ReportDamage(t.ExtentId, erasure.SlotSetOf(slot))
-		return nil
 	}
-	return blocks
+	return blocks, uint32(read.latency.Milliseconds())
 }
 
-// readShard reads blocks with their states.
-func (t *target) readShard(ctx context.Context, shard drive.Shard, firstBlock, blockCount uint32) (*buffer.Buffer, drive.BlockStates, error) {
+type shardRead struct {
+	blocks *buffer.Buffer
+	states drive.BlockStates
+	// latency excludes the wait for this node's link, and transferTime also the time at the drive.
+	latency, transferTime time.Duration
+}
+
+func (t *target) readShard(ctx context.Context, shard drive.Shard, firstBlock, blockCount uint32) (read shardRead, err error) {
+	drives, err := t.drives.WaitForLink(ctx, time.Now(), t.class, rpc.Receive, shard, blockCount)
+	if err != nil {
+		return read, err
+	}
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return t.service.drives.ReadAvailable(ctx, t.class, shard, firstBlock, blockCount)
+	read.blocks, read.states, read.transferTime, err = drives.ReadTimed(ctx, t.class, shard, firstBlock, blockCount)
+	read.latency = time.Since(startTime)
+	return read, err
 }

@@ -23,6 +23,9 @@ const (
 	copyPriority = erasure.MaxWidth + 1
 )
 
+// errLostStripe reports a rebuild that has written every decodable unit, in an extent with a stripe that no drives can complete.
+var errLostStripe = errors.New("the extent has a lost stripe")
+
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
@@ -44,7 +47,7 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	if !cluster.IsCopiedByMoves(row) || group == nil {
 		return nil
 	}
-	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group), class: drive.ClassRepair}
+	t := &task{row: row, group: group, online: clusterMap.FindOnlineSlots(group)}
 	var slots []int
 	if cluster.IsSealedData(row) { // A quarantined extent is copied, but not rebuilt.
 		slots = slices.Collect(row.MissingSlots().Intersect(geometry.Slots()).Intersect(t.online).All())
@@ -58,17 +61,32 @@ func planTask(clusterMap *cluster.Map, row *clusterpb.Extent, failureCount int) 
 	}
 	if step := failureCount % stepCount; step == len(slots) {
 		t.isCopy, t.slot, t.priority = true, int(group.Move.Slot), copyPriority
+		t.class = selectMoveClass(clusterMap)
 		t.destination = drive.LocateDrive(clusterMap, group.Move.DestinationDriveId)
 		return t
 	}
 	// Extents start at different slots, so that all replaced drives of a group are written at once.
-	t.slot = slots[(uint64(failureCount%stepCount)+row.Id)%uint64(len(slots))]
+	// A slot whose triple is whole raises the margin soonest.
+	available := t.online.Subtract(row.MissingSlots())
+	needsPartialSums := func(slot int) bool { return !geometry.CanDecodeLocally(slot, available) }
+	candidates := slices.DeleteFunc(slices.Clone(slots), needsPartialSums)
+	if len(candidates) == 0 || failureCount > 0 {
+		candidates = slots
+	}
+	t.slot = candidates[(uint64(failureCount%stepCount)+row.Id)%uint64(len(candidates))]
 	t.destination = drive.LocateDrive(clusterMap, group.DriveIds[t.slot])
 	t.priority, t.class = computeUrgency(row, t.online)
-	if clusterMap.Supports(release.SecondaryShards) {
+	if needsPartialSums(t.slot) {
 		t.secondarySlots = erasure.SlotSetOf(slots...).InSite(erasure.SlotSite(t.slot)).Without(t.slot)
 	}
 	return t
+}
+
+func selectMoveClass(clusterMap *cluster.Map) drive.Class {
+	if clusterMap.Supports(release.BackgroundOrder) {
+		return drive.ClassMove
+	}
+	return drive.ClassRepair
 }
 
 // computeUrgency returns the priority and the class of a rebuild.
@@ -108,7 +126,7 @@ func (t *task) buildRequest(clusterMap *cluster.Map, progress *repairpb.RebuildR
 }
 
 // rebuildShard calls the destination once per time slice, and returns the total of the responses.
-func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildResponse, error) {
+func (s *Service) rebuildShard(ctx context.Context, t *task, progress *progressShare) (*repairpb.RebuildResponse, error) {
 	total := &repairpb.RebuildResponse{}
 	if !erasure.Geometry(t.row.Geometry).Slots().Contains(t.slot) { // A two-site extent has nothing to copy in its excluded site.
 		return total, nil
@@ -122,6 +140,9 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 		total.NextBlock, total.HasLostStripe = response.NextBlock, total.HasLostStripe || response.HasLostStripe
 		total.UndecodableBlockCount += response.UndecodableBlockCount
 		total.SetSecondarySlots(total.SecondarySlots().Intersect(response.SecondarySlots()))
+		if total.NextBlock < t.row.BlockCount {
+			progress.setBlockCount(int64(total.NextBlock) * int64(1+total.SecondarySlots().Count()))
+		}
 	}
 	return total, nil
 }
@@ -130,7 +151,9 @@ func (s *Service) rebuildShard(ctx context.Context, t *task) (*repairpb.RebuildR
 func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, error) {
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
-	response, err := s.rebuildShard(ctx, t)
+	progress := s.config.Progress.newShare(t.priority)
+	defer progress.setBlockCount(0)
+	response, err := s.rebuildShard(ctx, t, progress)
 	if err != nil {
 		return t.row, err
 	}
@@ -140,6 +163,9 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 	var incompleteErr error
 	if response.UndecodableBlockCount > 0 {
 		incompleteErr = fmt.Errorf("%w: %d blocks", erasure.ErrTooFewShards, response.UndecodableBlockCount)
+		if response.HasLostStripe {
+			incompleteErr = fmt.Errorf("%w: %w", errLostStripe, incompleteErr)
+		}
 		modify = func(row *clusterpb.Extent) bool {
 			isNew := !row.Unrecoverable && response.HasLostStripe && t.row.State != clusterpb.Extent_OPEN
 			row.Unrecoverable, row.MeasuredMs = true, 0 // The collector moves the other records out.

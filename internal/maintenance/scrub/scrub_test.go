@@ -243,7 +243,7 @@ func TestUntrimmedFileIsTrimmedAndNotRepaired(t *testing.T) {
 				f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), blockCount+5, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
 				f.startScrubber()
 				time.Sleep(90 * time.Second)
-				f.requireState(false)
+				f.requireState(sealClockOffset != 0) // A time in the future makes the scrub due.
 				files, err := f.Client.ListShardFiles(t.Context(), f.Nodes[3].Address(), 1)
 				if err != nil || len(files) != 1 || files[0].BlockCount != blockCount {
 					t.Fatalf("listing is %v, %v, expected one file of %d blocks", files, err, blockCount)
@@ -269,21 +269,46 @@ func TestFileIsNotTrimmedWhileDeletionsAreSuspended(t *testing.T) {
 	})
 }
 
-func TestUnresponsiveDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
-	for _, isDownInMap := range []bool{false, true} {
-		t.Run(fmt.Sprint("down in the map: ", isDownInMap), func(t *testing.T) {
-			runWithExtent(t, func(t *testing.T, f *fixture) {
-				f.Nodes[7].Stop()
-				f.setNodeDown(7, isDownInMap)
-				f.startScrubber()
-				time.Sleep(scrubPeriod*3/2 - time.Minute)
-				f.requireState(false)
-				f.flipBit(4, 0)
-				time.Sleep(3 * time.Minute)
-				f.requireState(true, 4)
-			})
-		})
-	}
+func TestOfflineDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.Nodes[7].Stop()
+		f.setNodeDown(7, true)
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		f.flipBit(4, 0)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true, 4)
+	})
+}
+
+func TestRebuildDelaysVerificationByHalfPeriod(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		group := f.Source.Map().Groups[1].CloneVT()
+		group.SetRebuildingSlots(erasure.SlotSetOf(7))
+		f.Source.Update(&clusterpb.MapUpdate{Groups: []*clusterpb.Group{group}})
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true)
+	})
+}
+
+func TestUnresponsiveOnlineDriveIsNotDamagedAndLeavesVerificationUnfinished(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		disk := f.Nodes[7].Memory.Clone()
+		f.Nodes[7].Stop()
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		f.flipBit(4, 0)
+		time.Sleep(3 * time.Minute)
+		f.requireState(false, 4)
+		f.Nodes[7].Start(disk)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true, 4)
+	})
 }
 
 func TestUnrecoverableRecordsAreReportedByKeyOnce(t *testing.T) {

@@ -6,7 +6,7 @@
 // every block once per scrub period, at the drives and at the rate that they enforce for scrubbing.
 //
 // Invariants:
-//  1. A drive that does not answer is never reported as damaged.
+//  1. A drive that does not answer is never reported as damaged, and while it is online the verification is unfinished.
 //  2. An extent's scrubbed time and its damaged slots are stored by one update, so an interrupted
 //     verification is repeated, on this node or on the group's next maintainer.
 //  3. A false report costs repair one verification of that shard file, so two maintainers are harmless.

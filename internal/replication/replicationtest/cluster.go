@@ -14,6 +14,7 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/rpc/simnet"
+	"github.com/tristore/tristore/test/harness/poll"
 )
 
 const (
@@ -227,9 +228,9 @@ func (c *Cluster) WaitForLeader(groupID uint64) (leaderNodeID uint32) {
 // reopens the stores that were moved aside as rolled back, as a node does.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout while waiting until %s", description)
+	poll.WaitUntil(c.t, time.Minute, 10*time.Millisecond, description, func() bool {
+		if condition() {
+			return true
 		}
 		for _, nodeID := range c.ListNodeIDs() {
 			if host := c.Host(nodeID); host != nil && errors.Is(host.Err(), replication.ErrRolledBack) {
@@ -237,5 +238,6 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 				c.Start(nodeID)
 			}
 		}
-	}
+		return false
+	})
 }

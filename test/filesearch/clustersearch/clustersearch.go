@@ -2,7 +2,6 @@
 package clustersearch
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/tristore/tristore/internal/drive/drivefs"
@@ -10,30 +9,34 @@ import (
 	"github.com/tristore/tristore/test/filesearch"
 )
 
-// FindText searches copies of all disks of cluster, so that no file changes meanwhile.
+// FindText returns the files of cluster that contain text.
 func FindText(cluster *testcluster.Cluster, text string) (paths []string, err error) {
+	err = VisitFiles(cluster, filesearch.CollectMatches(text, &paths))
+	return paths, err
+}
+
+// VisitFiles visits copies of all disks of cluster, so that no file changes meanwhile.
+func VisitFiles(cluster *testcluster.Cluster, visit filesearch.Visitor) error {
 	for _, nodeIndex := range cluster.ListNodes() {
 		disks := cluster.CopyDisks(nodeIndex)
-		indexPaths, err := filesearch.FindText(disks.Index, "/", text)
-		if err != nil {
-			return nil, err
+		if err := filesearch.VisitFiles(disks.Index, "/", visit); err != nil {
+			return err
 		}
-		paths = append(paths, indexPaths...)
 		for _, filesystem := range disks.Drives {
 			for _, entry := range filesystem.ListFiles() {
 				file, err := filesystem.Open(entry.Name, drivefs.ModeReadCached)
 				if err != nil {
-					return nil, err
+					return err
 				}
 				contents := make([]byte, entry.Size)
 				if _, err := file.ReadAt(contents, 0); err != nil {
-					return nil, err
+					return err
 				}
-				if bytes.Contains(contents, []byte(text)) {
-					paths = append(paths, fmt.Sprintf("node %d: %s", nodeIndex, entry.Name))
+				if err := visit(fmt.Sprintf("node %d: %s", nodeIndex, entry.Name), contents); err != nil {
+					return err
 				}
 			}
 		}
 	}
-	return paths, nil
+	return nil
 }

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestOnlyANewClusterCreatesAMasterKey(t *testing.T) {
+	cluster := &Cluster{SecurityDirectory: filepath.Join(t.TempDir(), "security")}
+	initializeWithout := func(names ...string) {
+		for _, name := range names {
+			if err := os.Remove(filepath.Join(cluster.SecurityDirectory, name)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := cluster.InitializeSecurity(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	initializeWithout()
+	expected, err := cluster.LoadMasterKey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	initializeWithout("ca.crt", "ca.key", "root-key.json")
+	if actual, err := cluster.LoadMasterKey(); err != nil || actual.ID() != expected.ID() {
+		t.Fatalf("master key %v was replaced, error %v", expected.ID(), err)
+	}
+	for _, name := range []string{"master-key.json", "ca.crt", "root-key.json"} {
+		initializeWithout(name)
+		if _, err := cluster.LoadMasterKey(); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("after the removal of %s, LoadMasterKey gave error %v, expected fs.ErrNotExist", name, err)
+		}
+	}
+}

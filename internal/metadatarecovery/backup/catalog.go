@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// ScanLabel calls visit for the messages with label in the extent whose files are shards. It refuses a label
+// that this release does not know.
+func ScanLabel(ctx context.Context, drives *drive.Client, shards []drive.Shard, label string, visit func(message []byte) error) error {
+	return scanKnownLabels(ctx, drives, shards, func(actual string, message []byte) error {
+		if actual != label {
+			return nil
+		}
+		return visit(message)
+	})
+}
+
+func scanKnownLabels(ctx context.Context, drives *drive.Client, shards []drive.Shard, visit func(label string, message []byte) error) error {
+	return archive.ScanMessages(ctx, drives, shards, func(label string, message []byte) error {
+		switch label {
+		case ChangesLabel, RowsLabel, ManifestLabel, manifestListLabel, KeyRingLabel:
+			return visit(label, message)
+		default:
+			return fmt.Errorf("extent %#x has a message with the label %q: %w", shards[0].ExtentID, label, release.ErrUnknownEncoding)
+		}
+	})
+}
+
+// ReadManifests returns the manifests in the catalog extent whose files are shards.
+func ReadManifests(ctx context.Context, drives *drive.Client, shards []drive.Shard) ([]*backuppb.Manifest, error) {
+	var list backuppb.ManifestList
+	err := scanKnownLabels(ctx, drives, shards, func(label string, message []byte) error {
+		switch label {
+		case ManifestLabel:
+			manifest := &backuppb.Manifest{}
+			list.Manifests = append(list.Manifests, manifest)
+			return manifest.UnmarshalVT(message)
+		case manifestListLabel:
+			return list.UnmarshalVT(message) // It appends to list.Manifests.
+		default:
+			return nil
+		}
+	})
+	return list.Manifests, err
+}
+
+// SelectManifests returns the manifests of store whose chunks are all in extents that satisfy exists, newest first.
+func SelectManifests(manifests []*backuppb.Manifest, store string, exists func(extentID uint64) bool) []*backuppb.Manifest {
+	selected := slices.DeleteFunc(slices.Clone(manifests), func(manifest *backuppb.Manifest) bool {
+		return manifest.Store != store || slices.ContainsFunc(manifest.Chunks, func(chunk *backuppb.Chunk) bool { return !exists(chunk.ExtentId) })
+	})
+	slices.SortFunc(selected, func(a, b *backuppb.Manifest) int {
+		return cmp.Or(b.Position.Compare(a.Position), cmp.Compare(b.StartMs, a.StartMs))
+	})
+	return selected
+}
+
+// Assignment is a span of keys, and the candidate that AssignKeys has chosen for it, or the zero value if none.
+type Assignment[Candidate any] struct {
+	Span      *backuppb.KeySpan
+	Candidate Candidate
+}
+
+// AssignKeys divides keys into maximal spans, in key order, and gives each to the first of candidates that contains it.
+func AssignKeys[Candidate any](keys *backuppb.KeySpan, candidates []Candidate, getSpan func(Candidate) *backuppb.KeySpan) []Assignment[Candidate] {
+	starts := [][]byte{keys.GetStart()}
+	for _, candidate := range candidates {
+		span := getSpan(candidate)
+		starts = append(starts, span.GetStart(), span.GetEnd())
+	}
+	starts = slices.DeleteFunc(starts, func(key []byte) bool { return !keys.Contains(key) })
+	slices.SortFunc(starts, bytes.Compare)
+	starts = slices.CompactFunc(starts, bytes.Equal)
+	owners := make([]int, len(starts)) // One more than the index of a candidate.
+	for index, candidate := range slices.Backward(candidates) {
+		span := getSpan(candidate)
+		position, _ := slices.BinarySearchFunc(starts, span.GetStart(), bytes.Compare)
+		for ; position < len(starts) && span.EndsAfter(starts[position]); position++ {
+			owners[position] = index + 1
+		}
+	}
+	var assignments []Assignment[Candidate]
+	for position, owner := range owners {
+		if position > 0 && owner == owners[position-1] {
+			continue
+		}
+		if position > 0 {
+			assignments[len(assignments)-1].Span.End = starts[position]
+		}
+		assignment := Assignment[Candidate]{Span: &backuppb.KeySpan{Start: starts[position], End: keys.GetEnd()}}
+		if owner > 0 {
+			assignment.Candidate = candidates[owner-1]
+		}
+		assignments = append(assignments, assignment)
+	}
+	return assignments
+}

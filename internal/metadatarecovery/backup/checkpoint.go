@@ -1,0 +1,232 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// ChunkBytes of rows normally fit in one stripe.
+	ChunkBytes = 4<<20 - 64<<10
+	// checkpointBytesPerSecond paces the rows that one store reads for checkpoints.
+	checkpointBytesPerSecond = 32 << 20
+	// maxConcurrentCheckpoints of small groups overlap their round trips, of which each needs about seven, and share stripes.
+	maxConcurrentCheckpoints = 256
+	// checkpointLogBytes of changes make a group's checkpoint due, which bounds what a recovery must sort.
+	checkpointLogBytes = 256 << 20
+	// maxClockError is the error of a node's cluster time that the schedule and the retention allow for.
+	maxClockError = 5 * time.Second
+	// requestedSealDelay is the time that the writers have to seal their extents after a request for checkpoints.
+	requestedSealDelay = 3 * LogInterval
+	// stepDelay allows for the wait until a due checkpoint or seal starts, and for its round trips.
+	stepDelay = 2 * LogInterval
+)
+
+// computeMaxExtentAge keeps the age small against the periods within which extents expire. It also makes the writers
+// seal the extents that they opened before the last request for checkpoints.
+func (s *Service) computeMaxExtentAge() time.Duration {
+	clusterMap := s.config.Source.Map()
+	ageMs := min(cluster.MaxRecoveryExtentAge.Milliseconds(), getCheckpointPeriodMs(clusterMap.Header)/4)
+	ageMs = min(ageMs, cluster.ComputeErasureCycleMs(clusterMap.Settings())/4-stepDelay.Milliseconds())
+	if requestAgeMs := s.config.Clock.Now().UnixMilli() - clusterMap.Header.CheckpointRequestedMs; requestAgeMs >= 0 {
+		ageMs = min(ageMs, requestAgeMs)
+	}
+	return cluster.Duration(ageMs)
+}
+
+// getCheckpointPeriodMs returns the default until control has set the period after an upgrade.
+func getCheckpointPeriodMs(header *clusterpb.Header) int64 {
+	return cmp.Or(header.Settings.CheckpointPeriodMs, cluster.DefaultSettings().CheckpointPeriodMs)
+}
+
+// computeMaxCheckpointAgeMs limits checkpoint_period, so that a checkpoint is replaced within a third of the erasure
+// cycle. An extent is open for at most a quarter of that cycle, so it normally expires before it is due for erasure,
+// and without the delay of a request for checkpoints.
+func computeMaxCheckpointAgeMs(clusterMap *cluster.Map) int64 {
+	limitMs := cluster.ComputeErasureCycleMs(clusterMap.Settings())/3 - stepDelay.Milliseconds()
+	return min(getCheckpointPeriodMs(clusterMap.Header), max(limitMs, 0))
+}
+
+// isCheckpointDue reports whether g needs a checkpoint although its log has no gap.
+func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64) bool {
+	// The groups spread over the last half of the period.
+	periodMs := computeMaxCheckpointAgeMs(clusterMap)
+	periodMs -= int64(g.coverage.GroupId % uint64(periodMs/2+1))
+	ageMs := nowMs - cluster.DiscardFutureTime(g.coverage.CheckpointMs, nowMs)
+	requestedStartMs := clusterMap.Header.CheckpointRequestedMs + (requestedSealDelay + maxClockError).Milliseconds()
+	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
+	mayHaveOtherKey := s.config.Cipher.mayHaveOtherKey(g.coverage.CheckpointMs, nowMs)
+	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.lacksChangeDigest || g.changedBytes >= checkpointLogBytes
+}
+
+// listDueGroups returns the groups with a gap or, if there is none, those whose checkpoint is due.
+func (s *Service) listDueGroups() []uint64 {
+	if groupIDs := s.selectLedGroups((*group).hasGap); len(groupIDs) > 0 {
+		return groupIDs
+	}
+	clusterMap := s.config.Source.Map()
+	nowMs := s.config.Clock.Now().UnixMilli()
+	return s.selectLedGroups(func(g *group) bool { return s.isCheckpointDue(g, clusterMap, nowMs) })
+}
+
+// writeCheckpoints writes at most one checkpoint of each group.
+func (s *Service) writeCheckpoints(ctx context.Context, host *replication.Host) error {
+	isAttempted := map[uint64]bool{}
+	for ctx.Err() == nil {
+		maxAge := s.computeMaxExtentAge()
+		if err := errors.Join(s.rowWriter.SealDueExtents(ctx, maxAge), s.manifestWriter.SealDueExtents(ctx, maxAge)); err != nil {
+			return err
+		}
+		groupIDs := slices.DeleteFunc(s.listDueGroups(), func(groupID uint64) bool { return isAttempted[groupID] })
+		if len(groupIDs) == 0 {
+			return nil
+		}
+		batch := selectCheckpointBatch(host, groupIDs)
+		// Another voter may know of a newer checkpoint.
+		s.exchangeCoverage(batch).Wait()
+		dueGroupIDs := s.listDueGroups()
+		var writes errgroup.Group
+		for _, groupID := range batch {
+			isAttempted[groupID] = true
+			if !slices.Contains(dueGroupIDs, groupID) {
+				continue
+			}
+			writes.Go(func() error {
+				err := s.writeCheckpoint(ctx, host, groupID)
+				if _, hasLostLeadership := errors.AsType[*replication.NotLeaderError](err); err != nil && !hasLostLeadership {
+					return fmt.Errorf("group %d: %w", groupID, err)
+				}
+				return nil
+			})
+		}
+		if err := writes.Wait(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// selectCheckpointBatch returns the prefix of groupIDs whose checkpoints are written concurrently. It ends at the
+// group that brings its estimated size to ChunkBytes, so large groups are written one at a time, at the paced rate.
+func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
+	var totalBytes uint64
+	for index, groupID := range groupIDs {
+		status, found := host.Status(groupID)
+		if !found {
+			return groupIDs[:index+1]
+		}
+		groupBytes, err := host.EstimateDiskUsage(status.Descriptor)
+		totalBytes += groupBytes
+		if err != nil || totalBytes >= ChunkBytes || index+1 == maxConcurrentCheckpoints {
+			return groupIDs[:index+1]
+		}
+	}
+	return groupIDs
+}
+
+func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
+	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
+	writeRows := s.writeAgreedRows
+	if !s.config.Source.Map().Supports(release.DurableChanges) {
+		writeRows = s.writeLocalRows
+	}
+	if err := writeRows(ctx, host, groupID, manifest); err != nil {
+		return err
+	}
+	if s.config.Schema.Store == ControlStore {
+		if err := s.renewKeyRing(ctx, host, groupID); err != nil {
+			return err
+		}
+	}
+	if err := s.writeManifest(ctx, manifest); err != nil {
+		return err
+	}
+	s.config.Cipher.recordCheckpoint(manifest.StartMs)
+	s.checkpoints.Inc()
+	s.publishCoverage(&backuppb.Coverage{GroupId: groupID, Generation: manifest.Position.Generation, Checkpoint: manifest.Position, CheckpointMs: manifest.StartMs})
+	return nil
+}
+
+func (s *Service) writeManifest(ctx context.Context, manifest *backuppb.Manifest) error {
+	if !s.config.Source.Map().Supports(release.SharedCheckpointMessages) {
+		_, err := s.manifestWriter.storeMessage(ctx, ManifestLabel, encodeMessage(manifest))
+		return err
+	}
+	// The concatenation of encoded lists is the encoding of one list.
+	_, err := s.manifestWriter.storePart(ctx, encodeMessage(&backuppb.ManifestList{Manifests: []*backuppb.Manifest{manifest}}))
+	return err
+}
+
+func (s *Service) storeRows(ctx context.Context, rows []byte) (*backuppb.Chunk, error) {
+	if !s.config.Source.Map().Supports(release.SharedCheckpointMessages) {
+		return s.rowWriter.storeMessage(ctx, RowsLabel, rows)
+	}
+	return s.rowWriter.storePart(ctx, rows)
+}
+
+// writeLocalRows is writeAgreedRows for a cluster whose version has no markers.
+func (s *Service) writeLocalRows(ctx context.Context, host *replication.Host, groupID uint64, manifest *backuppb.Manifest) error {
+	view, err := host.Read(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	_, err = s.writeRows(ctx, view, manifest)
+	return err
+}
+
+// writeRows stores the rows of view, describes them in manifest, and returns their digest.
+func (s *Service) writeRows(ctx context.Context, view *replication.View, manifest *backuppb.Manifest) ([]byte, error) {
+	descriptor, appliedIndex, err := view.ReadPosition()
+	if err != nil {
+		return nil, err
+	}
+	manifest.Span = GetKeySpan(descriptor)
+	manifest.CellId = descriptor.CellId
+	manifest.Position = makePosition(descriptor, appliedIndex)
+	var rows, firstKey, lastKey []byte
+	writeChunk := func() error {
+		pause := time.Duration(len(rows)) * time.Second / checkpointBytesPerSecond
+		startTime := time.Now()
+		chunk, err := s.storeRows(ctx, rows)
+		if err != nil {
+			return err
+		}
+		chunk.FirstKey = firstKey
+		chunk.LastKey = bytes.Clone(lastKey)
+		manifest.Chunks = append(manifest.Chunks, chunk)
+		s.checkpointBytes.Add(float64(len(rows)))
+		rows = rows[:0]
+		timing.Sleep(ctx, pause-time.Since(startTime))
+		return nil
+	}
+	digest, err := s.scanRows(ctx, view, func(key, value []byte) error {
+		if len(rows) == 0 {
+			firstKey = bytes.Clone(key)
+		}
+		lastKey = append(lastKey[:0], key...)
+		rows = s.AppendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
+		if len(rows) < ChunkBytes {
+			return nil
+		}
+		return writeChunk()
+	})
+	if err != nil || len(rows) == 0 {
+		return digest, err
+	}
+	return digest, writeChunk()
+}

@@ -1,0 +1,149 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+const (
+	survivorPageBytes = 2 << 20
+	callTimeout       = 10 * time.Second
+)
+
+var errPageFull = errors.New("the page is full")
+
+// baseReader reads the rows of checkpoints and of surviving replicas.
+type baseReader struct {
+	transport *rpc.Transport
+	schema    backup.Schema
+	inventory archive.Inventory
+	// cachedMessage is the one at cachedLocation, in which the next span often begins.
+	cachedLocation archive.Location
+	cachedMessage  []byte
+}
+
+func containsRow(span replication.Span, key []byte) bool {
+	return bytes.Compare(key, span.Start) >= 0 && bytes.Compare(key, span.End) < 0
+}
+
+// scanBase visits the rows of base in span, in key order.
+func (r *baseReader) scanBase(ctx context.Context, base *recoverypb.Base, span replication.Span, visit func(replication.Change) error) error {
+	if base.Checkpoint == nil {
+		return r.scanSurvivor(ctx, base, span, visit)
+	}
+	for _, chunk := range base.Checkpoint.Chunks {
+		if bytes.Compare(chunk.LastKey, span.Start) < 0 || bytes.Compare(chunk.FirstKey, span.End) >= 0 {
+			continue
+		}
+		rows, err := r.readChunk(ctx, chunk)
+		if err != nil {
+			return fmt.Errorf("read the checkpoint at block %d of extent %#x: %w", chunk.Block, chunk.ExtentId, err)
+		}
+		err = backup.VisitChanges(rows, func(row replication.Change) error {
+			if !containsRow(span, row.Key) {
+				return nil
+			}
+			return visit(row)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *baseReader) readChunk(ctx context.Context, chunk *backuppb.Chunk) ([]byte, error) {
+	if location := (archive.Location{ExtentID: chunk.ExtentId, Block: chunk.Block}); location != r.cachedLocation {
+		message, err := archive.ReadMessage(ctx, drive.NewClient(r.transport), r.inventory.Shards[chunk.ExtentId], chunk.Block)
+		if err != nil {
+			return nil, err
+		}
+		r.cachedLocation = location
+		r.cachedMessage = message
+	}
+	if chunk.Length == 0 {
+		return r.cachedMessage, nil
+	}
+	end := int(chunk.Offset) + int(chunk.Length)
+	if end > len(r.cachedMessage) {
+		return nil, fmt.Errorf("the message has %d bytes, expected at least %d", len(r.cachedMessage), end)
+	}
+	return r.cachedMessage[chunk.Offset:end], nil
+}
+
+func (r *baseReader) scanSurvivor(ctx context.Context, base *recoverypb.Base, span replication.Span, visit func(replication.Change) error) error {
+	request := &recoverypb.SurvivorRequest{Store: r.schema.Store, GroupId: base.SurvivorGroupId, Position: base.Position, StartKey: span.Start, EndKey: span.End}
+	for len(request.StartKey) > 0 {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := readSurvivorMethod.Call(callContext, r.transport, base.SurvivorNodeId, rpc.LaneRepair, request)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if err := backup.VisitChanges(page.Rows, visit); err != nil {
+			return err
+		}
+		request.StartKey = page.NextKey
+	}
+	return nil
+}
+
+// readSurvivor serves the rows of a replica in the form that a checkpoint would have.
+func (s *Service) readSurvivor(ctx context.Context, request *recoverypb.SurvivorRequest) (*recoverypb.SurvivorPage, error) {
+	store, host, err := s.findHost(request.Store)
+	if err != nil {
+		return nil, err
+	}
+	if err := rpc.Authorize(ctx, store.Callers); err != nil {
+		return nil, err
+	}
+	if len(request.StartKey) == 0 {
+		return nil, errors.New("start_key is empty")
+	}
+	view, position, err := openSurvivor(host, request.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	if position.Compare(request.Position) != 0 {
+		return nil, fmt.Errorf("the replica of group %d is at {%v}, expected {%v}; repeat the recovery", request.GroupId, position, request.Position)
+	}
+	page := &recoverypb.SurvivorPage{}
+	err = view.ScanPortable(replication.Span{Start: request.StartKey, End: request.EndKey}, func(key, value []byte) error {
+		if len(page.Rows) >= survivorPageBytes {
+			page.NextKey = bytes.Clone(key)
+			return errPageFull
+		}
+		page.Rows = store.Backup.AppendRow(page.Rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		return page, nil
+	}
+	return page, err
+}
+
+// openSurvivor returns a view of a replica, which the caller closes, and its position.
+func openSurvivor(host *replication.Host, groupID uint64) (*replication.View, *backuppb.Position, error) {
+	view, err := host.ReadSurvivor(groupID)
+	if err != nil {
+		return nil, nil, err
+	}
+	descriptor, appliedIndex, err := view.ReadPosition()
+	if err != nil {
+		view.Close()
+		return nil, nil, err
+	}
+	return view, &backuppb.Position{Generation: descriptor.Generation, Index: appliedIndex}, nil
+}

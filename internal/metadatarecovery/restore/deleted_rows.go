@@ -1,0 +1,157 @@
+package restore
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+// prefixDeletedRow starts the scratch keys that sort deleted rows by key and then newest first. No row key starts with it.
+const prefixDeletedRow = 0xff
+
+// deletedRow is an object or a version whose row was deleted. It may still exist in another row.
+type deletedRow struct {
+	key       string
+	object    *indexpb.Object
+	deletedMs int64
+	// deletedBy is the requester's access key, or empty if none was recorded.
+	deletedBy string
+	// isSelected reports that the request undoes this deletion.
+	isSelected bool
+	// wasCurrent reports that a selected deletion removed it from the key's object row, and staysHidden that another did.
+	wasCurrent, staysHidden bool
+	// hidesVersion reports a delete marker whose next older version staysHidden.
+	hidesVersion bool
+}
+
+func (r deletedRow) describeObject() UndeletedObject {
+	return UndeletedObject{Key: r.key, Size: r.object.Size, DeletedAt: time.UnixMilli(r.deletedMs).UTC(), DeletedBy: r.deletedBy}
+}
+
+func (r deletedRow) describeVersion() UndeletedObject {
+	outcome := r.describeObject()
+	outcome.VersionID = r.object.FormatVersionID()
+	outcome.IsDeleteMarker = r.object.IsDeleteMarker
+	return outcome
+}
+
+func listVersionSpans(keys *backuppb.KeySpan) []replication.Span {
+	return rangestate.ListVersionSpans(indexkey.Span{Start: keys.Start, End: keys.End})
+}
+
+// visitDeletedRows calls visit once for each key that has lost rows in the deletions that request selects, with those
+// rows, newest first. The history must select listVersionSpans.
+func (h *history) visitDeletedRows(ctx context.Context, request UndeleteRequest, visitSelected func([]deletedRow) error) error {
+	visit := func(rows []deletedRow) error {
+		if selected := selectDeletedRows(rows); len(selected) > 0 {
+			return visitSelected(selected)
+		}
+		return nil
+	}
+	if err := h.sortDeletedRows(ctx, request.Since); err != nil {
+		return err
+	}
+	iterator, err := h.scratch.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixDeletedRow}})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	var rows []deletedRow
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		row, err := decodeDeletedRow(iterator.Value())
+		if err == nil && len(rows) > 0 && rows[0].key != row.key {
+			err = visit(rows)
+			rows = nil
+		}
+		if err != nil {
+			return err
+		}
+		row.isSelected = request.selectsDeletion(row)
+		row.staysHidden = row.wasCurrent && !row.isSelected
+		row.wasCurrent = row.wasCurrent && row.isSelected
+		rows = appendDeletedRow(rows, row)
+	}
+	if err := iterator.Error(); err != nil || len(rows) == 0 {
+		return err
+	}
+	return visit(rows)
+}
+
+func (r UndeleteRequest) selectsDeletion(row deletedRow) bool {
+	return (r.Until.IsZero() || row.deletedMs <= r.Until.UnixMilli()) && (r.AccessKeyID == "" || row.deletedBy == r.AccessKeyID)
+}
+
+// selectDeletedRows keeps the versions of one key whose last deletion is selected, so that no other deletion is undone.
+func selectDeletedRows(rows []deletedRow) []deletedRow {
+	for index, older := range rows[1:] {
+		rows[index].hidesVersion = rows[index].object.IsDeleteMarker && older.staysHidden
+	}
+	return slices.DeleteFunc(rows, func(row deletedRow) bool { return !row.isSelected })
+}
+
+// sortDeletedRows stores the last deletion of each version from the object row, and from the history, in the scratch database.
+func (h *history) sortDeletedRows(ctx context.Context, since time.Time) error {
+	h.visitDeletion = func(rowKey, value, accessKeyID []byte, timeMs int64) error {
+		if timeMs < since.UnixMilli() {
+			return nil
+		}
+		change := replication.Change{Kind: replication.ChangeSet, Key: rowKey, Value: value}
+		encoded := backup.AppendChange(binary.BigEndian.AppendUint64(nil, uint64(timeMs)), change)
+		encoded = backup.AppendChange(encoded, replication.Change{Kind: replication.ChangeDelete, Value: accessKeyID})
+		row, err := decodeDeletedRow(encoded)
+		if err != nil {
+			return err
+		}
+		sortKey := append(appendEscapedKey([]byte{prefixDeletedRow}, []byte(row.key)), 0, 1)
+		sortKey = append(binary.BigEndian.AppendUint64(sortKey, ^row.object.VersionNumber), rowKey[0])
+		return h.scratch.Set(sortKey, encoded, pebble.NoSync)
+	}
+	for _, span := range h.rowSpans {
+		if err := h.scanRows(ctx, span.base, span.Span, func(*rowState) error { return ctx.Err() }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeDeletedRow(encoded []byte) (deletedRow, error) {
+	row := deletedRow{object: &indexpb.Object{}, deletedMs: int64(binary.BigEndian.Uint64(encoded))}
+	err := backup.VisitChanges(encoded[timeLength:], func(change replication.Change) error {
+		if change.Kind == replication.ChangeDelete {
+			row.deletedBy = string(change.Value)
+			return nil
+		}
+		indexKey, isObjectRow := rangestate.ParseVersionRowKey(change.Key)
+		row.key = string(indexkey.Name(indexKey))
+		row.wasCurrent = isObjectRow
+		return indexpb.DecodeRow(change.Value, row.object)
+	})
+	return row, err
+}
+
+// appendDeletedRow merges row with the last of rows if that is the same version. The later deletion has its final
+// tags and locators.
+func appendDeletedRow(rows []deletedRow, row deletedRow) []deletedRow {
+	if len(rows) == 0 || rows[len(rows)-1].object.VersionNumber != row.object.VersionNumber {
+		return append(rows, row)
+	}
+	last := &rows[len(rows)-1]
+	wasCurrent := last.wasCurrent || row.wasCurrent
+	staysHidden := last.staysHidden || row.staysHidden
+	if row.deletedMs > last.deletedMs || row.deletedMs == last.deletedMs && !row.isSelected {
+		*last = row
+	}
+	last.wasCurrent = wasCurrent
+	last.staysHidden = staysHidden
+	return rows
+}

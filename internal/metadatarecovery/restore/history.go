@@ -1,0 +1,209 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+)
+
+const (
+	// maxConcurrentExtents bounds the extents that are read at once.
+	maxConcurrentExtents = 16
+	scratchMemTableBytes = 32 << 20
+	// orderLength is the size of the generation, the log index and the ordinal that end a scratch key.
+	orderLength   = 20
+	ordinalLength = 4
+	timeLength    = 8
+)
+
+// history holds the changes that follow a set of bases, sorted by row and position.
+//
+// The log can exceed memory, so a scratch database sorts it. A scratch key is the row's key, escaped so that
+// the order of rows is kept, and then the change's order. The value is the time and the encoded change.
+type history struct {
+	baseReader
+	bases []*recoverypb.Base
+	// rowSpans is sorted, and selects the rows of interest.
+	rowSpans []baseRowSpan
+	scratch  *pebble.DB
+	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
+	visitDeletion deletionVisitor
+	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
+	manifests []*backuppb.Manifest
+
+	mutex     sync.Mutex // Guards the following fields while the log is read.
+	links     map[*recoverypb.Base]linkSet
+	localRows map[localRowID]localChange
+	// lastPosition is nil, or the encoded position after which changes are ignored.
+	lastPosition []byte
+}
+
+type baseRowSpan struct {
+	replication.Span
+	base *recoverypb.Base
+}
+
+// localRowID identifies a group-local row of the group that owned the keys from start to end.
+type localRowID struct{ start, end, key string }
+
+type localChange struct {
+	replication.Change
+	span     *backuppb.KeySpan
+	position *backuppb.Position
+}
+
+// quietLogger drops the informational messages of the scratch database.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// withHistory reads the changes that follow bases, of the rows that listRowSpans selects, and calls use. bases
+// are disjoint and in key order. It replaces scratchDirectory, and removes it afterwards.
+func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
+	filesystem vfs.FS, scratchDirectory string, use func(*history) error,
+) error {
+	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base]linkSet{}, localRows: map[localRowID]localChange{}}
+	for _, base := range bases {
+		for _, span := range listRowSpans(base.Span) {
+			h.rowSpans = append(h.rowSpans, baseRowSpan{span, base})
+		}
+	}
+	slices.SortFunc(h.rowSpans, func(a, b baseRowSpan) int { return bytes.Compare(a.Start, b.Start) })
+	err := filesystem.RemoveAll(scratchDirectory)
+	if err != nil {
+		return err
+	}
+	options := &pebble.Options{FS: filesystem, DisableWAL: true, MemTableSize: scratchMemTableBytes, Logger: quietLogger{pebble.DefaultLogger}}
+	h.scratch, err = pebble.Open(scratchDirectory, options)
+	if err != nil {
+		return fmt.Errorf("open the scratch database in %s: %w", scratchDirectory, err)
+	}
+	err = h.readLog(ctx)
+	if err == nil {
+		err = use(h)
+	}
+	return errors.Join(err, h.scratch.Close(), filesystem.RemoveAll(scratchDirectory))
+}
+
+// visitExtents calls visit concurrently for the files of each extent of kind.
+func visitExtents(ctx context.Context, inventory archive.Inventory, kind cluster.ExtentKind, visit func(context.Context, []drive.Shard) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(maxConcurrentExtents)
+	for _, extentID := range inventory.ListExtentIDs(kind) {
+		visits.Go(func() error { return visit(ctx, inventory.Shards[extentID]) })
+	}
+	return visits.Wait()
+}
+
+func (h *history) readLog(ctx context.Context) error {
+	for _, base := range h.bases {
+		h.links[base] = linkSet{}
+	}
+	return visitExtents(ctx, h.inventory, h.schema.LogKind, func(ctx context.Context, shards []drive.Shard) error {
+		return backup.ScanLabel(ctx, drive.NewClient(h.transport), shards, backup.ChangesLabel, h.addChangeSet)
+	})
+}
+
+// findBases returns the bases that overlap keys, except those that ignore the log.
+func (h *history) findBases(keys *backuppb.KeySpan) []*recoverypb.Base {
+	first := sort.Search(len(h.bases), func(index int) bool { return h.bases[index].Span.EndsAfter(keys.GetStart()) })
+	end := first
+	for end < len(h.bases) && h.bases[end].Span.Overlaps(keys) {
+		end++
+	}
+	return slices.DeleteFunc(slices.Clone(h.bases[first:end]), (*recoverypb.Base).GetIgnoresLog)
+}
+
+func (h *history) addChangeSet(message []byte) error {
+	set := &backuppb.ChangeSet{}
+	if err := set.UnmarshalVT(message); err != nil {
+		return err
+	}
+	h.addLinks(set)
+	writes := h.scratch.NewBatch()
+	defer writes.Close()
+	for _, batch := range set.Batches {
+		if !slices.ContainsFunc(h.findBases(batch.Span), func(base *recoverypb.Base) bool { return base.ReplaysBatch(batch) }) {
+			continue
+		}
+		if err := h.addBatch(writes, batch); err != nil {
+			return err
+		}
+	}
+	return writes.Commit(pebble.NoSync)
+}
+
+func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) error {
+	var changes []replication.Change
+	err := backup.VisitChanges(batch.Changes, func(change replication.Change) error {
+		changes = append(changes, change)
+		return nil
+	})
+	var key, value, requester []byte
+	for index, change := range changes {
+		if replication.IsLocalRow(change.Key) {
+			if accessKeyID, found := rangestate.ParseRequester(change); found {
+				requester = accessKeyID
+			}
+			h.addLocalChange(batch, change)
+			continue
+		}
+		if change.Kind == replication.ChangeDelete { // In the scratch database, its value is the requester.
+			change.Value = requester
+		}
+		spanIndex := sort.Search(len(h.rowSpans), func(index int) bool { return bytes.Compare(change.Key, h.rowSpans[index].End) < 0 })
+		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !h.rowSpans[spanIndex].base.ReplaysBatch(batch) {
+			continue
+		}
+		key = append(appendEscapedKey(key[:0], change.Key), 0, 1)
+		key = appendPosition(key, batch.Position)
+		// Ordinals count from the end, because two replicas can end a batch at one entry and begin it at different ones.
+		key = binary.BigEndian.AppendUint32(key, uint32(index-len(changes)))
+		value = backup.AppendChange(binary.BigEndian.AppendUint64(value[:0], uint64(batch.TimeMs)), change)
+		err = cmp.Or(err, writes.Set(key, value, nil))
+	}
+	return err
+}
+
+func appendPosition(encoded []byte, position *backuppb.Position) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, position.GetGeneration()), position.GetIndex())
+}
+
+func appendEscapedKey(escaped, key []byte) []byte {
+	for _, character := range key {
+		escaped = append(escaped, character)
+		if character == 0 {
+			escaped = append(escaped, 0xff)
+		}
+	}
+	return escaped
+}
+
+func (h *history) addLocalChange(batch *backuppb.ChangeBatch, change replication.Change) {
+	id := localRowID{string(batch.Span.GetStart()), string(batch.Span.GetEnd()), string(change.Key)}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.localRows[id].position.IsAfter(batch.Position) {
+		copied := replication.Change{Kind: change.Kind, Key: []byte(id.key), Value: bytes.Clone(change.Value)}
+		h.localRows[id] = localChange{copied, batch.Span, batch.Position}
+	}
+}

@@ -1,0 +1,173 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/replication/replicationpb"
+)
+
+// minRunningVoters is the number of new stores that an election needs.
+const minRunningVoters = 6
+
+// surveys holds the responses of the nodes that have answered, by node ID.
+type surveys map[uint32]*recoverypb.Survey
+
+func (s surveys) isOpen(nodeID uint32) bool { return s[nodeID].GetStoreId() != 0 }
+
+func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Descriptor] {
+	var descriptors []*replication.Descriptor
+	for _, survey := range s {
+		for _, survivor := range survey.Replicas {
+			descriptors = append(descriptors, survivor.GroupDescriptor)
+		}
+	}
+	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
+	return backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan)
+}
+
+// mapSurvivorPositions returns those of the replicas that overlap spans, by node ID and group ID.
+func (s surveys) mapSurvivorPositions(spans []*backuppb.KeySpan) map[[2]uint64]*backuppb.Position {
+	positions := map[[2]uint64]*backuppb.Position{}
+	for nodeID, survey := range s {
+		for _, survivor := range survey.Replicas {
+			if slices.ContainsFunc(spans, backup.GetKeySpan(survivor.GroupDescriptor).Overlaps) {
+				positions[[2]uint64{uint64(nodeID), survivor.GroupDescriptor.GroupId}] = survivor.Position
+			}
+		}
+	}
+	return positions
+}
+
+// listCheckpointBases converts manifests, and keeps their order.
+func listCheckpointBases(manifests []*backuppb.Manifest) (bases []*recoverypb.Base) {
+	for _, manifest := range manifests {
+		bases = append(bases, &recoverypb.Base{Span: manifest.Span, Position: manifest.Position, CellId: manifest.CellId, Checkpoint: manifest})
+	}
+	return bases
+}
+
+// listBases returns the checkpoints and the usable survivors, newest first. A checkpoint comes from a verified
+// replica, so it precedes a survivor at the same position.
+func (s surveys) listBases(manifests []*backuppb.Manifest) []*recoverypb.Base {
+	bases := listCheckpointBases(manifests)
+	for nodeID, survey := range s {
+		for _, survivor := range survey.Replicas {
+			if descriptor := survivor.GroupDescriptor; survivor.Position.GetGeneration() == descriptor.Generation {
+				bases = append(bases, &recoverypb.Base{
+					Span: backup.GetKeySpan(descriptor), Position: survivor.Position, CellId: descriptor.CellId,
+					SurvivorNodeId: nodeID, SurvivorGroupId: descriptor.GroupId,
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(bases, func(a, b *recoverypb.Base) int { return b.Position.Compare(a.Position) })
+	return bases
+}
+
+// assignBases gives each key of spans the first of candidates that contains it.
+func assignBases(spans []*backuppb.KeySpan, candidates []*recoverypb.Base) (bases []*recoverypb.Base, err error) {
+	for _, span := range spans {
+		for _, assignment := range backup.AssignKeys(span, candidates, (*recoverypb.Base).GetSpan) {
+			if assignment.Candidate == nil {
+				return nil, fmt.Errorf("no readable checkpoint has the keys %s; start the storage nodes of at least two sites", FormatSpan(assignment.Span))
+			}
+			base := assignment.Candidate.CloneVT()
+			base.Span = assignment.Span
+			bases = append(bases, base)
+		}
+	}
+	return bases, nil
+}
+
+// FormatSpan describes a span of index keys.
+func FormatSpan(span *backuppb.KeySpan) string {
+	if len(span.GetEnd()) == 0 {
+		return fmt.Sprintf("from %s to the end", indexkey.Format(span.GetStart()))
+	}
+	return fmt.Sprintf("from %s to %s", indexkey.Format(span.GetStart()), indexkey.Format(span.GetEnd()))
+}
+
+// chooseIncarnation returns one above that of every base. A group that was recovered and lost again before its
+// first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
+func chooseIncarnation(candidates []*recoverypb.Base, lastIncarnation uint64) uint64 {
+	return max(replication.GetIncarnation(candidates[0].Position.GetGeneration()), lastIncarnation) + 1
+}
+
+// makeTemplate returns the descriptor of a group on voterIDs whose first replica is on builderID. A voter that
+// is not running gets a store ID that no store has, so it joins later as a replacement.
+func (s surveys) makeTemplate(clusterMap *cluster.Map, voterIDs []uint32, builderID uint32, incarnation uint64) *replication.Descriptor {
+	template := &replication.Descriptor{ClusterId: clusterMap.Header.ClusterId}
+	first := slices.Index(voterIDs, builderID)
+	for _, nodeID := range slices.Concat(voterIDs[first:], voterIDs[:first]) {
+		storeID := cmp.Or(s[nodeID].GetStoreId(), rand.Uint64())
+		template.Replicas = append(template.Replicas, &replicationpb.Replica{NodeId: nodeID, StoreId: storeID, Site: clusterMap.Nodes[nodeID].GetSite()})
+	}
+	replication.AssignIncarnation(template, incarnation)
+	return template
+}
+
+// listBuilders returns those of voterIDs whose stores are open, and have no replica of keys. If there is none, it
+// returns those whose replicas of keys are abandoned, and are not the source of any of bases.
+func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases []*recoverypb.Base) []uint32 {
+	var emptyIDs, replaceableIDs []uint32
+	for _, nodeID := range voterIDs {
+		isNeeded := func(survivor *recoverypb.Survivor) bool {
+			return !survivor.IsAbandoned || slices.ContainsFunc(bases, func(base *recoverypb.Base) bool {
+				return base.SurvivorNodeId == nodeID && base.SurvivorGroupId == survivor.GroupDescriptor.GroupId
+			})
+		}
+		switch replicas := s.listReplicas(nodeID, keys); {
+		case !s.isOpen(nodeID):
+		case len(replicas) == 0:
+			emptyIDs = append(emptyIDs, nodeID)
+		case !slices.ContainsFunc(replicas, isNeeded):
+			replaceableIDs = append(replaceableIDs, nodeID)
+		}
+	}
+	if len(emptyIDs) > 0 {
+		return emptyIDs
+	}
+	return replaceableIDs
+}
+
+// chooseCell returns a cell with builders for base, if there is one, and prefers that of base. A range that was moving
+// can have lost its quorum in one cell, and still have replicas on all voters of the other.
+func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base, bases []*recoverypb.Base) (cellID uint32, builderIDs []uint32) {
+	for _, cellID := range append([]uint32{base.CellId}, slices.Sorted(maps.Keys(votersByCell))...) {
+		if builderIDs := s.listBuilders(votersByCell[cellID], base.Span, bases); len(builderIDs) > 0 {
+			return cellID, builderIDs
+		}
+	}
+	return 0, nil
+}
+
+// planRestorations spreads bases by size over the voters of their cells, and returns each node's request without the
+// fields that all have in common. votersByCell has control's voters as cell 0.
+func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint32][]uint32, bases []*recoverypb.Base, incarnation uint64) (map[uint32]*recoverypb.RestoreRequest, error) {
+	requests := map[uint32]*recoverypb.RestoreRequest{}
+	chunkCounts := map[uint32]int{}
+	for _, base := range bases {
+		cellID, builderIDs := s.chooseCell(votersByCell, base, bases)
+		if len(builderIDs) == 0 {
+			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
+		}
+		builderID := slices.MinFunc(builderIDs, func(a, b uint32) int { return cmp.Compare(chunkCounts[a], chunkCounts[b]) })
+		chunkCounts[builderID] += 1 + len(base.Checkpoint.GetChunks())
+		if requests[builderID] == nil {
+			requests[builderID] = &recoverypb.RestoreRequest{Template: s.makeTemplate(clusterMap, votersByCell[cellID], builderID, incarnation)}
+			requests[builderID].Template.CellId = cellID
+		}
+		requests[builderID].Bases = append(requests[builderID].Bases, base)
+	}
+	return requests, nil
+}

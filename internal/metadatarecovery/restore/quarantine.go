@@ -1,0 +1,70 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/maintenance"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// undoQuarantines returns the quarantined object extents to the collector. Their proofs may rest on relocations
+// and deletions that the recovered ranges lack.
+func (c *Client) undoQuarantines(ctx context.Context) error {
+	const maxConcurrentUpdates = 256
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	err := cluster.VisitExtents(ctx, c.control, cluster.ExtentQuery{GroupIDs: c.control.Map().ListGroupIDs()}, func(row *clusterpb.Extent) error {
+		if row.State == clusterpb.Extent_QUARANTINED && !cluster.IsRecoveryExtent(row.Id) {
+			updates.Go(func() error {
+				if c.areFilesDeleted(ctx, row) {
+					return nil
+				}
+				return maintenance.UndoQuarantine(ctx, c.control, row)
+			})
+		}
+		return nil
+	})
+	return errors.Join(err, updates.Wait())
+}
+
+// areFilesDeleted reports whether a recovery of control has lost the deletion of the extent of row: some drives
+// lack its first block, and either none has it or the others cannot decode it. A drive that was offline during
+// the deletion keeps its file. The drives may still be opening, so it waits for an answer.
+func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) bool {
+	clusterMap := c.control.Map()
+	if row.BlockCount == 0 || c.control.Now().UnixMilli() < row.QuarantinedMs+clusterMap.Settings().QuarantinePeriodMs {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	geometry := erasure.Geometry(row.Geometry)
+	for {
+		var mutex sync.Mutex
+		var absent, present erasure.SlotSet
+		extent.RunForSlots(geometry.Slots().Subtract(row.MissingSlots()), func(slot int) {
+			states, err := c.drives.Verify(ctx, drive.ClassRepair, drive.LocateShard(clusterMap, row.Id, slot), 0, 1)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil && states.AllValid() {
+				present = present.With(slot)
+			} else if err == nil {
+				absent = absent.With(slot)
+			}
+		})
+		if !present.IsEmpty() {
+			return !geometry.IsDecodable(geometry.Slots().Subtract(absent))
+		}
+		if !absent.IsEmpty() || !timing.Sleep(ctx, pollInterval) {
+			return !absent.IsEmpty()
+		}
+	}
+}

@@ -1,0 +1,455 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// holdReason is the Header.RecoveryHold of a recovered cluster.
+const holdReason = "metadata was recovered from the data drives; check the result, then run 'tristore admin recover --release'"
+
+// Result describes what was recovered of one kind of store.
+type Result struct {
+	GroupCount uint64 `json:"group_count"`
+	RowCount   uint64 `json:"row_count"`
+	// SurvivorCount counts the key spans that began from a surviving replica, which may be newer than Point.
+	SurvivorCount int `json:"survivor_count"`
+	// Point is the time before which every change of every key was recovered, or zero.
+	Point time.Time `json:"point,omitzero"`
+	// Gaps lists the keys and intervals of which the log lacks changes. None begins before Point.
+	Gaps []string `json:"gaps,omitempty"`
+	// LostAccessKeyCount counts the access keys that were discarded in favor of Client.ReplacementKey.
+	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
+}
+
+// Report is the outcome of Recover. A store that had its quorum has no result.
+type Report struct {
+	Control *Result `json:"control"`
+	Index   *Result `json:"index"`
+	// IsHeld reports that this recovery, or an earlier one that may have been interrupted, awaits its release.
+	IsHeld bool `json:"held"`
+	// IndexPoint is the recovery point of the index in that recovery, or zero.
+	IndexPoint time.Time `json:"index_point,omitzero"`
+	// RestoredBucketCount counts the buckets that control lacked, although the index has their objects.
+	RestoredBucketCount int `json:"restored_bucket_count,omitempty"`
+}
+
+// Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
+// cluster serves again. After an error it can be repeated, and continues with what is still lost.
+// lostNodeNames are silent nodes whose stores the operator declares lost.
+func (c *Client) Recover(ctx context.Context, lostNodeNames ...string) (Report, error) {
+	lostNodeIDs, err := c.findNodeIDs(lostNodeNames)
+	if err != nil {
+		return Report{}, err
+	}
+	return c.startIncarnation(ctx, declaration{lostNodeIDs: lostNodeIDs})
+}
+
+// startIncarnation is the only way to abandon history (I19). For control and then the index, it proves that the old
+// groups cannot continue, fences their writers, and creates groups whose counters exceed all used ones. It then fences the
+// old replicas, reconciles the buckets, and waits for checkpoints. Each step can be repeated after an interruption.
+func (c *Client) startIncarnation(ctx context.Context, declared declaration) (report Report, err error) {
+	if err := c.waitForNodes(ctx, declared); err != nil {
+		return report, err
+	}
+	if err := c.checkGateways(ctx, declared, 0); err != nil {
+		return report, err
+	}
+	if err := c.abandonReplicas(ctx, declared); err != nil {
+		return report, err
+	}
+	declared.abandonedNodeIDs = nil // The surveys now show which replicas are abandoned.
+	report.Control, err = c.recoverControl(ctx, declared)
+	if err != nil {
+		return report, fmt.Errorf("recover control: %w", err)
+	}
+	report.Index, err = c.recoverIndex(ctx, declared)
+	if err != nil {
+		return report, fmt.Errorf("recover the index: %w", err)
+	}
+	clusterMap, err := c.readMap(ctx)
+	if err != nil || clusterMap.Header.RecoveryHold == "" {
+		return report, err
+	}
+	// An earlier call may have been interrupted before the following steps.
+	report.IsHeld = true
+	if pointMs := clusterMap.Header.RecoveryPointMs; pointMs != 0 {
+		report.IndexPoint = time.UnixMilli(pointMs).UTC()
+	}
+	if err := c.recordRecoveredSpans(ctx); err != nil {
+		return report, err
+	}
+	fenceVersion := c.control.Map().Version
+	const step = "waiting until every range has a quorum and a placement group accepts writes; if a range has only five voters, see 'tristore admin attest --help'"
+	err = c.runStep(func() string { return step }, func() error { return c.waitUntilServing(ctx) })
+	if err != nil {
+		return report, err
+	}
+	if err := c.checkGateways(ctx, declared, fenceVersion); err != nil {
+		return report, err
+	}
+	if report.RestoredBucketCount, err = c.reconcileBuckets(ctx); err != nil {
+		return report, err
+	}
+	const lastStep = "the cluster serves again; waiting for the first checkpoints of the recovered groups"
+	return report, c.runStep(func() string { return lastStep }, func() error { return c.waitForCheckpoints(ctx) })
+}
+
+// waitForCheckpoints returns once every recovered key has a checkpoint of its incarnation. Until then, another recovery
+// would begin from the abandoned history.
+func (c *Client) waitForCheckpoints(ctx context.Context) error {
+	quiet := *c
+	quiet.progress = io.Discard
+	for _, store := range []string{backup.ControlStore, backup.IndexStore} {
+		pending := c.surveyStores(ctx, store).assignNewestDescriptors()
+		for interval := pollInterval; ; interval = min(2*interval, storeOpenTimeout) {
+			found, err := quiet.readCatalog(ctx, c.control.Map().Header.ClusterId, store)
+			pending = slices.DeleteFunc(pending, func(newest backup.Assignment[*replication.Descriptor]) bool {
+				checkpoints := backup.AssignKeys(newest.Span, found.manifests, (*backuppb.Manifest).GetSpan)
+				return !slices.ContainsFunc(checkpoints, func(checkpoint backup.Assignment[*backuppb.Manifest]) bool {
+					return replication.GetIncarnation(checkpoint.Candidate.GetPosition().GetGeneration()) < replication.GetIncarnation(newest.Candidate.GetGeneration())
+				})
+			})
+			if len(pending) == 0 {
+				break
+			}
+			if !timing.Sleep(ctx, interval) {
+				return fmt.Errorf("the recovered %s keys %s have no checkpoint: %w", store, FormatSpan(pending[0].Span), errors.Join(ctx.Err(), err))
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Client) waitUntilServing(ctx context.Context) error {
+	// A floor of zero changes nothing, but needs a linearizable read of every range.
+	for c.index.RaiseEpochFloorEverywhere(ctx, 0) != nil {
+		if !timing.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	clusterMap, err := c.control.WaitForMap(ctx, func(clusterMap *cluster.Map) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(clusterMap.Groups)), cluster.AcceptsExtents)
+	})
+	// A gateway with an older map would write with an epoch that the new ranges reject.
+	isBehind := func(survey *recoverypb.Survey) bool { return survey.MapVersion < clusterMap.Version }
+	for deadline := time.Now().Add(storeOpenTimeout); err == nil && time.Now().Before(deadline); err = ctx.Err() {
+		timing.Sleep(ctx, pollInterval)
+		gateways := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetGateway))
+		if !slices.ContainsFunc(slices.Collect(maps.Values(gateways)), isBehind) {
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// findClusterID returns the cluster of more than half of the storage nodes.
+func (c *Client) findClusterID(ctx context.Context) (uint64, error) {
+	nodeIDs := c.listNodeIDs((*clusterpb.Roles).GetStorage)
+	surveyed := c.surveyNodes(ctx, "", nodeIDs)
+	voteCounts := map[uint64]int{}
+	for _, survey := range surveyed {
+		voteCounts[survey.ClusterId]++
+		if survey.ClusterId != 0 && 2*voteCounts[survey.ClusterId] > len(nodeIDs) {
+			return survey.ClusterId, nil
+		}
+	}
+	return 0, fmt.Errorf("%d of %d storage nodes answer, expected more than half with the drives of one cluster", len(surveyed), len(nodeIDs))
+}
+
+// surveyLostSpans waits for the stores of awaitedNodeIDs, and returns the second of two surveys that both find lost keys,
+// with their surviving replicas at the same positions. One survey is not atomic, so it could miss a range that moves
+// between cells, and just after a loss the survivors still apply entries.
+func (c *Client) surveyLostSpans(ctx context.Context, declared declaration, store string, awaitedNodeIDs []uint32) (surveys, []*backuppb.KeySpan, error) {
+	var previous surveys
+	for {
+		current := c.waitForStores(ctx, store, awaitedNodeIDs)
+		lost, err := c.findLostSpans(declared, store, current)
+		if err := cmp.Or(ctx.Err(), err); err != nil || len(lost) == 0 {
+			return current, nil, err
+		}
+		positions := current.mapSurvivorPositions(lost)
+		if previous != nil && maps.EqualFunc(previous.mapSurvivorPositions(lost), positions, (*backuppb.Position).EqualVT) {
+			return current, lost, nil
+		}
+		if len(positions) > 0 {
+			timing.Sleep(ctx, pollInterval)
+		}
+		previous = current
+	}
+}
+
+func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Result, error) {
+	const store = backup.ControlStore
+	surveyed, lost, err := c.surveyLostSpans(ctx, declared, store, nil)
+	if len(lost) == 0 {
+		return nil, err
+	}
+	clusterID, err := c.findClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.reportProgress("control has lost its quorum")
+	found, err := c.readCatalog(ctx, clusterID, store)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := c.readArchivedMap(ctx, found, surveyed)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.inventory.CheckCompleteness(clusterMap); err != nil {
+		return nil, err
+	}
+	if err := c.admitVoters(ctx, clusterMap, surveyed); err != nil {
+		return nil, err
+	}
+	// The stores that had only lost their label are open now, and may have a quorum.
+	voterIDs := clusterMap.Header.ControlNodes
+	surveyed, lost, err = c.surveyLostSpans(ctx, declared, store, voterIDs)
+	if len(lost) == 0 {
+		return nil, err
+	}
+	if err := c.checkVoters(store, surveyed.isOpen, voterIDs); err != nil {
+		return nil, err
+	}
+	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, lost: lost, votersByCell: map[uint32][]uint32{0: voterIDs}}
+	job.candidates = surveyed.listBases(found.manifests)
+	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
+	newestMap, err := c.readNewestMap(ctx, clusterMap, running)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fenceWriters(ctx, newestMap, running); err != nil {
+		return nil, err
+	}
+	job.incarnation = chooseIncarnation(job.candidates, max(clusterMap.Header.RecoveryIncarnation, newestMap.Header.RecoveryIncarnation))
+	return c.restoreSpans(ctx, job)
+}
+
+// readArchivedMap returns the newest state of each entity of the map, even if it follows a gap in the log.
+func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
+	bases, err := surveyed.chooseBases([]*backuppb.KeySpan{{}}, surveyed.listBases(found.manifests))
+	if err != nil {
+		return nil, err
+	}
+	// Each row is a MapUpdate with one entity, so their concatenation is the whole map.
+	var encoded []byte
+	source := baseReader{transport: c.transport, schema: backup.ControlSchema, inventory: found.inventory}
+	listRowSpans := func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.GetMapSpan()} }
+	err = withHistory(ctx, source, bases, listRowSpans, vfs.NewMem(), scratchDirectoryName, func(h *history) error {
+		return h.scanLatest(ctx, bases[0], nil, state.GetMapSpan(), func(key, value []byte) {
+			if !state.IsSecretRow(key) {
+				encoded = append(encoded, value...)
+			}
+		})
+	})
+	update := &clusterpb.MapUpdate{Version: 1}
+	if err := errors.Join(err, update.UnmarshalVT(encoded)); err != nil {
+		return nil, err
+	}
+	return cluster.NewEmptyMap().Apply(update)
+}
+
+// admitVoters lets the running control voters open their stores.
+func (c *Client) admitVoters(ctx context.Context, clusterMap *cluster.Map, surveyed surveys) error {
+	ctx, cancel := context.WithTimeout(ctx, storeOpenTimeout)
+	defer cancel()
+	for _, nodeID := range clusterMap.Header.ControlNodes {
+		if surveyed[nodeID] == nil || surveyed.isOpen(nodeID) || surveyed[nodeID].Failure != "" {
+			continue
+		}
+		request := &recoverypb.AdmitRequest{ClusterId: clusterMap.Header.ClusterId, IndexMountPoint: clusterMap.Nodes[nodeID].GetIndexMountPoint()}
+		if _, err := admitMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request); err != nil {
+			return fmt.Errorf("node %s: %w", clusterMap.Nodes[nodeID].GetName(), err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Result, error) {
+	clusterMap, err := c.readMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, votersByCell: map[uint32][]uint32{}}
+	job.surveyed, job.lost, err = c.surveyLostSpans(ctx, declared, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
+	if len(job.lost) == 0 {
+		return nil, err
+	}
+	for _, cell := range clusterMap.Cells {
+		job.votersByCell[cell.Id] = cell.NodeIds
+		if err := c.checkVoters(job.store, job.surveyed.isOpen, cell.NodeIds); err != nil {
+			return nil, err
+		}
+	}
+	c.reportProgress("%d spans of index keys have lost their quorum", len(job.lost))
+	found, err := c.readCatalog(ctx, clusterMap.Header.ClusterId, job.store)
+	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
+		return nil, err
+	}
+	job.candidates = job.surveyed.listBases(found.manifests)
+	if _, err := job.surveyed.chooseBases(job.lost, job.candidates); err != nil {
+		return nil, err
+	}
+	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
+		state.BeginIncarnation(header, job.incarnation, holdReason)
+		job.epochFloor = header.Epoch
+		header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.undoQuarantines(ctx); err != nil {
+		return nil, err
+	}
+	result, err := c.restoreSpans(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	if result.Point.IsZero() { // Surviving replicas had every entry.
+		return result, nil
+	}
+	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { header.RecoveryPointMs = result.Point.UnixMilli() })
+}
+
+// findCheckpointPointMs returns the recovery point of manifests, which are sorted newest first, without the log.
+func findCheckpointPointMs(manifests []*backuppb.Manifest) (startMs int64) {
+	for _, assignment := range backup.AssignKeys(&backuppb.KeySpan{}, manifests, (*backuppb.Manifest).GetSpan) {
+		if manifest := assignment.Candidate; manifest != nil {
+			startMs = min(cmp.Or(startMs, manifest.StartMs), manifest.StartMs)
+		}
+	}
+	return startMs
+}
+
+// recordRecoveredSpans retires the old replicas of the keys whose ranges have an incarnation that the header does not
+// list yet. Until no key is lost, a repeated recovery can need those replicas.
+func (c *Client) recordRecoveredSpans(ctx context.Context) error {
+	assignments := c.surveyStores(ctx, backup.IndexStore).assignNewestDescriptors()
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
+		var listedIncarnation uint64
+		for _, span := range header.RecoveredSpans {
+			listedIncarnation = max(listedIncarnation, span.Incarnation)
+		}
+		var previousIncarnation uint64
+		for _, assignment := range assignments {
+			incarnation := replication.GetIncarnation(assignment.Candidate.GetGeneration())
+			if incarnation > listedIncarnation {
+				if incarnation != previousIncarnation {
+					header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: assignment.Span.Start, Incarnation: incarnation})
+				}
+				header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = assignment.Span.End
+			}
+			previousIncarnation = incarnation
+		}
+	})
+}
+
+// restoreJob is the recovery of the lost keys of one kind of store.
+type restoreJob struct {
+	store        string
+	clusterMap   *cluster.Map
+	surveyed     surveys
+	lost         []*backuppb.KeySpan
+	candidates   []*recoverypb.Base
+	votersByCell map[uint32][]uint32
+	incarnation  uint64
+	epochFloor   uint64
+}
+
+func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, error) {
+	bases, err := job.surveyed.chooseBases(job.lost, job.candidates)
+	if err != nil {
+		return nil, err
+	}
+	requests, err := job.surveyed.planRestorations(job.clusterMap, job.votersByCell, bases, job.incarnation)
+	if err != nil {
+		return nil, err
+	}
+	if job.store == backup.IndexStore && job.clusterMap.Supports(release.DurableChanges) {
+		if err := c.archiveSurvivors(ctx, bases); err != nil {
+			return nil, err
+		}
+	}
+	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
+	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))
+	storageNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *clusterpb.Node) bool { return running[member.Id] == nil })
+	result := newResult(bases)
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for nodeID, request := range requests {
+		request.Store = job.store
+		if job.store == backup.ControlStore {
+			request.ReplacementKey = c.ReplacementKey
+		}
+		request.StorageNodes = storageNodes
+		request.PlacementGroups = slices.Collect(maps.Values(job.clusterMap.Groups))
+		request.EpochFloor = job.epochFloor
+		calls.Go(func() error {
+			response, err := restoreMethod.Call(ctx, c.transport, nodeID, rpc.LaneMetadata, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.addResponse(response)
+			return err
+		})
+	}
+	describe := func() string {
+		var rowCount uint64
+		for _, survey := range c.surveyNodes(ctx, "", slices.Collect(maps.Keys(requests))) {
+			rowCount += survey.RestoredRowCount
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		return fmt.Sprintf("%d %s rows are restored", result.RowCount+rowCount, job.store)
+	}
+	return result, c.runStep(describe, calls.Wait)
+}
+
+func newResult(bases []*recoverypb.Base) *Result {
+	result := &Result{}
+	for _, base := range bases {
+		if base.Checkpoint == nil {
+			result.SurvivorCount++
+		}
+	}
+	return result
+}
+
+func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
+	r.GroupCount += response.GetGroupCount()
+	r.RowCount += response.GetRowCount()
+	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
+	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && (r.Point.IsZero() || point.Before(r.Point)) {
+		r.Point = point
+	}
+	for index, keys := range response.GetGaps() {
+		gap := &backuppb.Gap{Span: keys}
+		if index < len(response.GapIntervals) { // A node of release 0.3.0 reports no times.
+			gap = response.GapIntervals[index]
+		}
+		r.Gaps = append(r.Gaps, formatGap(gap))
+	}
+}

@@ -1,0 +1,265 @@
+// Package restore restores the index and control from the recovery extents of package backup, and copies
+// deleted objects back (I16). A Client, which has the administrator's certificate, plans the work. The Service
+// of each node does it, so the rows of the index never pass through the Client's machine in a recovery.
+//
+// Invariants:
+//  1. Keys are recovered only if their group cannot have a quorum, even with every store that does not answer.
+//  2. A replaced replica keeps its rows until an operator releases the recovery, and no store is deleted.
+//  3. The new groups have a new incarnation, and reject every epoch that was used before.
+//  4. Deletions are suspended before a recovered group serves, and until an operator releases them.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control"
+	"github.com/tristore/tristore/internal/control/state"
+	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/extent/archive"
+	"github.com/tristore/tristore/internal/identity"
+	"github.com/tristore/tristore/internal/index/rangestate"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+var (
+	surveyMethod       = rpc.NewMethod[recoverypb.SurveyRequest, recoverypb.Survey](710, "recovery.Survey", rpc.AdminOnly)
+	admitMethod        = rpc.NewMethod[recoverypb.AdmitRequest, rpc.Empty](711, "recovery.Admit", rpc.AdminOnly)
+	restoreMethod      = rpc.NewMethod[recoverypb.RestoreRequest, recoverypb.RestoreResponse](712, "recovery.Restore", rpc.AdminOnly)
+	readSurvivorMethod = rpc.NewMethod[recoverypb.SurvivorRequest, recoverypb.SurvivorPage](713, "recovery.ReadSurvivor", rpc.IndexNodes|rpc.ControlNodes)
+	archiveMethod      = rpc.NewMethod[recoverypb.ArchiveRequest, rpc.Empty](718, "recovery.ArchiveSurvivors", rpc.AdminOnly)
+	abandonMethod      = rpc.NewMethod[recoverypb.AbandonRequest, rpc.Empty](719, "recovery.Abandon", rpc.AdminOnly)
+	undeleteMethod     = rpc.NewMethod[recoverypb.UndeleteRequest, recoverypb.UndeleteResponse](714, "recovery.Undelete", rpc.AdminOnly)
+)
+
+// scratchDirectoryName is the subdirectory of the index directory in which a restoration sorts the log.
+const scratchDirectoryName = "recovery"
+
+// Store is the index or control store of a node.
+type Store struct {
+	Backup *backup.Service
+	// Callers may read its rows.
+	Callers rpc.Callers
+	// GetHost returns the host, or the store's failure, or neither while the node waits to join the cluster.
+	GetHost func() (*replication.Host, error)
+}
+
+// Config configures a Service.
+type Config struct {
+	Transport *rpc.Transport
+	Source    cluster.Source
+	Identity  *identity.Resolver
+	// FS and Directory locate the index directory.
+	FS        vfs.FS
+	Directory string
+	// Stores holds those of the node's roles, by the name of their directory.
+	Stores map[string]Store
+	Cipher *backup.SecretCipher
+	// GetClusterVersion also works without a control leader, on a node with a control replica.
+	GetClusterVersion func() release.Version
+	// Objects is nil without the gateway role.
+	Objects *object.Store
+	// Drives is nil without the storage role.
+	Drives *drive.Service
+	Logger *slog.Logger
+}
+
+// Service serves the recovery methods of one node. It has no goroutine of its own.
+type Service struct {
+	config           Config
+	isRestoring      atomic.Bool
+	restoredRowCount atomic.Uint64
+}
+
+// Serve registers the handlers of a node.
+func Serve(config Config) {
+	s := &Service{config: config}
+	surveyMethod.Handle(config.Transport, s.surveyStore)
+	admitMethod.Handle(config.Transport, func(_ context.Context, request *recoverypb.AdmitRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, config.Identity.AdmitForRecovery(request.ClusterId, request.IndexMountPoint)
+	})
+	abandonMethod.Handle(config.Transport, s.abandonReplicas)
+	archiveMethod.Handle(config.Transport, s.archiveSurvivors)
+	restoreMethod.Handle(config.Transport, s.restoreGroups)
+	readSurvivorMethod.Handle(config.Transport, s.readSurvivor)
+	if config.Objects != nil {
+		undeleteMethod.Handle(config.Transport, s.undeleteObject)
+	}
+}
+
+func (s *Service) findHost(name string) (Store, *replication.Host, error) {
+	store, hasRole := s.config.Stores[name]
+	if !hasRole {
+		return store, nil, fmt.Errorf("the node has no %q store", name)
+	}
+	host, err := store.GetHost()
+	if host == nil {
+		return store, nil, cmp.Or(err, identity.ErrUndecided)
+	}
+	return store, host, nil
+}
+
+func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
+	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
+	survey.ClusterVersion = uint32(s.config.GetClusterVersion())
+	survey.AwaitsCommittedMap = s.config.Drives != nil && s.config.Drives.AwaitsCommittedMap()
+	store, host, err := s.findHost(request.Store)
+	if errors.Is(err, identity.ErrUndecided) {
+		_, statErr := s.config.FS.Stat(filepath.Join(s.config.Directory, request.Store))
+		survey.IsAbsent = errors.Is(statErr, os.ErrNotExist)
+	} else if err != nil {
+		survey.Failure = err.Error()
+	}
+	if host == nil {
+		return survey, nil
+	}
+	survey.StoreId = host.StoreID()
+	for _, status := range host.ListReplicas() {
+		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: host.IsAbandoned(status.Descriptor.GroupId)}
+		survivor.IsLeader = status.IsLeader
+		survivor.UnarchivedSinceMs = store.Backup.FindUnarchivedSinceMs(status.Descriptor.GroupId)
+		if view, position, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {
+			view.Close()
+			survivor.Position = position
+		}
+		survey.Replicas = append(survey.Replicas, survivor)
+	}
+	return survey, nil
+}
+
+// restoration is one call of restoreGroups.
+type restoration struct {
+	*Service
+	host     *replication.Host
+	request  *recoverypb.RestoreRequest
+	response *recoverypb.RestoreResponse
+}
+
+func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.RestoreRequest) (*recoverypb.RestoreResponse, error) {
+	store, host, err := s.findHost(request.Store)
+	if err != nil || request.Template == nil || len(request.PlacementGroups) == 0 {
+		return nil, cmp.Or(err, errors.New("the request has no template or no placement_groups"))
+	}
+	if !s.isRestoring.CompareAndSwap(false, true) {
+		return nil, errors.New("another recovery is running on this node")
+	}
+	defer s.isRestoring.Store(false)
+	defer s.restoredRowCount.Store(0)
+	r := &restoration{Service: s, host: host, request: request, response: &recoverypb.RestoreResponse{}}
+	schema := store.Backup.Schema()
+	inventory, err := r.listInventory(ctx, 0, schema.LogKind, cluster.CheckpointExtent)
+	if err != nil {
+		return nil, err
+	}
+	source := baseReader{transport: s.config.Transport, schema: schema, inventory: inventory}
+	err = withHistory(ctx, source, request.Bases, schema.ListRowSpans, s.config.FS, filepath.Join(s.config.Directory, scratchDirectoryName), func(h *history) error {
+		r.response.PointMs, r.response.GapIntervals = h.assessLog()
+		for _, gap := range r.response.GapIntervals {
+			r.response.Gaps = append(r.response.Gaps, gap.Span)
+		}
+		// The rows of control depend on each other. The counter after a gap would hide the extents allocated in it.
+		if request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
+			h.endAtFirstGap()
+		}
+		for _, base := range request.Bases {
+			for _, keys := range h.listGroupSpans(base) {
+				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	s.config.Logger.Warn("an operator recovered metadata from the data drives", "store", request.Store, "result", r.response, "error", err)
+	return r.response, err
+}
+
+func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {
+	var nodeIDs []uint32
+	for _, member := range r.request.StorageNodes {
+		nodeIDs = append(nodeIDs, member.Id)
+	}
+	inventory := archive.ListInventory(ctx, drive.NewClient(r.config.Transport), nodeIDs, r.request.Template.ClusterId, afterSequence, kinds...)
+	return inventory, cmp.Or(ctx.Err(), inventory.CheckGroups(r.request.PlacementGroups))
+}
+
+func (r *restoration) restoreGroup(ctx context.Context, h *history, base *recoverypb.Base, keys *backuppb.KeySpan) error {
+	spec := replication.RestoreSpec{Descriptor: r.request.Template.CloneVT()}
+	spec.Descriptor.StartKey = keys.Start
+	spec.Descriptor.EndKey = keys.End
+	var secretCipher *backup.SecretCipher
+	if r.request.Store == backup.ControlStore {
+		secretCipher = r.config.Cipher
+		spec.Descriptor.GroupId = control.GroupID
+		spec.Finish = func(batch *replication.Batch) error { return r.finishControl(ctx, h, batch) }
+	} else {
+		spec.Descriptor.GroupId = max(rand.Uint64(), 1)
+		spec.Finish = func(batch *replication.Batch) error {
+			rangestate.WriteRecoveredFloor(batch, r.request.EpochFloor)
+			if slices.ContainsFunc(r.response.Gaps, keys.Overlaps) {
+				if err := rangestate.RepairRowsAfterGap(batch); err != nil {
+					return err
+				}
+			}
+			clusterMap, err := r.config.Source.RefreshMap(ctx)
+			if err != nil {
+				return err
+			}
+			return cmp.Or(rangestate.WriteRecoveredConfigurations(batch, clusterMap.Buckets), ctx.Err())
+		}
+	}
+	spec.ScanRows = func(span replication.Span, set func(key, value []byte)) error {
+		var secretErr error
+		err := h.scanLatest(ctx, base, keys, span, func(key, value []byte) {
+			value, err := secretCipher.DecryptRow(key, value)
+			if err != nil {
+				secretErr = cmp.Or(secretErr, r.discardSecret(key, err))
+				return
+			}
+			set(key, value)
+			r.response.RowCount++
+		})
+		return cmp.Or(err, secretErr)
+	}
+	if err := r.host.RestoreGroup(spec); err != nil {
+		return err
+	}
+	r.response.GroupCount++
+	r.restoredRowCount.Store(r.response.RowCount)
+	return nil
+}
+
+func (r *restoration) finishControl(ctx context.Context, h *history, batch *replication.Batch) error {
+	completion := state.Recovery{
+		Incarnation:  replication.GetIncarnation(r.request.Template.Generation),
+		Hold:         holdReason,
+		StorageNodes: r.request.StorageNodes,
+		MergeKeys:    func(restored *clusterpb.MapUpdate) error { return r.mergeKeyRings(ctx, h, restored) },
+		ListNewerExtents: func(afterSequence uint64) (map[uint64][]drive.Shard, error) {
+			inventory, err := r.listInventory(ctx, afterSequence, cluster.ObjectExtent, cluster.IndexLogExtent, cluster.CheckpointExtent, cluster.CatalogExtent)
+			return inventory.Shards, err
+		},
+	}
+	if r.request.ReplacementKey != nil {
+		completion.AccessKeys = []*clusterpb.AccessKey{r.request.ReplacementKey}
+	}
+	return state.FinishRecovery(batch, completion)
+}

@@ -1,0 +1,325 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup"
+	"github.com/tristore/tristore/internal/metadatarecovery/backup/backuppb"
+	"github.com/tristore/tristore/internal/metadatarecovery/recoverypb"
+	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// copiesPerGateway is the number of objects that each gateway copies at once.
+const copiesPerGateway = 8
+
+// UndeleteRequest selects deleted objects.
+type UndeleteRequest struct {
+	Bucket, Prefix string
+	// Since is the time of the earliest deletion to undo. It is within the quarantine period.
+	Since time.Time
+	// Until, if not zero, is the time of the latest deletion to undo.
+	Until time.Time
+	// AccessKeyID, if not empty, selects the deletions that this access key has requested.
+	AccessKeyID          string
+	Overwrites, IsDryRun bool
+	// ScratchFS and ScratchDirectory locate a directory that is replaced, and removed afterwards.
+	ScratchFS        vfs.FS
+	ScratchDirectory string
+}
+
+// UndeletedObject is the outcome for one object or version.
+type UndeletedObject struct {
+	Key string `json:"key"`
+	// VersionID is that of a permanently deleted version. It is empty for an object that returns as a new one.
+	VersionID      string    `json:"version_id,omitempty"`
+	IsDeleteMarker bool      `json:"delete_marker,omitempty"`
+	Size           uint64    `json:"size"`
+	DeletedAt      time.Time `json:"deleted_at"`
+	// DeletedBy is the requester's access key. It is empty for a lifecycle rule, and before release.DeletionAttribution.
+	DeletedBy string `json:"deleted_by,omitempty"`
+	// IsSkipped reports that the key exists, and was not replaced.
+	IsSkipped bool   `json:"skipped"`
+	Error     string `json:"error,omitempty"`
+}
+
+// Undelete restores the deleted objects and versions of the selected keys, as undeleteKey describes. It includes the
+// deleted buckets of the same name and owner. It calls visit serially, and returns the gaps of the log.
+func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit func(UndeletedObject)) (gaps []string, err error) {
+	clusterMap, err := c.readMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucket := clusterMap.FindBucket(request.Bucket)
+	if bucket == nil {
+		return nil, fmt.Errorf("bucket %q does not exist; create it again if it was deleted", request.Bucket)
+	}
+	if !request.Until.IsZero() && request.Until.Before(request.Since) {
+		return nil, fmt.Errorf("the end time is %s, expected one after the start, %s", request.Until.UTC().Format(time.RFC3339), request.Since.UTC().Format(time.RFC3339))
+	}
+	if request.AccessKeyID != "" && !clusterMap.Supports(release.DeletionAttribution) {
+		return nil, fmt.Errorf("deletions record their access key from cluster version %d on, and the cluster is at %d", release.DeletionAttribution, clusterMap.ClusterVersion())
+	}
+	now, err := c.control.WaitForTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkUndeleteTime(request.Since, now); err != nil {
+		return nil, err
+	}
+	unarchived := c.waitForLog(ctx, now.UnixMilli())
+	found, err := c.readCatalog(ctx, clusterMap.Header.ClusterId, backup.IndexStore)
+	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
+		return nil, err
+	}
+	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit, unarchived: unarchived}
+	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
+		u.gatewayIDs = append(u.gatewayIDs, member.Id)
+	}
+	if len(u.gatewayIDs) == 0 {
+		return nil, errors.New("no gateway is running")
+	}
+	sources, err := u.listSourceBuckets(ctx, clusterMap)
+	// If several of the buckets had a key, the newest one's object must be the result.
+	if !request.Overwrites {
+		slices.Reverse(sources)
+	}
+	for _, source := range sources {
+		if err == nil {
+			err = u.undeleteBucket(ctx, source)
+		}
+	}
+	return u.gaps, err
+}
+
+func (c *Client) checkUndeleteTime(since, now time.Time) error {
+	earliest := now.Add(-cluster.Duration(c.control.Map().Settings().QuarantinePeriodMs))
+	if since.Before(earliest) || since.After(now) {
+		return fmt.Errorf("the time is %s, expected one within quarantine_period: from %s to %s",
+			since.UTC().Format(time.RFC3339), earliest.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// undeletion is one call of Undelete.
+type undeletion struct {
+	*Client
+	request    UndeleteRequest
+	bucket     *clusterpb.Bucket
+	found      catalog
+	gatewayIDs []uint32
+	gaps       []string
+	// unarchived has the changes before the call that are not in the log yet.
+	unarchived []*backuppb.Gap
+
+	mutex sync.Mutex // Serializes visit.
+	visit func(UndeletedObject)
+}
+
+// listBases prefers the newest checkpoint that precedes the first deletion, then the oldest of the others, and then none.
+//
+// The log has the value of each deleted row, so it is replayed from the first deletion whatever the base. A checkpoint
+// supplies the values that a log of release 0.3.0 lacks. An earlier one also starts the chain of links, which
+// otherwise starts at the creation of the cluster.
+func (u *undeletion) listBases(found catalog) []*recoverypb.Base {
+	var earlier, later []*recoverypb.Base
+	for _, base := range listCheckpointBases(found.manifests) {
+		// A checkpoint includes the commits between its start and its marker.
+		if base.Checkpoint.StartMs <= u.request.Since.Add(-backup.LogInterval).UnixMilli() {
+			earlier = append(earlier, base)
+		} else {
+			base.Position = nil
+			later = append(later, base)
+		}
+	}
+	slices.Reverse(later)
+	bases := slices.Concat(earlier, later, []*recoverypb.Base{{Span: &backuppb.KeySpan{}, Checkpoint: &backuppb.Manifest{}}})
+	for _, base := range bases {
+		base.ReplayFromMs = u.request.Since.UnixMilli()
+	}
+	return bases
+}
+
+func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket) error {
+	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
+	keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
+	bases, err := assignBases([]*backuppb.KeySpan{keys}, u.listBases(u.found))
+	if err != nil {
+		return err
+	}
+	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
+		u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
+	}
+	for _, gap := range u.unarchived {
+		if gap.Span.Overlaps(keys) {
+			u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
+		}
+	}
+	var copies errgroup.Group
+	copies.SetLimit(copiesPerGateway * len(u.gatewayIDs))
+	startKey := func(rows []deletedRow) error {
+		hasVersions := sourceBucket.Versioning != clusterpb.Versioning_VERSIONING_OFF || rows[0].object.VersionNumber > 0
+		if hasVersions && u.bucket.Versioning == clusterpb.Versioning_VERSIONING_OFF {
+			return fmt.Errorf("the deleted bucket %q had versions; enable versioning on the new one first", u.bucket.Name)
+		}
+		copies.Go(func() error {
+			u.undeleteKey(ctx, rows, hasVersions)
+			return nil
+		})
+		return ctx.Err()
+	}
+	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
+	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
+		for _, gap := range h.listDeletionGaps(u.found.manifests) {
+			u.gaps = append(u.gaps, formatGap(gap))
+		}
+		return h.visitDeletedRows(ctx, u.request, startKey)
+	})
+	return errors.Join(err, copies.Wait())
+}
+
+// undeleteKey takes the deleted rows of one key, newest first. It reports a failure to visit, so that other keys continue.
+//
+// Each version that the key no longer has returns to its position. The newest is first, and a failure ends the work
+// on the key, so that an older version is never current by mistake. If the newest row was the current object and is
+// not current after that, for example because a delete marker hides it, a copy of it becomes a new object.
+func (u *undeletion) undeleteKey(ctx context.Context, rows []deletedRow, hasVersions bool) {
+	isNewestCurrent := false
+	if hasVersions {
+		selected, err := u.dropUnneededMarkers(ctx, rows)
+		if err != nil {
+			u.reportOutcome(rows[0].describeVersion(), false, err)
+			return
+		}
+		rows = selected
+		for index, row := range rows {
+			response, err := u.callGateway(ctx, row, true, u.request.IsDryRun)
+			isNewestCurrent = isNewestCurrent || index == 0 && response.GetIsCurrent()
+			isSkippedSilently := response.GetIsSkipped() && (row.object.IsDeleteMarker || index == 0 && row.wasCurrent)
+			if !response.GetVersionExists() && !isSkippedSilently {
+				u.reportOutcome(row.describeVersion(), response.GetIsSkipped(), err)
+			}
+			if err != nil {
+				return
+			}
+		}
+	}
+	if len(rows) > 0 && rows[0].wasCurrent && !isNewestCurrent {
+		response, err := u.callGateway(ctx, rows[0], false, u.request.IsDryRun)
+		u.reportOutcome(rows[0].describeObject(), response.GetIsSkipped(), err)
+	}
+}
+
+// dropUnneededMarkers keeps a delete marker only if none of the deletions to undo added it, and either hid a version
+// that will be restored or was restored by an earlier run.
+func (u *undeletion) dropUnneededMarkers(ctx context.Context, rows []deletedRow) ([]deletedRow, error) {
+	isOldMarker := func(row deletedRow) bool {
+		return row.hidesVersion || row.object.IsDeleteMarker && row.object.ModifiedMs < u.request.Since.UnixMilli()
+	}
+	hasOldMarker := slices.ContainsFunc(rows, isOldMarker)
+	hasMissingVersion := false
+	var selected []deletedRow
+	for _, row := range slices.Backward(rows) {
+		isMarker := row.object.IsDeleteMarker
+		if isMarker && !isOldMarker(row) {
+			continue
+		}
+		exists := false
+		if hasOldMarker && !hasMissingVersion {
+			response, err := u.callGateway(ctx, row, true, true)
+			if err != nil {
+				return nil, err
+			}
+			exists = response.VersionExists
+			hasMissingVersion = !exists && !isMarker
+		}
+		if exists || hasMissingVersion || !isMarker {
+			selected = append(selected, row)
+		}
+	}
+	slices.Reverse(selected)
+	return selected, nil
+}
+
+// callGateway tries the gateways until one receives the request. The map can still list those of a site that has just failed.
+func (u *undeletion) callGateway(ctx context.Context, row deletedRow, restoresVersion, isDryRun bool) (response *recoverypb.UndeleteResponse, err error) {
+	request := &recoverypb.UndeleteRequest{
+		BucketId: u.bucket.Id, Key: []byte(row.key), Row: indexpb.EncodeRow(row.object),
+		Overwrites: u.request.Overwrites, IsDryRun: isDryRun, RestoresVersion: restoresVersion,
+	}
+	for _, index := range rand.Perm(len(u.gatewayIDs)) {
+		response, err = undeleteMethod.Call(ctx, u.transport, u.gatewayIDs[index], rpc.LaneMetadata, request)
+		if !errors.Is(err, rpc.ErrNotSent) {
+			break
+		}
+	}
+	return response, err
+}
+
+func (u *undeletion) reportOutcome(outcome UndeletedObject, isSkipped bool, err error) {
+	outcome.IsSkipped = isSkipped
+	if err != nil {
+		outcome.Error = err.Error()
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.visit(outcome)
+}
+
+func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.UndeleteRequest) (*recoverypb.UndeleteResponse, error) {
+	row := &indexpb.Object{}
+	if err := indexpb.DecodeRow(request.Row, row); err != nil {
+		return nil, err
+	}
+	address := object.Address{BucketID: request.BucketId, Key: string(request.Key)}
+	if request.RestoresVersion {
+		return s.restoreVersion(ctx, request, address, row)
+	}
+	if !request.Overwrites {
+		exists, err := s.config.Objects.HasObject(ctx, address)
+		if exists || err != nil {
+			return &recoverypb.UndeleteResponse{IsSkipped: exists}, err
+		}
+	}
+	if request.IsDryRun {
+		return &recoverypb.UndeleteResponse{}, nil
+	}
+	isStored, err := s.config.Objects.Undelete(ctx, address, row, request.Overwrites)
+	if isStored {
+		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key)
+	}
+	return &recoverypb.UndeleteResponse{IsSkipped: !isStored}, err
+}
+
+func (s *Service) restoreVersion(ctx context.Context, request *recoverypb.UndeleteRequest, address object.Address, row *indexpb.Object) (*recoverypb.UndeleteResponse, error) {
+	if request.Overwrites {
+		if err := s.config.Objects.NameDisplacedVersion(ctx, address, row); err != nil {
+			return nil, err
+		}
+	}
+	position, err := s.config.Objects.LocateVersion(ctx, address, row, request.Overwrites)
+	if err != nil {
+		return nil, err
+	}
+	if !position.Exists && !position.IsBlocked && !request.IsDryRun {
+		if err := s.config.Objects.RestoreVersion(ctx, address, row, request.Overwrites); err != nil {
+			return nil, err
+		}
+		s.config.Logger.Info("an operator undeleted an object", "bucket_id", address.BucketID, "key", address.Key, "version_id", row.FormatVersionID())
+	}
+	return &recoverypb.UndeleteResponse{IsSkipped: position.IsBlocked, VersionExists: position.Exists, IsCurrent: position.IsCurrent}, nil
+}

@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tristore/tristore/internal/replication/logstore"
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+func (h *Host) loadReplicas() error {
+	err := h.store.Scan(logstore.MakePrefixSpan([]byte{logstore.PrefixTombstone}), func(_, value []byte) error {
+		descriptor := &Descriptor{}
+		err := descriptor.UnmarshalVT(value)
+		h.tombstones[descriptor.GroupId] = descriptor
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return h.store.Scan(logstore.MakePrefixSpan([]byte{logstore.PrefixState}), func(key, value []byte) error {
+		groupID := binary.BigEndian.Uint64(key[1:])
+		switch key[logstore.GroupPrefixLength] {
+		case logstore.SuffixDescriptor:
+			return h.loadReplica(groupID)
+		case logstore.SuffixDiverged: // sorts after the descriptor
+			h.replicaTable.byGroupID[groupID].isDiverged = true
+		case logstore.SuffixTermHistory:
+			history := &pb.TermHistory{}
+			h.replicaTable.byGroupID[groupID].log.TermHistory = history
+			return history.UnmarshalVT(value)
+		case logstore.SuffixContradiction:
+			h.replicaTable.byGroupID[groupID].history.freezeAsContradicted(string(value))
+		}
+		return nil
+	})
+}
+
+func (h *Host) loadReplica(groupID uint64) error {
+	descriptor, state, applied, truncated := &Descriptor{}, &pb.HardState{}, &pb.LogPosition{}, &pb.LogPosition{}
+	if err := errors.Join(
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixDescriptor), descriptor),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixHardState), state),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixApplied), applied),
+		h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixTruncated), truncated),
+	); err != nil {
+		return err
+	}
+	log, err := logstore.LoadLog(h.store, groupID, truncated)
+	if err != nil {
+		return err
+	}
+	if !log.Contains(pb.DecodePosition(applied)) || state.Commit > log.LastIndex() {
+		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
+			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.LastIndex())
+	}
+	r, err := h.newReplica(descriptor, logstore.HardState{Term: state.Term, Vote: state.Vote, Commit: state.Commit}, applied, log)
+	if err == nil {
+		err = r.loadStateMachine()
+	}
+	if err != nil {
+		return err
+	}
+	err = h.store.ReadMessage(logstore.MakeStateKey(groupID, logstore.SuffixCompared), &rpc.Empty{})
+	r.comparer.needsComparison = errors.Is(err, logstore.ErrNotFound)
+	if err != nil && !r.comparer.needsComparison {
+		return err
+	}
+	r.history.startHistoryPoll()
+	h.replicaTable.add(r)
+	r.publishStatus()
+	r.wake()
+	return nil
+}
+
+func (r *replica) loadStateMachine() (err error) {
+	r.stateMachine, err = r.host.newStateMachine(r.descriptor)
+	return err
+}
+
+func (h *Host) newStateMachine(descriptor *Descriptor) (StateMachine, error) {
+	view, err := h.store.OpenView(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	stateMachine, err := h.config.Application.NewStateMachine(view)
+	if err != nil {
+		return nil, fmt.Errorf("load the state machine of group %d: %w", descriptor.GroupId, err)
+	}
+	return stateMachine, nil
+}

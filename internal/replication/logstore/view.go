@@ -1,0 +1,119 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// View is a point-in-time state of one replica: its descriptor and the rows that belong to that
+// descriptor. Only rows inside the descriptor's span may be read. A View is not safe for concurrent
+// use, and must be closed promptly, because it pins memtables and delays Host.Close.
+type View struct {
+	descriptor *pb.Descriptor
+	// iterator pins the state. Unlike a Pebble snapshot, it takes no store-wide mutex.
+	iterator *Iterator
+	users    *usageCounter
+}
+
+// Descriptor returns the descriptor that was current when the view was created.
+func (v *View) Descriptor() *pb.Descriptor { return v.descriptor }
+
+// Get returns the row at key. The value is valid until the next Get, GetLocal or Close.
+func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	return v.iterator.seekRow(key)
+}
+
+// GetLocal is Get for a group-local row.
+func (v *View) GetLocal(key []byte) (value []byte, found bool, err error) {
+	return v.Get(MakeLocalRowKey(v.descriptor.GroupId, key))
+}
+
+// NewIterator returns an iterator over the rows in span, which must be closed before the view.
+func (v *View) NewIterator(span Span) (*Iterator, error) {
+	clone, err := v.iterator.Clone(pebble.CloneOptions{IterOptions: span.makeIterOptions()})
+	if err != nil {
+		return nil, err
+	}
+	return &Iterator{Iterator: clone, budget: v.iterator.budget}, nil
+}
+
+// Scan calls visit, in key order, for each row in span, until visit returns an error.
+// The arguments of visit are valid during the call only.
+func (v *View) Scan(span Span, visit func(key, value []byte) error) error {
+	return scanSpan(v.NewIterator, span, visit)
+}
+
+// ScanLocal is Scan for the group-local rows whose keys start with prefix.
+func (v *View) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
+	return scanLocalRows(v.NewIterator, v.descriptor.GroupId, prefix, visit)
+}
+
+// Close releases the view.
+func (v *View) Close() {
+	// Close only repeats a read error, which the failed read has returned.
+	_ = v.iterator.Close()
+	v.users.release()
+}
+
+func (s Span) makeIterOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End}
+}
+
+type iteratorFactory func(Span) (*Iterator, error)
+
+func scanSpan(newIterator iteratorFactory, span Span, visit func(key, value []byte) error) error {
+	iterator, err := newIterator(span)
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if err := visit(iterator.Key(), value); err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}
+
+func scanLocalRows(newIterator iteratorFactory, groupID uint64, prefix []byte, visit func(key, value []byte) error) error {
+	return scanSpan(newIterator, MakePrefixSpan(MakeLocalRowKey(groupID, prefix)), func(key, value []byte) error {
+		return visit(key[GroupPrefixLength:], value)
+	})
+}
+
+// ReadPosition returns the descriptor and the applied index that were stored with the rows of the view.
+func (v *View) ReadPosition() (descriptor *pb.Descriptor, appliedIndex uint64, err error) {
+	readState := func(suffix byte, message rpc.Message) error {
+		value, found, err := v.Get(MakeStateKey(v.descriptor.GroupId, suffix))
+		if !found {
+			return cmp.Or(err, ErrGroupNotFound)
+		}
+		return message.UnmarshalVT(value)
+	}
+	descriptor = &pb.Descriptor{}
+	applied := &pb.LogPosition{}
+	err = errors.Join(readState(SuffixDescriptor, descriptor), readState(SuffixApplied, applied))
+	return descriptor, applied.Index, err
+}
+
+// OpenView returns a view of the present rows. The caller ensures that they belong to descriptor.
+func (s *Store) OpenView(descriptor *pb.Descriptor) (*View, error) {
+	if s.Err() != nil || !s.users.acquire() {
+		return nil, ErrClosed
+	}
+	iterator, err := openIterator(s.database, nil, s.skips)
+	if err != nil {
+		s.users.release()
+		return nil, err
+	}
+	return &View{descriptor: descriptor, iterator: iterator, users: &s.users}, nil
+}

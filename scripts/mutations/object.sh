@@ -1,0 +1,2 @@
+check_mutation 'metadata version' internal/object/write.go \
+  'row.MetadataVersionId = rand' '_ = rand' ./test/correctness -run SelfCop
