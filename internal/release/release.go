@@ -4,7 +4,7 @@
 // command, a field of one, an RPC method or a stored format does so in three steps:
 //
 //  1. It declares the next Version here.
-//  2. SupportedVersions returns the previous release's newest version and the new one.
+//  2. SupportedVersions includes the previous release's newest version and the new one.
 //  3. It writes or sends the addition only if cluster.Map.Supports that version, and accepts it always,
 //     because another node may learn of the new cluster version first.
 package release
@@ -12,7 +12,7 @@ package release
 import "fmt"
 
 // Name is the name of this release.
-const Name = "0.3.0"
+const Name = "0.4.0"
 
 // Version identifies a set of commands, methods and formats. It has one byte in the handshake.
 type Version uint32
@@ -50,11 +50,14 @@ const ProvisionalSeals = LocalParity
 // SecondaryShards adds the rebuilding of several shards of an extent from the same source reads.
 const SecondaryShards = LocalParity
 
+// Release040 is the cluster version of release 0.4.0. docs/formats/README.md lists its additions.
+const Release040 Version = 5
+
 // Range holds the versions from Oldest to Newest, inclusive.
 type Range struct{ Oldest, Newest Version }
 
 // SupportedVersions returns the versions at which this binary can run.
-func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: LocalParity} }
+func SupportedVersions() Range { return Range{Oldest: Baseline, Newest: Release040} }
 
 // Contains reports whether version is in r.
 func (r Range) Contains(version Version) bool { return r.Oldest <= version && version <= r.Newest }
