@@ -27,7 +27,8 @@ func (l *failureLatch) get() error {
 	return nil
 }
 
-// pebbleLogger turns Pebble's fatal errors into a store failure.
+// pebbleLogger turns Pebble's fatal errors into a store failure. Pebble continues after Fatalf, but
+// failStopFS discards its writes, and the store starts no further commit or flush.
 type pebbleLogger struct {
 	logger  *slog.Logger
 	failure *failureLatch

@@ -19,7 +19,18 @@ const (
 	// optionsPrefix begins the name of the file in which Pebble records the options of its last start.
 	optionsPrefix  = "OPTIONS-"
 	manifestPrefix = "MANIFEST-"
+	tableSuffix    = ".sst"
 )
+
+func isWALName(name string) bool {
+	_, _, isWAL := wal.ParseLogFilename(name)
+	return isWAL
+}
+
+// canHoldKeys reports whether name is that of a WAL, a MANIFEST or a table.
+func canHoldKeys(name string) bool {
+	return isWALName(name) || strings.HasPrefix(name, manifestPrefix) || strings.HasSuffix(name, tableSuffix)
+}
 
 // failStopFS reports the first I/O error to the store, and from then on discards every mutation
 // while reporting success. Pebble answers a failed WAL or MANIFEST write with a panic or an exit,
@@ -54,8 +65,7 @@ func (fs *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (
 			return nil, err
 		}
 	}
-	_, _, isWAL := wal.ParseLogFilename(fs.PathBase(name))
-	return &failStopFile{File: file, fs: fs, name: name, isNewWAL: isWAL}, nil
+	return &failStopFile{File: file, fs: fs, name: name, isNewWAL: isWALName(fs.PathBase(name))}, nil
 }
 
 // newEmptyFile returns a file in memory.
@@ -165,9 +175,11 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// ReadAt also fails the store at the end of a table. Pebble reads there only if the table was truncated, and
+// does not report that as corruption.
 func (f *failStopFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && (!errors.Is(err, io.EOF) || strings.HasSuffix(f.name, tableSuffix)) {
 		f.fs.failure.set(fmt.Errorf("read %s at offset %d: %w", f.name, offset, err))
 	}
 	return count, err

@@ -97,7 +97,7 @@ func (t *Ingestion) ingestTables() error {
 	if t.err != nil {
 		return t.err
 	}
-	if err := errors.Join(t.store.database.Flush(), t.store.Err()); err != nil {
+	if err := t.store.flushCommits(context.Background()); err != nil {
 		return err
 	}
 	return t.store.database.Ingest(context.Background(), t.paths)

@@ -14,6 +14,13 @@ var errDirectoryReplaced = errors.New("another directory was mounted over, or mo
 // fileID identifies a file of the operating system. It is zero for a file in memory.
 type fileID struct{ device, inode uint64 }
 
+func getFileID(info vfs.FileInfo) fileID {
+	if status, isOSFile := info.Sys().(*syscall.Stat_t); isOSFile {
+		return fileID{device: status.Dev, inode: status.Ino}
+	}
+	return fileID{}
+}
+
 // pinnedFS fails the store when its path leads to another directory than the one that was opened.
 // Pebble addresses files by path and numbers them alike in every store, so it would otherwise read,
 // overwrite and delete the tables of the other directory.
@@ -33,10 +40,7 @@ func (fs *pinnedFS) readLockID() (fileID, error) {
 	if err != nil {
 		return fileID{}, fmt.Errorf("store directory is gone: %w", err)
 	}
-	if status, isOSFile := info.Sys().(*syscall.Stat_t); isOSFile {
-		return fileID{device: status.Dev, inode: status.Ino}, nil
-	}
-	return fileID{}, nil
+	return getFileID(info), nil
 }
 
 // pinDirectory is called once Pebble holds its lock.

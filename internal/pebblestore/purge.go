@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -64,16 +63,7 @@ func (s *Store) flushMemTable(ctx context.Context) error {
 	if err := errors.Join(s.Commit(batch, pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}
-	flushed, err := s.database.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return s.Err()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return s.flushCommits(ctx)
 }
 
 func (s *Store) listTables(options ...pebble.SSTablesOption) ([]pebble.SSTableInfo, error) {
@@ -138,10 +128,7 @@ func (s *Store) retireFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool {
-		_, _, isWAL := wal.ParseLogFilename(name)
-		return !isWAL && !strings.HasPrefix(name, manifestPrefix) && !strings.HasSuffix(name, ".sst")
-	})
+	names = slices.DeleteFunc(names, func(name string) bool { return !canHoldKeys(name) })
 	s.fs.unrecyclableNames.Store(new(slices.Clone(names)))
 	for pause := retirementPauseStep; len(names) > 0; pause = min(pause+retirementPauseStep, maxRetirementPause) {
 		if err := errors.Join(s.flushMemTable(ctx), s.removeEarlierManifests(names)); err != nil {
@@ -166,7 +153,7 @@ func (s *Store) selectUnretiredFiles(names []string) ([]string, error) {
 	}
 	tables, err := s.listTables()
 	for _, table := range tables {
-		delete(isCandidate, table.BackingSSTNum.String()+".sst")
+		delete(isCandidate, table.BackingSSTNum.String()+tableSuffix)
 	}
 	existing, listErr := s.fs.List(s.joinPath(databaseDirectory))
 	return slices.DeleteFunc(existing, func(name string) bool { return !isCandidate[name] }), errors.Join(err, listErr, s.Err())

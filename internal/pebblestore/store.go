@@ -5,6 +5,7 @@
 //  1. An I/O error fails the store and never the process. A failed store writes nothing more.
 //  2. A corrupt database is moved aside, and the next Open starts an empty one. Only the caller has it deleted.
 //  3. A database that lacks a commit, but holds one that began after it returned, is corrupt.
+//  4. A sync is acknowledged only if a restart would find its bytes. A change of any other file fails the store.
 package pebblestore
 
 import (
@@ -53,6 +54,7 @@ type Config struct {
 type Store struct {
 	config        *Config
 	fs            *failStopFS
+	tracking      *trackingFS
 	pinned        *pinnedFS
 	options       *pebble.Options
 	database      *pebble.DB
@@ -82,9 +84,13 @@ func Open(config Config, initialize func(*Store) error) (*Store, error) {
 func openDatabase(config *Config, initialize func(*Store) error) (*Store, error) {
 	s := &Store{config: config, failure: newFailureLatch()}
 	s.pinned = &pinnedFS{FS: config.FS, failure: s.failure, lockPath: config.FS.PathJoin(config.Directory, databaseDirectory, "LOCK")}
-	s.fs = &failStopFS{FS: s.pinned, failure: s.failure}
+	s.tracking = newTrackingFS(s.pinned, s.failure)
+	s.fs = &failStopFS{FS: s.tracking, failure: s.failure}
 	s.options = s.makeOptions()
 	err := s.checkLedger()
+	if err == nil {
+		err = s.tracking.trackDirectory(s.joinPath(databaseDirectory))
+	}
 	if err == nil {
 		s.options.Experimental.CompactionScheduler = newCompactionScheduler(s.failure)
 		s.database, err = pebble.Open(s.joinPath(databaseDirectory), s.options)
@@ -220,6 +226,9 @@ func (s *Store) IsSpaceLow() bool { return s.isSpaceLow.Load() }
 // Commit applies batch, which the caller still must close. An error has failed the store.
 func (s *Store) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error {
 	s.writeStall.wait(s.failure)
+	if err := s.Err(); err != nil { // After a fatal error of Pebble, a commit can block forever.
+		return err
+	}
 	streamIndex, operand := s.ledger.beginCommit()
 	err := batch.Merge([]byte(batchLedgerKey), operand, nil)
 	if err == nil {
@@ -234,12 +243,42 @@ func (s *Store) endCommit(streamIndex int, err error) error {
 	} else {
 		s.ledger.endCommit(streamIndex)
 	}
-	return s.failure.get()
+	return s.checkWAL()
+}
+
+// checkWAL returns the store's failure. If a WAL was changed, it first flushes the memtables, which still hold
+// every acknowledged row of that WAL, and then fails the store.
+func (s *Store) checkWAL() error {
+	if cause := s.tracking.walFailure.get(); cause != nil {
+		s.failure.set(errors.Join(cause, s.flushCommits(context.Background())))
+	}
+	return s.Err()
+}
+
+// flushCommits returns once all earlier commits are in tables, or the store has failed, or ctx has ended.
+func (s *Store) flushCommits(ctx context.Context) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	flushed, err := s.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.Failed():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return s.Err()
 }
 
 // Sync makes all committed batches durable.
 func (s *Store) Sync() error {
-	return errors.Join(s.database.LogData(nil, pebble.Sync), s.failure.get())
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return errors.Join(s.database.LogData(nil, pebble.Sync), s.checkWAL())
 }
 
 // Close closes the database. A corrupt one is moved aside, so that the next open starts empty.
@@ -271,10 +310,14 @@ func (s *Store) MonitorDrive(ctx context.Context) {
 	}
 }
 
-// checkDrive measures the free space, and detects a deleted or replaced directory, whose open files would
-// continue to accept writes.
+// checkDrive measures the free space, and detects a directory or a file that was deleted or replaced. Open files
+// would continue to serve reads and writes.
 func (s *Store) checkDrive() {
 	if s.pinned.checkDirectory() != nil {
+		return
+	}
+	s.tracking.checkNextFiles()
+	if s.checkWAL() != nil {
 		return
 	}
 	if usage, err := s.fs.GetDiskUsage(s.config.Directory); err == nil {
