@@ -92,8 +92,11 @@ func annotateError(shard Shard, err error) error {
 // once, with nil after the blocks are synced; it must not block, and never runs on the calling
 // goroutine. Appends to one file may be in flight together, and may leave gaps. Append retains the
 // buffer of blocks for as long as it needs it.
-func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
-	request := newShardRequest(class, shard, firstBlock, 0)
+//
+// syncedEnd is the end of the blocks that the drive acknowledged last for this file, or zero. The result is ErrAbsent
+// if the file has lost synced blocks. A write after them would hide that loss from the inventory.
+func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock, syncedEnd uint32, blocks rpc.Payload, timeout time.Duration, done func(error)) {
+	request := newShardRequest(class, shard, firstBlock, syncedEnd)
 	request.Generation = generation
 	request.PrefersLatency = c.prefersLatency
 	method := appendMethod
@@ -108,7 +111,12 @@ func (c *Client) Append(class Class, shard Shard, generation uint64, firstBlock 
 // WriteRepair writes and syncs blocks like Append, but ignores fences, may overwrite blocks and may use
 // the reserve. The blocks must be those that the extent's writer computed.
 func (c *Client) WriteRepair(ctx context.Context, class Class, shard Shard, firstBlock uint32, blocks rpc.Payload) error {
-	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, 0), blocks)
+	return c.ContinueRepair(ctx, class, shard, firstBlock, 0, blocks)
+}
+
+// ContinueRepair is WriteRepair with the syncedEnd of Append.
+func (c *Client) ContinueRepair(ctx context.Context, class Class, shard Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload) error {
+	_, _, err := writeRepairMethod.CallWithPayload(ctx, c.transport, shard.NodeID, class.Lane(), newShardRequest(class, shard, firstBlock, syncedEnd), blocks)
 	return annotateError(shard, err)
 }
 

@@ -3,6 +3,7 @@ package drive
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -31,10 +32,11 @@ type drive struct {
 	logger    *slog.Logger
 	scheduler *scheduler
 
-	// superblockToken is held while the superblock is written. It guards the next two fields.
+	// superblockToken is held while the superblock is written. It guards the next three fields.
 	superblockToken    chan struct{}
 	nextSuperblockCopy int
 	durableSequence    uint64
+	durableHeader      []byte // Of the superblock with durableSequence. It includes the checksum of the fences.
 
 	mutex       sync.Mutex
 	failure     error // Set once; afterwards every request fails.
@@ -90,6 +92,11 @@ func (d *drive) checkDirectory() error {
 	if err == nil {
 		_, err = d.refreshVolume()
 	}
+	return d.classifyPathError(err)
+}
+
+// classifyPathError fails the drive after an error that modified nothing, so the drive may be opened again.
+func (d *drive) classifyPathError(err error) error {
 	if err != nil && !isResourceShortage(err) {
 		return d.fail(fmt.Errorf("%w: %w", errDirectoryChanged, err))
 	}
@@ -105,7 +112,7 @@ func (d *drive) refreshVolume() (drivefs.Volume, error) {
 		d.volume = volume
 		d.mutex.Unlock()
 	}
-	return volume, err
+	return volume, d.classifyPathError(err)
 }
 
 // computeReserve returns the space that writes of the class must leave available. Clients stop first;
@@ -137,13 +144,15 @@ func isResourceShortage(err error) bool {
 }
 
 // classifyWriteError returns the error to report for a failed modification, and fails the drive unless
-// the cause is a lack of space or of process resources.
+// the cause is a lack of space or of process resources, or the loss of one file.
 func (d *drive) classifyWriteError(err error) error {
 	switch {
-	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrFenced), errors.Is(err, ErrUnavailable), isResourceShortage(err):
+	case err == nil, errors.Is(err, ErrNoSpace), errors.Is(err, ErrFenced), errors.Is(err, ErrAbsent), errors.Is(err, ErrUnavailable), isResourceShortage(err):
 		return err
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	case errors.Is(err, fs.ErrNotExist):
+		return d.classifyPathError(err)
 	default:
 		return d.fail(err)
 	}

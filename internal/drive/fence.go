@@ -124,6 +124,11 @@ func (d *drive) persistFences() error {
 	d.superblockToken <- struct{}{}
 	defer func() { <-d.superblockToken }()
 
+	for copyIndex := range superblockCopyCount {
+		if d.durableSequence != 0 && checkSuperblockPrefix(d.filesystem, copyIndex, d.durableHeader) != nil {
+			d.durableSequence, d.nextSuperblockCopy = 0, copyIndex // The copy was deleted or rolled back.
+		}
+	}
 	d.mutex.Lock()
 	sequence, err := d.fences.Sequence, d.failure
 	var encoded []byte
@@ -141,6 +146,6 @@ func (d *drive) persistFences() error {
 		}
 		d.nextSuperblockCopy = (d.nextSuperblockCopy + 1) % superblockCopyCount
 	}
-	d.durableSequence = sequence
+	d.durableSequence, d.durableHeader = sequence, encoded[:superblockHeaderSize]
 	return nil
 }

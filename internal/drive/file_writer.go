@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type operation struct {
 	run        func() error
 	class      Class
 	firstBlock uint32
+	syncedEnd  uint32 // See Client.Append.
 	blocks     []byte
 	isRepair   bool
 	done       func(error) // Optional if run is set.
@@ -46,6 +48,10 @@ type fileWriter struct {
 	isEntrySynced bool
 	writtenSize   int64 // The file is preallocated from here to allocatedSize.
 	allocatedSize int64
+	// The evidence for checkFile and checkSyncedBlock, since the file was opened.
+	modificationTime int64
+	lastWriteEnd     uint32
+	firstKnownBlock  uint32 // The lowest block that was written or verified.
 }
 
 func (d *drive) findWriterLocked(key fileKey) *fileWriter {
@@ -164,11 +170,17 @@ func (w *fileWriter) acquireGrant(class Class, byteCount int) (grant, error) {
 
 // writeAndSync allocates the file first, so that each write is durable by itself.
 func (w *fileWriter) writeAndSync(batch []operation) error {
+	if err := w.checkFile(); err != nil {
+		return err
+	}
 	if err := w.openOrCreateFile(batch[0].class); err != nil {
 		return err
 	}
 	var end int64
 	for _, write := range batch {
+		if err := w.checkSyncedBlock(write.syncedEnd); err != nil {
+			return err
+		}
 		end = max(end, int64(write.firstBlock)*BlockSize+int64(len(write.blocks)))
 	}
 	if err := w.growFile(end, batch[0].class, !batch[0].isRepair); err != nil {
@@ -180,8 +192,8 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 	slices.SortStableFunc(batch, func(a, b operation) int { return cmp.Compare(a.firstBlock, b.firstBlock) })
 	parts := make([][]byte, 0, len(batch))
 	for len(batch) > 0 {
-		firstBlock := batch[0].firstBlock
-		for nextBlock := firstBlock; len(batch) > 0 && batch[0].firstBlock == nextBlock; batch = batch[1:] {
+		firstBlock, nextBlock := batch[0].firstBlock, batch[0].firstBlock
+		for ; len(batch) > 0 && batch[0].firstBlock == nextBlock; batch = batch[1:] {
 			parts = append(parts, batch[0].blocks)
 			nextBlock += uint32(len(batch[0].blocks) / BlockSize)
 		}
@@ -189,8 +201,12 @@ func (w *fileWriter) writeAndSync(batch []operation) error {
 			return err
 		}
 		parts = parts[:0]
+		w.lastWriteEnd, w.firstKnownBlock = nextBlock, min(w.firstKnownBlock, firstBlock)
 	}
-	return w.syncPath()
+	if err := w.syncPath(); err != nil {
+		return err
+	}
+	return w.refreshStatus()
 }
 
 // growFile allocates the file up to at least end, unless that would use the class's reserve.
@@ -266,6 +282,7 @@ func (w *fileWriter) openFile(mode drivefs.Mode) error {
 	}
 	w.drive.openFileCount.Add(1)
 	w.file, w.isEntrySynced, w.writtenSize, w.allocatedSize = file, false, size, size
+	w.lastWriteEnd, w.firstKnownBlock = 0, math.MaxUint32
 	return nil
 }
 
@@ -274,7 +291,10 @@ func (w *fileWriter) syncFile() error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	return w.syncPath()
+	if err := w.syncPath(); err != nil {
+		return err
+	}
+	return w.refreshStatus()
 }
 
 // syncPath makes the file's path durable, the first time after it was opened: the process that created
@@ -304,10 +324,17 @@ func (w *fileWriter) closeFile() error {
 	}
 	var err error
 	if w.allocatedSize > w.writtenSize {
-		err = w.file.Truncate(w.writtenSize)
+		var size int64
+		if size, err = w.file.Size(); size > w.writtenSize { // Another program may have shortened it.
+			err = w.file.Truncate(w.writtenSize)
+		}
 		w.setAllocatedSize(w.writtenSize)
 	}
-	err = errors.Join(err, w.file.Close())
+	return errors.Join(err, w.closeDescriptor())
+}
+
+func (w *fileWriter) closeDescriptor() error {
+	err := w.file.Close()
 	w.file = nil
 	w.drive.openFileCount.Add(-1)
 	return err

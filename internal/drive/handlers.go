@@ -83,7 +83,7 @@ func (s *Service) registerHandlers() {
 		return states, rpc.Payload{Bytes: FoldBlocks(payload.Bytes)}, err
 	})
 	handleShardMethod(s, writeRepairMethod, func(ctx context.Context, call shardCall) (*rpc.Empty, rpc.Payload, error) {
-		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.blocks)
+		return &rpc.Empty{}, rpc.Payload{}, call.drive.writeRepair(ctx, call.class, call.key, call.FirstBlock, call.BlockCount, call.blocks)
 	})
 	handleShardMethod(s, fenceExtentMethod, func(_ context.Context, call shardCall) (*drivepb.FileLength, rpc.Payload, error) {
 		blockCount, err := call.drive.fenceExtent(call.key, call.Generation)
@@ -139,7 +139,7 @@ func (s *Service) handleAppend(request *drivepb.ShardRequest, serverCall rpc.Ser
 		return
 	}
 	call.drive.submitWrite(call.key, call.Generation, operation{
-		class: call.class, firstBlock: call.FirstBlock, blocks: call.blocks, prefersLatency: call.PrefersLatency, done: done,
+		class: call.class, firstBlock: call.FirstBlock, syncedEnd: call.BlockCount, blocks: call.blocks, prefersLatency: call.PrefersLatency, done: done,
 	})
 }
 

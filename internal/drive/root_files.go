@@ -29,9 +29,12 @@ func overwriteFile(filesystem drivefs.FS, name string, contents []byte) error {
 		return err
 	}
 	previousSize, err := file.Size()
-	err = errors.Join(err, file.WriteAt([][]byte{blocks.Bytes}, 0), file.Sync(), file.Close())
-	if err != nil || previousSize > 0 {
-		return err
+	err = errors.Join(err, file.WriteAt([][]byte{blocks.Bytes}, 0), file.Sync())
+	if err == nil && previousSize == 0 {
+		err = filesystem.SyncDirectory(".")
 	}
-	return filesystem.SyncDirectory(".")
+	if err == nil {
+		_, err = file.Stat()
+	}
+	return errors.Join(err, file.Close())
 }

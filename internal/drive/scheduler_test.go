@@ -96,7 +96,7 @@ func TestRecoveryAppendIsNoSignOfClients(t *testing.T) {
 		shard := f.shard
 		shard.ExtentID = cluster.CatalogExtent.MakeExtentID(1, 1)
 		appended := make(chan error, 1)
-		f.Client.Append(drive.ClassClient, shard, 1, 0, rpc.Payload{Bytes: makeBlocks(shard, 0, 1)}, time.Second, func(err error) { appended <- err })
+		f.Client.Append(drive.ClassClient, shard, 1, 0, 0, rpc.Payload{Bytes: makeBlocks(shard, 0, 1)}, time.Second, func(err error) { appended <- err })
 		f.requireError(<-appended, nil)
 		if f.node.Service.HasRecentClient() {
 			f.Error("the node has a recent client after a recovery append")
@@ -118,7 +118,7 @@ func TestRepairWriteDoesNotDeadlockWithWaitingBackgroundAppend(t *testing.T) {
 		go func() { _, _ = f.Client.Verify(ctx, drive.ClassRepairUrgent, f.shard, 0, 1) }() // It only holds the grant.
 		time.Sleep(10 * time.Millisecond)
 		appended := make(chan error, 1)
-		f.Client.Append(drive.ClassRepair, f.shard, 1, 1, rpc.Payload{Bytes: makeBlocks(f.shard, 1, 1)}, 5*time.Second, func(err error) { appended <- err })
+		f.Client.Append(drive.ClassRepair, f.shard, 1, 1, 0, rpc.Payload{Bytes: makeBlocks(f.shard, 1, 1)}, 5*time.Second, func(err error) { appended <- err })
 		time.Sleep(10 * time.Millisecond)
 		f.requireError(f.Client.WriteRepair(ctx, drive.ClassRepairUrgent, f.shard, 1, rpc.Payload{Bytes: makeBlocks(f.shard, 1, 1)}), nil)
 		f.requireError(<-appended, nil)

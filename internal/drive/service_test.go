@@ -53,7 +53,7 @@ func (f *fixture) selectExtent(groupID uint32, sequence uint64) drive.Shard {
 
 func (f *fixture) startAppend(shard drive.Shard, generation uint64, firstBlock, blockCount uint32) <-chan error {
 	result := make(chan error, 1)
-	f.Client.Append(drive.ClassClient, shard, generation, firstBlock, rpc.Payload{Bytes: makeBlocks(shard, firstBlock, blockCount)}, time.Minute, func(err error) { result <- err })
+	f.Client.Append(drive.ClassClient, shard, generation, firstBlock, 0, rpc.Payload{Bytes: makeBlocks(shard, firstBlock, blockCount)}, time.Minute, func(err error) { result <- err })
 	return result
 }
 
@@ -299,7 +299,7 @@ func TestFenceWaitsForAppendsInProgress(t *testing.T) {
 				var results []<-chan error
 				for index := range uint32(10) { // Alternating classes keep the appends in separate batches.
 					result := make(chan error, 1)
-					f.Client.Append(drive.Class(index%2), f.shard, 1, index, rpc.Payload{Bytes: makeBlocks(f.shard, index, 1)}, 0, func(err error) { result <- err })
+					f.Client.Append(drive.Class(index%2), f.shard, 1, index, 0, rpc.Payload{Bytes: makeBlocks(f.shard, index, 1)}, 0, func(err error) { result <- err })
 					results = append(results, result)
 					time.Sleep(5 * time.Millisecond)
 				}

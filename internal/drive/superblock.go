@@ -156,30 +156,25 @@ func ReadOrigin(filesystem drivefs.FS) Origin {
 }
 
 func writeSuperblockCopy(filesystem drivefs.FS, copyIndex int, encoded []byte) error {
-	file, err := filesystem.Open(formatSuperblockName(copyIndex), drivefs.ModeCreate)
-	if err != nil {
-		return err
+	return overwriteFile(filesystem, formatSuperblockName(copyIndex), encoded)
+}
+
+// checkSuperblockPrefix returns an error unless a copy starts with expected, which is at most one block.
+func checkSuperblockPrefix(filesystem drivefs.FS, copyIndex int, expected []byte) error {
+	encoded, err := readSuperblockCopy(filesystem, copyIndex, drivefs.ModeReadCached, BlockSize)
+	defer encoded.Release()
+	if err == nil && !bytes.HasPrefix(encoded.Bytes, expected) {
+		return errors.New("superblock has another identity")
 	}
-	defer file.Close()
-	if err := file.WriteAt([][]byte{encoded}, 0); err != nil {
-		return err
-	}
-	return file.Sync()
+	return err
 }
 
 // checkIdentity returns an error unless the directory still holds the drive with that identity.
 func checkIdentity(filesystem drivefs.FS, expected identity) (err error) {
 	for copyIndex := range superblockCopyCount {
-		var encoded *buffer.Buffer
-		if encoded, err = readSuperblockCopy(filesystem, copyIndex, drivefs.ModeReadCached, BlockSize); err != nil {
-			continue
-		}
-		isEqual := bytes.HasPrefix(encoded.Bytes, expected.encode())
-		encoded.Release()
-		if isEqual {
+		if err = checkSuperblockPrefix(filesystem, copyIndex, expected.encode()); err == nil {
 			return nil
 		}
-		err = errors.New("superblock has another identity")
 	}
 	return fmt.Errorf("directory %s no longer holds drive %016x: %w", filesystem.Path(), expected.driveID, err)
 }

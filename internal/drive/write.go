@@ -48,14 +48,14 @@ func (d *drive) submitWrite(key fileKey, generation uint64, write operation) {
 
 // writeRepair waits for the scheduler before it enters the file's queue, so that a throttled repair
 // never delays the appends behind it.
-func (d *drive) writeRepair(ctx context.Context, class Class, key fileKey, firstBlock uint32, blocks []byte) error {
+func (d *drive) writeRepair(ctx context.Context, class Class, key fileKey, firstBlock, syncedEnd uint32, blocks []byte) error {
 	grant, err := d.scheduler.acquire(ctx, class, len(blocks))
 	if err != nil {
 		return err
 	}
 	defer d.scheduler.release(grant)
 	result := make(chan error, 1)
-	d.submitWrite(key, 0, operation{class: class, firstBlock: firstBlock, blocks: blocks, isRepair: true, done: func(err error) { result <- err }})
+	d.submitWrite(key, 0, operation{class: class, firstBlock: firstBlock, syncedEnd: syncedEnd, blocks: blocks, isRepair: true, done: func(err error) { result <- err }})
 	return <-result
 }
 
@@ -81,6 +81,9 @@ func (d *drive) runOnFile(key fileKey, action func(*fileWriter) error) error {
 // runOnExistingFile is runOnFile with the file open. It does nothing if the file does not exist.
 func (d *drive) runOnExistingFile(key fileKey, action func(*fileWriter) error) error {
 	return d.runOnFile(key, func(writer *fileWriter) error {
+		if err := writer.checkFile(); err != nil && !errors.Is(err, ErrAbsent) {
+			return err
+		}
 		if err := writer.openFile(drivefs.ModeWrite); err != nil {
 			if errors.Is(err, fs.ErrNotExist) {
 				return d.checkDirectory()

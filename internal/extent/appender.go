@@ -29,6 +29,7 @@ type Appender struct {
 
 // AppendStripe writes units, which it releases, to the slots in targets at stripeBlock. It returns the slots
 // that have synced their unit, and an error unless those are all of targets. If ctx ends first, it returns no slots.
+// Each of targets must have synced the previous stripe.
 func (a *Appender) AppendStripe(ctx context.Context, stripeBlock uint32, units []*buffer.Buffer, targets erasure.SlotSet) (synced erasure.SlotSet, err error) {
 	results := make(chan appendResult, targets.Count())
 	for slot := range targets.All() {
@@ -83,17 +84,17 @@ func (a *Appender) sendUnit(ctx context.Context, slot int, stripeBlock uint32, u
 	for _, blockCount := range blockCounts {
 		a.Drives.WaitForPacer(ctx, a.Class, blockCount)
 		blocks := unit.Bytes[blockOffset*drive.BlockSize:][:blockCount*drive.BlockSize]
-		a.sendBlocks(a.Shards[slot], stripeBlock+blockOffset, rpc.Payload{Buffer: unit, Bytes: blocks}, recordResponse)
+		a.sendBlocks(a.Shards[slot], stripeBlock+blockOffset, stripeBlock, rpc.Payload{Buffer: unit, Bytes: blocks}, recordResponse)
 		blockOffset += blockCount
 	}
 }
 
-func (a *Appender) sendBlocks(shard drive.Shard, firstBlock uint32, blocks rpc.Payload, done func(error)) {
+func (a *Appender) sendBlocks(shard drive.Shard, firstBlock, syncedEnd uint32, blocks rpc.Payload, done func(error)) {
 	var startTime time.Time
 	if a.Health != nil {
 		startTime = a.Health.StartRequest(shard.DriveID)
 	}
-	a.Drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, blocks, a.Timeout, func(err error) {
+	a.Drives.Append(a.Class, shard, a.GroupGeneration, firstBlock, syncedEnd, blocks, a.Timeout, func(err error) {
 		if a.Health != nil {
 			a.Health.FinishRequest(shard.DriveID, startTime, err)
 		}

@@ -61,7 +61,17 @@ type File interface {
 	// but not its directory entry.
 	Sync() error
 	Size() (int64, error)
+	// Stat describes the file at the path with which it was opened. It fails with fs.ErrNotExist if that path
+	// now names no file or another one. Writes and syncs succeed in both cases.
+	Stat() (FileStatus, error)
 	Close() error
+}
+
+// FileStatus describes a file.
+type FileStatus struct {
+	Size int64
+	// ModificationTime has no defined unit. Only its changes are meaningful.
+	ModificationTime int64
 }
 
 func countBytes(parts [][]byte) (byteCount int) {

@@ -1,6 +1,7 @@
 package drivefs
 
 import (
+	"io/fs"
 	"maps"
 	"math"
 	"path"
@@ -31,6 +32,7 @@ type inode struct {
 	current, synced          contents
 	dirtyPages               []int64
 	isRemoved                bool
+	modificationCount        int64
 }
 
 func newDirectoryInode() *inode { return &inode{children: map[string]*inode{}} }
@@ -109,6 +111,7 @@ func (f *memoryFile) resize(size int64) error {
 		}
 	}
 	f.current.size = size
+	f.modificationCount++
 	return nil
 }
 
@@ -192,6 +195,17 @@ func (f *memoryFile) Size() (size int64, err error) {
 		return nil
 	})
 	return size, err
+}
+
+func (f *memoryFile) Stat() (status FileStatus, err error) {
+	err = f.owner.run(OperationMetadata, f.name, func() error {
+		if f.owner.find(f.name) != f.inode {
+			return fs.ErrNotExist
+		}
+		status = FileStatus{Size: f.current.size, ModificationTime: f.modificationCount}
+		return nil
+	})
+	return status, err
 }
 
 func (f *memoryFile) Close() error { return nil }

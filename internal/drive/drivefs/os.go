@@ -241,4 +241,16 @@ func (f *osFile) Size() (int64, error) {
 	return status.Size, err
 }
 
+func (f *osFile) Stat() (FileStatus, error) {
+	var opened, named unix.Stat_t
+	err := f.call("stat", func() error {
+		err := cmp.Or(unix.Fstat(f.descriptor, &opened), unix.Stat(f.path, &named))
+		if err == nil && (opened.Dev != named.Dev || opened.Ino != named.Ino) {
+			return fs.ErrNotExist
+		}
+		return err
+	})
+	return FileStatus{Size: named.Size, ModificationTime: named.Mtim.Nano()}, err
+}
+
 func (f *osFile) Close() error { return unix.Close(f.descriptor) }

@@ -29,7 +29,7 @@ type ShardRequest struct {
 	Slot           uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Class          uint32                 `protobuf:"varint,4,opt,name=class,proto3" json:"class,omitempty"` // A drive.Class.
 	FirstBlock     uint32                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	BlockCount     uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`             // Of a read, or of the file after a trim.
+	BlockCount     uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`             // Of a read, or of the file after a trim. A write has the syncedEnd of Client.Append here.
 	Generation     uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                               // The extent's group generation, for an append or a fence; optional for a trim.
 	PrefersLatency bool                   `protobuf:"varint,8,opt,name=prefers_latency,json=prefersLatency,proto3" json:"prefers_latency,omitempty"` // Of an append: the node may spend processor time to answer sooner.
 	unknownFields  protoimpl.UnknownFields

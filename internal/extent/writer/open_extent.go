@@ -3,6 +3,7 @@ package writer
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
@@ -35,6 +36,8 @@ type openExtent struct {
 	geometry erasure.Geometry
 	shards   []drive.Shard
 	openTime time.Time
+	// syncedEnds has, by slot, the end of the unit that the drive acknowledged last.
+	syncedEnds []atomic.Uint32
 
 	nextBlock          uint32
 	acknowledgedBlocks uint32
@@ -44,6 +47,7 @@ type openExtent struct {
 	stragglers         map[*stripe]struct{} // Finished, with units still being written.
 	stragglersFinished chan struct{}        // Notified when stragglers becomes empty.
 	missing            erasure.SlotSet      // Slots that lack an acknowledged stripe. They get no more.
+	damaged            erasure.SlotSet      // Missing slots whose files have lost synced units.
 	siteReturnTime     time.Time            // Since when a spare has been writable in three sites, if this extent has two.
 	isRetired          bool                 // It gets no more stripes.
 	hasFullDrive       bool                 // A drive refused a unit for lack of space.
@@ -59,6 +63,7 @@ func newOpenExtent(stream *stream, spare allocation, geometry erasure.Geometry) 
 		stream:             stream,
 		geometry:           geometry,
 		openTime:           time.Now(),
+		syncedEnds:         make([]atomic.Uint32, geometry.Width()),
 		stragglers:         map[*stripe]struct{}{},
 		stragglersFinished: make(chan struct{}, 1),
 	}
@@ -82,7 +87,8 @@ func (e *openExtent) selectTargetsLocked(clusterMap *cluster.Map) (erasure.SlotS
 	return targets, extent.HasSpace(e.geometry, full) && !e.isObsolete(clusterMap) && e.geometry.CanAcknowledge(targets)
 }
 
-// findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability.
+// findRetainedSlotsLocked returns the slots whose drive is still in the group and counts toward durability,
+// and whose file is not known to be damaged.
 func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.SlotSet {
 	if e.retainedMap != clusterMap {
 		e.retainedMap, e.retainedSlots = clusterMap, erasure.SlotSet{}
@@ -92,7 +98,7 @@ func (e *openExtent) findRetainedSlotsLocked(clusterMap *cluster.Map) erasure.Sl
 			}
 		}
 	}
-	return e.retainedSlots
+	return e.retainedSlots.Subtract(e.damaged)
 }
 
 // checkStateLocked gives up stalled stripes and retires the extent when it is due. It returns the time

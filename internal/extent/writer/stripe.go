@@ -105,9 +105,9 @@ func (s *stripe) send(encoder *erasure.Encoder, header format.UnitHeader, entrie
 		if delay := time.Until(sendTime); delay >= minPacingSleep {
 			time.Sleep(delay)
 		}
-		shard, unit := e.shards[slot], units[slot]
+		shard, unit, syncedEnd := e.shards[slot], units[slot], e.syncedEnds[slot].Load()
 		startTime := w.health.StartRequest(shard.DriveID)
-		s.drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
+		s.drives.Append(drive.ClassClient, shard, e.row.GroupGeneration, s.blocks.Start, syncedEnd, rpc.Payload{Buffer: unit, Bytes: unit.Bytes}, appendTimeout, func(err error) {
 			w.health.FinishRequest(shard.DriveID, startTime, err)
 			s.handleResponse(slot, err)
 		})
@@ -157,6 +157,10 @@ func (s *stripe) handleResponse(slot int, err error) {
 	s.pending = s.pending.Without(slot)
 	if err == nil {
 		s.synced = s.synced.With(slot)
+		e.syncedEnds[slot].Store(s.blocks.End)
+	} else if errors.Is(err, drive.ErrAbsent) {
+		e.missing, e.damaged = e.missing.With(slot), e.damaged.With(slot)
+		w.config.Table.ReportDamage(e.row.Id, erasure.SlotSetOf(slot)) // For a recovery seal, or one that was already sent.
 	}
 	e.hasFullDrive = e.hasFullDrive || errors.Is(err, drive.ErrNoSpace)
 	if s.state != stripeInFlight {

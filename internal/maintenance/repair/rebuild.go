@@ -38,6 +38,8 @@ type rebuild struct {
 	// pending holds verified units that start at pendingBlock and are not written yet.
 	pending      *buffer.Buffer
 	pendingBlock uint32
+	// syncedEnd is the end of the unit that was last found in the destination or written to it.
+	syncedEnd uint32
 }
 
 func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRequest) (*repairpb.RebuildResponse, error) {
@@ -53,7 +55,7 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 		return response, ctx.Err()
 	}
 	defer s.rebuildLimit.release()
-	r := &rebuild{target: t, blockCount: request.BlockCount, missing: request.MissingSlots(), destination: drive.Shard{
+	r := &rebuild{target: t, blockCount: request.BlockCount, syncedEnd: request.FirstBlock, missing: request.MissingSlots(), destination: drive.Shard{
 		Address: drive.Address{NodeID: s.config.Transport.NodeID(), DriveID: request.DestinationDriveId}, ExtentID: t.ExtentId, Slot: t.slot,
 	}}
 	existingBlockCount, err := s.prepareDestination(ctx, r.destination, request.GroupGeneration)
@@ -129,6 +131,8 @@ func (r *rebuild) rebuildUnits(ctx context.Context, position uint32) error {
 			} else if err := r.queueWrite(ctx, position, unit); err != nil {
 				return err
 			}
+		} else {
+			r.syncedEnd = nextPosition
 		}
 		position = nextPosition
 	}
@@ -192,12 +196,20 @@ func (r *rebuild) writePending(ctx context.Context) error {
 	}
 	r.pending = nil
 	defer pending.Release()
-	return r.writeUnits(ctx, r.destination, r.pendingBlock, rpc.Payload{Buffer: pending, Bytes: pending.Bytes})
+	units := rpc.Payload{Buffer: pending, Bytes: pending.Bytes}
+	err := r.writeUnits(ctx, r.destination, r.pendingBlock, r.syncedEnd, units)
+	if errors.Is(err, drive.ErrAbsent) {
+		// The file has lost a unit, or the previous time slice ended with an undecodable one. The shard stays missing.
+		r.response.UndecodableBlockCount++
+		err = r.writeUnits(ctx, r.destination, r.pendingBlock, 0, units)
+	}
+	r.syncedEnd = r.pendingBlock + uint32(len(units.Bytes)/drive.BlockSize)
+	return err
 }
 
-func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock uint32, units rpc.Payload) error {
+func (r *rebuild) writeUnits(ctx context.Context, shard drive.Shard, firstBlock, syncedEnd uint32, units rpc.Payload) error {
 	r.service.config.Hook.Reach(PointBeforeWrite)
-	if err := r.service.drives.WriteRepair(ctx, r.class, shard, firstBlock, units); err != nil {
+	if err := r.service.drives.ContinueRepair(ctx, r.class, shard, firstBlock, syncedEnd, units); err != nil {
 		return err
 	}
 	r.service.metrics.writtenBytes.Add(float64(len(units.Bytes)))

@@ -111,7 +111,7 @@ func (r *rebuild) appendToSecondaries(ctx context.Context, windows []byte, windo
 			blocks := rpc.Payload{Buffer: secondary.decoded.buffer.Retain(), Bytes: units}
 			secondary.startDriveCall(ctx, func(ctx context.Context) error {
 				defer blocks.Release()
-				return r.writeUnits(ctx, secondary.destination, firstBlock, blocks)
+				return r.writeUnits(ctx, secondary.destination, firstBlock, firstBlock, blocks)
 			})
 		}
 		return err

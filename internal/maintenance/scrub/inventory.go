@@ -37,6 +37,7 @@ type groupInventory struct {
 	driveIDs         []uint64        // In the last map.
 	online           erasure.SlotSet // In the last map.
 	returned         erasure.SlotSet // Came online after the last inventory.
+	probedSealMs     map[int]int64   // By slot: the newest seal at its last probe.
 	lostRecordCounts map[uint64]int  // By unrecoverable extent, once its records were reported.
 }
 
@@ -54,7 +55,7 @@ func (s *Scrubber) runInventories(ctx context.Context) {
 		lostRecordCount := 0
 		for _, groupID := range groupIDs {
 			if inventories[groupID] == nil {
-				inventories[groupID] = &groupInventory{}
+				inventories[groupID] = &groupInventory{probedSealMs: map[int]int64{}}
 			}
 			inventory := inventories[groupID]
 			if inventory.followMap(s.config.Source.Map(), groupID); !time.Now().Before(inventory.dueTime) {
@@ -109,11 +110,9 @@ func (s *Scrubber) takeInventory(ctx context.Context, groupID uint32, inventory 
 	fileLengths, listErr := s.listFileLengths(ctx, groupID)
 	failures := []error{listErr}
 	slices.SortFunc(rows, func(a, b *clusterpb.Extent) int { return cmp.Compare(b.SealedMs, a.SealedMs) })
-	for slot := range inventory.returned.All() {
-		if err := s.probeNewestFiles(ctx, rows, slot, fileLengths[slot]); err != nil {
-			failures = append(failures, err)
-		} else if fileLengths[slot] != nil {
-			inventory.returned = inventory.returned.Without(slot)
+	for slot, lengths := range fileLengths {
+		if lengths != nil {
+			failures = append(failures, s.probeNewestFiles(ctx, inventory, rows, slot, lengths))
 		}
 	}
 	lostRecordCounts := map[uint64]int{}
@@ -167,26 +166,34 @@ func (s *Scrubber) listFileLengths(ctx context.Context, groupID uint32) ([]map[u
 
 // probeNewestFiles sets the length to zero for those of a slot's newest files that lack their last block.
 // A file that was open at the time of a rollback includes preallocated space, so its length can equal
-// the sealed one. rows are ordered newest first.
-func (s *Scrubber) probeNewestFiles(ctx context.Context, rows []*clusterpb.Extent, slot int, fileLengths map[uint64]uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, windowTimeout)
-	defer cancel()
-	probeCount := 0
+// the sealed one. Each file is probed once after its seal, and the newest again when their drive has returned.
+// rows are ordered newest first.
+func (s *Scrubber) probeNewestFiles(ctx context.Context, inventory *groupInventory, rows []*clusterpb.Extent, slot int, fileLengths map[uint64]uint32) error {
+	probedSealMs, wasProbed := inventory.probedSealMs[slot]
+	remainingCount := 0
+	if inventory.returned.Contains(slot) {
+		remainingCount = newestFileCount
+	}
 	for _, row := range rows {
+		if remainingCount <= 0 && (!wasProbed || row.SealedMs <= probedSealMs) {
+			break
+		}
 		if fileLengths[row.Id] != row.BlockCount {
 			continue
 		}
-		states, err := s.config.Drives.Verify(ctx, drive.ClassScrub, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount-1, 1)
+		probeContext, cancel := context.WithTimeout(ctx, windowTimeout)
+		states, err := s.config.Drives.Verify(probeContext, drive.ClassScrub, drive.LocateShard(s.config.Source.Map(), row.Id, slot), row.BlockCount-1, 1)
+		cancel()
 		if err != nil {
 			return err
 		}
 		if !states.AllValid() {
 			fileLengths[row.Id] = 0
 		}
-		if probeCount++; probeCount == newestFileCount {
-			break
-		}
+		remainingCount--
 	}
+	inventory.returned = inventory.returned.Without(slot)
+	inventory.probedSealMs[slot] = min(rows[0].SealedMs, s.config.Now().UnixMilli())
 	return nil
 }
 

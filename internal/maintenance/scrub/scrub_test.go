@@ -54,20 +54,24 @@ func runWithExtent(t *testing.T, test func(t *testing.T, f *fixture)) {
 		dependencies := extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}
 		f.reader = reader.New(reader.Config{Dependencies: dependencies, Background: true})
 		t.Cleanup(f.reader.Close)
-		writer, random := writer.New(writer.Config{Dependencies: dependencies}), rand.NewChaCha8([32]byte{})
-		for index := range 2 {
-			time.Sleep(time.Second)
-			f.oldDisk = f.Nodes[5].Memory.Clone()
-			data := buffer.Get(recordSize)
-			_, _ = random.Read(data.Bytes)
-			record := format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
-			locator, err := writer.NewUpload().Append(record).Wait(t.Context())
-			f.requireNoError(err)
-			f.extentID, f.locators = locator.ExtentId, append(f.locators, locator)
-		}
-		f.requireNoError(writer.Close(t.Context()))
+		f.writeExtent()
 		test(t, f)
 	})
+}
+
+func (f *fixture) writeExtent() {
+	writer, random := writer.New(writer.Config{Dependencies: extent.Dependencies{Source: f.Source, Table: f.table, Drives: f.Client}}), rand.NewChaCha8([32]byte{})
+	for index := range 2 {
+		time.Sleep(time.Second)
+		f.oldDisk = f.Nodes[5].Memory.Clone()
+		data := buffer.Get(recordSize)
+		_, _ = random.Read(data.Bytes)
+		record := format.Record{Owner: format.Owner{BucketID: 1, Key: fmt.Sprint("photo", index)}, Data: data, Checksums: format.ComputeChecksums(data.Bytes)}
+		locator, err := writer.NewUpload().Append(record).Wait(f.t.Context())
+		f.requireNoError(err)
+		f.extentID, f.locators = locator.ExtentId, append(f.locators, locator)
+	}
+	f.requireNoError(writer.Close(f.t.Context()))
 }
 
 func (f *fixture) Write(line []byte) (int, error) {
@@ -318,5 +322,17 @@ func TestReplacementOfLostDriveStartsNoInventory(t *testing.T) {
 		f.requireState(false, 6)
 		time.Sleep(maxRoundInterval / 2)
 		f.requireState(false, 3, 6)
+	})
+}
+
+func TestRollbackBeforeTheSealIsFoundAfterIt(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.startScrubber()
+		time.Sleep(70 * time.Second)
+		f.writeExtent()
+		f.Nodes[5].Stop()
+		f.Nodes[5].Start(f.oldDisk)
+		time.Sleep(time.Minute)
+		f.requireState(false, 5)
 	})
 }
