@@ -96,7 +96,7 @@ func (p *drivePlanner) retireDrive(drive *clusterpb.Drive, reports []*clusterpb.
 	case isReported || areReportsPending || p.changed[drive.Id] != nil:
 	case drive.State != clusterpb.Drive_FAILED:
 		p.setState(drive, clusterpb.Drive_FAILED)
-	case p.findSuccessor(drive) != nil && p.countSlots(drive.Id) == 0 && !p.hasUndecodableExtent():
+	case p.findSuccessor(drive) != nil && !p.mayHoldNeededShards(drive.Id) && !p.hasUndecodableExtent():
 		p.setState(drive, clusterpb.Drive_REMOVED)
 	}
 }
