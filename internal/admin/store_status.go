@@ -23,15 +23,12 @@ func (s *Service) reportIndexStore(_ context.Context, request *replicationpb.Rep
 	if server == nil {
 		return nil, replication.ErrClosed
 	}
-	report, err := server.Host().Report(request)
-	if err != nil || len(request.Spans) > 0 {
-		return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
+	status, err := s.reportStore(server.Host(), request)
+	if err == nil && len(request.Spans) == 0 {
+		usage := server.MeasureUsage()
+		status.Usage = &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons}
 	}
-	usage := server.MeasureUsage()
-	return &adminpb.StoreStatus{
-		Report: report, IsStopping: s.IsStopping(),
-		Usage: &adminpb.IndexUsage{SizeBytes: usage.SizeBytes, WritesPerSecond: usage.WritesPerSecond, SplitBlockedReasons: usage.SplitBlockedReasons},
-	}, nil
+	return status, err
 }
 
 func (s *Service) reportControlStore(_ context.Context, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
@@ -39,8 +36,18 @@ func (s *Service) reportControlStore(_ context.Context, request *replicationpb.R
 	if host == nil {
 		return nil, replication.ErrClosed
 	}
+	return s.reportStore(host, request)
+}
+
+func (s *Service) reportStore(host *replication.Host, request *replicationpb.ReportRequest) (*adminpb.StoreStatus, error) {
 	report, err := host.Report(request)
-	return &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}, err
+	status := &adminpb.StoreStatus{Report: report, IsStopping: s.IsStopping()}
+	for _, peer := range host.ListPeers() {
+		if !peer.IsLive {
+			status.SilentNodeIds = append(status.SilentNodeIds, peer.NodeID)
+		}
+	}
+	return status, err
 }
 
 func (s *Service) handlePing(ctx context.Context, _ *rpc.Empty) (*adminpb.PingResponse, error) {

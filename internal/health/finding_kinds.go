@@ -57,6 +57,8 @@ var (
 		"Restart them. Their drives are rebuilt after rebuild_delay, or at once after 'tristore admin remove'.")
 	nodeInMaintenance = defineKind("NODE_IN_MAINTENANCE", warning, "nodes are down for maintenance",
 		"Start them before their maintenance period ends. Their drives and votes are not replaced until then.")
+	linkDown = defineKind("LINK_DOWN", warning, "running voters cannot reach each other; one example is listed for each pair of sites",
+		"Restore the network between them. Until then, stop only what 'tristore admin safe-to-stop' approves.")
 	storeFailed = defineKind("STORE_FAILED", warning, "nodes cannot use their index or control store",
 		"Mount the node's own index drive. If it is broken, replace it once 'tristore admin safe-to-stop' approves the node, and keep the old one.")
 	replicaDiverged = defineKind("REPLICA_DIVERGED", warning, "replicas differ from the majority and serve nothing",

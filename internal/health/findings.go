@@ -61,6 +61,9 @@ func (s *Snapshot) listFindings(status *adminapi.Status, nodes []adminapi.Node) 
 		findings.addIf(!slices.ContainsFunc(s.listSortedNodes(), isLiveGateway), noGateway, "all sites")
 		findings.addIf(status.Scrub.OldestSeconds > scrubOverduePeriods*status.Scrub.PeriodSeconds, scrubOverdue, "%.0f seconds", status.Scrub.OldestSeconds)
 		addSiteFindings(&findings, status, nodes)
+		for _, link := range s.listFailedLinks() {
+			findings.add(linkDown, "%s", link)
+		}
 		s.addSharedDeviceFindings(&findings)
 		s.addGroupFindings(&findings)
 		s.addSealFindings(&findings)

@@ -128,6 +128,9 @@ func (m *model) replaceLastSlots() {
 	}
 }
 
+// damageSevenSlots marks more slots than the code tolerates. Each may lack only one block, of a different stripe.
+func (m *model) damageSevenSlots() { m.class.SetMissingSlots(erasure.AllSlots(7)) }
+
 func (m *model) shareDevice(nodeIDs ...uint32) {
 	for _, nodeID := range nodeIDs {
 		m.Nodes[nodeID].Machine = "shared"

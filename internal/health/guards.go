@@ -94,6 +94,20 @@ func (s *Snapshot) listAvailabilityRisks() []string {
 	if !slices.ContainsFunc(s.listSortedNodes(), isLiveGateway) {
 		reasons = append(reasons, "no gateway would run")
 	}
+	return slices.Concat(reasons, s.listIndexSpaceRisks(), s.listFailedLinks())
+}
+
+// listIndexSpaceRisks names the cells whose ranges would refuse PUTs.
+func (s *Snapshot) listIndexSpaceRisks() []string {
+	var reasons []string
+	for _, set := range s.IndexSurvey.listServingSets() {
+		voterCount := set.countVoters(func(index int) bool {
+			return s.isLiveMember(set, index) && !s.IndexSurvey.stores[set.members[index].NodeId].GetReport().GetIsSpaceLow()
+		})
+		if voterCount < quorumSize && voterCount < s.countLiveVoters(set) {
+			reasons = append(reasons, fmt.Sprintf("%s would have %d live voters with free space, expected at least %d", formatCell(set.cellID), voterCount, quorumSize))
+		}
+	}
 	return reasons
 }
 
@@ -146,10 +160,11 @@ func (s *Snapshot) mayDriveReturn(driveID uint64) bool {
 }
 
 // findPossibleSlots returns the slots in which a drive that satisfies isSelected may hold shards of class.
+// That includes the missing slots, because one damaged block marks its slot for the whole extent.
 func findPossibleSlots(group *clusterpb.Group, class *clusterpb.ExtentClass, isSelected func(driveID uint64) bool) erasure.SlotSet {
 	geometry, _ := cluster.DescribeStoredSlots(group, class)
 	missing := geometry.Slots().Intersect(class.MissingSlots())
-	current := cluster.FindPossibleHolders(group, class).Intersect(cluster.SelectSlots(group, isSelected))
+	current := geometry.Slots().Intersect(cluster.SelectSlots(group, isSelected))
 	return current.Union(missing.Intersect(selectFormerSlots(group, isSelected)))
 }
 

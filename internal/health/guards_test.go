@@ -35,6 +35,9 @@ func TestCheckStop(t *testing.T) {
 		{"a node that has just stopped", func(m *model) { m.Unreachable = map[uint32]bool{11: true} }, append(site, 10), "margin of 0"},
 		{"an open extent and a site", func(m *model) { m.class.State = clusterpb.Extent_OPEN }, site, ""},
 		{"an open extent, a site and a drive", func(m *model) { m.class.State = clusterpb.Extent_OPEN }, append(site, 10), "margin of 0"},
+		{"damaged blocks in seven slots", (*model).damageSevenSlots, site, "margin of -"},
+		{"four voters with space", func(m *model) { m.indexStores[1].IsSpaceLow, m.indexStores[2].IsSpaceLow = true, true }, site, "4 live voters with free space"},
+		{"five voters with space", func(m *model) { m.indexStores[1].IsSpaceLow, m.indexStores[3].IsSpaceLow = true, true }, site, ""},
 		{"a shared device", func(m *model) { m.shareDevice(1, 4, 7) }, site, "margin of 0"},
 		{"slots that were replaced after the summary", func(m *model) {
 			m.replaceLastSlots()
@@ -58,6 +61,17 @@ func TestDataLossRisks(t *testing.T) {
 			m.replaceLastSlots()
 			m.markDown(3, 6, 9, 2, 10)
 		}, []uint32{10}, unreadable},
+		{"damaged blocks in seven slots", (*model).damageSevenSlots, []uint32{12}, unreadable},
+		{"damaged blocks in seven slots, also on the target", (*model).damageSevenSlots, []uint32{1}, unreadable},
+		{"the other stripes of an unrecoverable extent", func(m *model) {
+			m.damageSevenSlots()
+			m.class.Unrecoverable = true
+		}, []uint32{12}, unreadable},
+		{"an extent whose drives were removed", func(m *model) {
+			for driveID := uint64(1); driveID <= 7; driveID++ {
+				m.Drives[driveID].State = clusterpb.Drive_REMOVED
+			}
+		}, []uint32{12}, ""},
 		{"a redundant former drive", (*model).replaceLastSlots, []uint32{10}, ""},
 		{"five voters", func(*model) {}, []uint32{2, 3, 4, 5, 6}, "would keep 4 live voters"},
 		{"four voters after an earlier removal", func(m *model) { m.Nodes[2].State = clusterpb.Node_REMOVED }, []uint32{3, 4, 5, 6}, "would keep 4 live voters"},

@@ -29,7 +29,9 @@ type StoreStatus struct {
 	// Only from an index store, and only for a request without spans.
 	Usage *IndexUsage `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The node is shutting down. It may still serve, but counts as no voter.
-	IsStopping    bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The nodes whose stores share a group with this one, and have been silent for about a second. Empty before release 0.4.0.
+	SilentNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *StoreStatus) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *StoreStatus) GetSilentNodeIds() []uint32 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
 }
 
 type IndexUsage struct {
@@ -203,12 +212,13 @@ var File_internal_admin_adminpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_admin_adminpb_report_proto_rawDesc = "" +
 	"\n" +
-	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\x9b\x01\n" +
+	"#internal/admin/adminpb/report.proto\x12\x0etristore.admin\x1a/internal/replication/replicationpb/report.proto\"\xc3\x01\n" +
 	"\vStoreStatus\x129\n" +
 	"\x06report\x18\x01 \x01(\v2!.tristore.replication.StoreReportR\x06report\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.tristore.admin.IndexUsageR\x05usage\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
-	"isStopping\"\x88\x02\n" +
+	"isStopping\x12&\n" +
+	"\x0fsilent_node_ids\x18\x04 \x03(\rR\rsilentNodeIds\"\x88\x02\n" +
 	"\n" +
 	"IndexUsage\x12\x1d\n" +
 	"\n" +
