@@ -440,19 +440,21 @@ func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
 // Entities are marked removed, deleted or revoked. Only Header.tombstone_floor drops any from the map.
 type MapUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BaseVersion   uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Zero for a whole map.
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Header        *Header                `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"` // Absent when unchanged.
-	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Drives        []*Drive               `protobuf:"bytes,5,rep,name=drives,proto3" json:"drives,omitempty"`
-	Groups        []*Group               `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
-	Cells         []*Cell                `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
-	Buckets       []*Bucket              `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	AccessKeys    []*AccessKey           `protobuf:"bytes,9,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
-	LacksSecrets  bool                   `protobuf:"varint,10,opt,name=lacks_secrets,json=lacksSecrets,proto3" json:"lacks_secrets,omitempty"` // See cluster.RemoveSecrets.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion  uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Zero for a whole map.
+	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Header       *Header                `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"` // Absent when unchanged.
+	Nodes        []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Drives       []*Drive               `protobuf:"bytes,5,rep,name=drives,proto3" json:"drives,omitempty"`
+	Groups       []*Group               `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Cells        []*Cell                `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
+	Buckets      []*Bucket              `protobuf:"bytes,8,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	AccessKeys   []*AccessKey           `protobuf:"bytes,9,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	LacksSecrets bool                   `protobuf:"varint,10,opt,name=lacks_secrets,json=lacksSecrets,proto3" json:"lacks_secrets,omitempty"` // See cluster.RemoveSecrets.
+	// Only in a command, from cluster version 5 on: the change conflicts if this access key is revoked.
+	RequesterKeyId string `protobuf:"bytes,11,opt,name=requester_key_id,json=requesterKeyId,proto3" json:"requester_key_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MapUpdate) Reset() {
@@ -553,6 +555,13 @@ func (x *MapUpdate) GetLacksSecrets() bool {
 		return x.LacksSecrets
 	}
 	return false
+}
+
+func (x *MapUpdate) GetRequesterKeyId() string {
+	if x != nil {
+		return x.RequesterKeyId
+	}
+	return ""
 }
 
 // Header is the part of the map that exists once.
@@ -1193,8 +1202,10 @@ type Node struct {
 	Binary                  *Binary  `protobuf:"bytes,16,opt,name=binary,proto3" json:"binary,omitempty"`                                      // Absent until the node has reported it.
 	CertificateId           uint64   `protobuf:"fixed64,17,opt,name=certificate_id,json=certificateId,proto3" json:"certificate_id,omitempty"` // The pki.Certificate of its last accepted heartbeat.
 	WithdrawnCertificateIds []uint64 `protobuf:"fixed64,18,rep,packed,name=withdrawn_certificate_ids,json=withdrawnCertificateIds,proto3" json:"withdrawn_certificate_ids,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Certificates that were issued before this time are withdrawn, except certificate_id. Zero before cluster version 5.
+	CertificateFloorMs int64 `protobuf:"varint,30,opt,name=certificate_floor_ms,json=certificateFloorMs,proto3" json:"certificate_floor_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1353,6 +1364,13 @@ func (x *Node) GetWithdrawnCertificateIds() []uint64 {
 	return nil
 }
 
+func (x *Node) GetCertificateFloorMs() int64 {
+	if x != nil {
+		return x.CertificateFloorMs
+	}
+	return 0
+}
+
 // Binary is a node's release, and the cluster versions at which it can run.
 type Binary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1492,7 +1510,8 @@ type Drive struct {
 	State           Drive_State            `protobuf:"varint,6,opt,name=state,proto3,enum=tristore.cluster.Drive_State" json:"state,omitempty"`
 	Full            bool                   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	MountPoint      bool                   `protobuf:"varint,8,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
-	DeviceId        uint64                 `protobuf:"varint,9,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"` // As in DriveReport.
+	DeviceId        uint64                 `protobuf:"varint,9,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`              // As in DriveReport.
+	ResumesDrain    bool                   `protobuf:"varint,10,opt,name=resumes_drain,json=resumesDrain,proto3" json:"resumes_drain,omitempty"` // The drive failed in state DRAINING. False before cluster version 5.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1588,6 +1607,13 @@ func (x *Drive) GetDeviceId() uint64 {
 		return x.DeviceId
 	}
 	return 0
+}
+
+func (x *Drive) GetResumesDrain() bool {
+	if x != nil {
+		return x.ResumesDrain
+	}
+	return false
 }
 
 // DriveReport is a node's view of one configured drive directory.
@@ -3211,7 +3237,7 @@ var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xcf\x03\n" +
+	"(internal/cluster/clusterpb/cluster.proto\x12\x10tristore.cluster\"\xf9\x03\n" +
 	"\tMapUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
@@ -3224,7 +3250,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\vaccess_keys\x18\t \x03(\v2\x1b.tristore.cluster.AccessKeyR\n" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
-	" \x01(\bR\flacksSecrets\"\xec\a\n" +
+	" \x01(\bR\flacksSecrets\x12(\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xec\a\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3285,7 +3312,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xb3\x05\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xe5\x05\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -3306,7 +3333,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x11index_mount_point\x18\x0f \x01(\tR\x0findexMountPoint\x120\n" +
 	"\x06binary\x18\x10 \x01(\v2\x18.tristore.cluster.BinaryR\x06binary\x12%\n" +
 	"\x0ecertificate_id\x18\x11 \x01(\x06R\rcertificateId\x12:\n" +
-	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\".\n" +
+	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\x120\n" +
+	"\x14certificate_floor_ms\x18\x1e \x01(\x03R\x12certificateFloorMs\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3320,7 +3348,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\bR\agateway\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\bR\x05index\x12\x18\n" +
 	"\astorage\x18\x03 \x01(\bR\astorage\x12\x18\n" +
-	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xd9\x02\n" +
+	"\acontrol\x18\x04 \x01(\bR\acontrol\"\xfe\x02\n" +
 	"\x05Drive\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x17\n" +
@@ -3331,7 +3359,9 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x1f\n" +
 	"\vmount_point\x18\b \x01(\bR\n" +
 	"mountPoint\x12\x1b\n" +
-	"\tdevice_id\x18\t \x01(\x04R\bdeviceId\":\n" +
+	"\tdevice_id\x18\t \x01(\x04R\bdeviceId\x12#\n" +
+	"\rresumes_drain\x18\n" +
+	" \x01(\bR\fresumesDrain\":\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

@@ -29,6 +29,7 @@ func (m *MapUpdate) CloneVT() *MapUpdate {
 	r.Version = m.Version
 	r.Header = m.Header.CloneVT()
 	r.LacksSecrets = m.LacksSecrets
+	r.RequesterKeyId = m.RequesterKeyId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -278,6 +279,7 @@ func (m *Node) CloneVT() *Node {
 	r.IndexMountPoint = m.IndexMountPoint
 	r.Binary = m.Binary.CloneVT()
 	r.CertificateId = m.CertificateId
+	r.CertificateFloorMs = m.CertificateFloorMs
 	if rhs := m.WithdrawnCertificateIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -347,6 +349,7 @@ func (m *Drive) CloneVT() *Drive {
 	r.Full = m.Full
 	r.MountPoint = m.MountPoint
 	r.DeviceId = m.DeviceId
+	r.ResumesDrain = m.ResumesDrain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -940,6 +943,9 @@ func (this *MapUpdate) EqualVT(that *MapUpdate) bool {
 	if this.LacksSecrets != that.LacksSecrets {
 		return false
 	}
+	if this.RequesterKeyId != that.RequesterKeyId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1312,6 +1318,9 @@ func (this *Node) EqualVT(that *Node) bool {
 			return false
 		}
 	}
+	if this.CertificateFloorMs != that.CertificateFloorMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1406,6 +1415,9 @@ func (this *Drive) EqualVT(that *Drive) bool {
 		return false
 	}
 	if this.DeviceId != that.DeviceId {
+		return false
+	}
+	if this.ResumesDrain != that.ResumesDrain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2202,6 +2214,13 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RequesterKeyId) > 0 {
+		i -= len(m.RequesterKeyId)
+		copy(dAtA[i:], m.RequesterKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequesterKeyId)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.LacksSecrets {
 		i--
 		if m.LacksSecrets {
@@ -2898,6 +2917,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CertificateFloorMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateFloorMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.WithdrawnCertificateIds) > 0 {
 		for iNdEx := len(m.WithdrawnCertificateIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3183,6 +3209,16 @@ func (m *Drive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumesDrain {
+		i--
+		if m.ResumesDrain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.DeviceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceId))
@@ -4690,6 +4726,10 @@ func (m *MapUpdate) SizeVT() (n int) {
 	if m.LacksSecrets {
 		n += 2
 	}
+	l = len(m.RequesterKeyId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4997,6 +5037,9 @@ func (m *Node) SizeVT() (n int) {
 	if len(m.WithdrawnCertificateIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WithdrawnCertificateIds)*8)) + len(m.WithdrawnCertificateIds)*8
 	}
+	if m.CertificateFloorMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateFloorMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5076,6 +5119,9 @@ func (m *Drive) SizeVT() (n int) {
 	}
 	if m.DeviceId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceId))
+	}
+	if m.ResumesDrain {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5985,6 +6031,38 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSecrets = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequesterKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequesterKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8082,6 +8160,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnCertificateIds", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateFloorMs", wireType)
+			}
+			m.CertificateFloorMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateFloorMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8562,6 +8659,26 @@ func (m *Drive) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesDrain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesDrain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

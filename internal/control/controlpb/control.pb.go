@@ -906,8 +906,11 @@ type HeartbeatRequest struct {
 	// The longest time for which a change of a group that the node leads has been outside a verified recovery point.
 	RecoveryLagMs  int64                      `protobuf:"varint,20,opt,name=recovery_lag_ms,json=recoveryLagMs,proto3" json:"recovery_lag_ms,omitempty"`
 	ErasureReports []*clusterpb.ErasureReport `protobuf:"bytes,30,rep,name=erasure_reports,json=erasureReports,proto3" json:"erasure_reports,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With node: the site names of the sender's cluster file, which node.site indexes. Empty before release 0.4.0.
+	SiteNames           []string `protobuf:"bytes,40,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
+	CertificateIssuedMs int64    `protobuf:"varint,41,opt,name=certificate_issued_ms,json=certificateIssuedMs,proto3" json:"certificate_issued_ms,omitempty"` // The leader sets it from the connection.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1036,6 +1039,20 @@ func (x *HeartbeatRequest) GetErasureReports() []*clusterpb.ErasureReport {
 		return x.ErasureReports
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetSiteNames() []string {
+	if x != nil {
+		return x.SiteNames
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetCertificateIssuedMs() int64 {
+	if x != nil {
+		return x.CertificateIssuedMs
+	}
+	return 0
 }
 
 type MapRequest struct {
@@ -1620,7 +1637,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12F\n" +
 	"\x0fpresumed_leader\x18\x02 \x01(\v2\x1d.tristore.control.NodeAddressR\x0epresumedLeader\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf4\x04\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xc7\x05\n" +
 	"\x10HeartbeatRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1639,7 +1656,10 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\rcontradiction\x18\v \x01(\x0e2\x1f.tristore.control.ContradictionR\rcontradiction\x12*\n" +
 	"\x11index_mount_point\x18\f \x01(\tR\x0findexMountPoint\x12&\n" +
 	"\x0frecovery_lag_ms\x18\x14 \x01(\x03R\rrecoveryLagMs\x12H\n" +
-	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\"N\n" +
+	"\x0ferasure_reports\x18\x1e \x03(\v2\x1f.tristore.cluster.ErasureReportR\x0eerasureReports\x12\x1d\n" +
+	"\n" +
+	"site_names\x18( \x03(\tR\tsiteNames\x122\n" +
+	"\x15certificate_issued_ms\x18) \x01(\x03R\x13certificateIssuedMs\"N\n" +
 	"\n" +
 	"MapRequest\x12\x1d\n" +
 	"\n" +
