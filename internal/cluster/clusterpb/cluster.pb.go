@@ -434,7 +434,7 @@ func (x ErasureReport_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErasureReport_Kind.Descriptor instead.
 func (ErasureReport_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // MapUpdate is the whole cluster map, or the entities modified after base_version.
@@ -1204,6 +1204,7 @@ type Node struct {
 	WithdrawnCertificateIds []uint64 `protobuf:"fixed64,18,rep,packed,name=withdrawn_certificate_ids,json=withdrawnCertificateIds,proto3" json:"withdrawn_certificate_ids,omitempty"`
 	// Certificates that were issued before this time are withdrawn, except certificate_id. Zero before cluster version 5.
 	CertificateFloorMs int64 `protobuf:"varint,30,opt,name=certificate_floor_ms,json=certificateFloorMs,proto3" json:"certificate_floor_ms,omitempty"`
+	Partitioned        bool  `protobuf:"varint,57,opt,name=partitioned,proto3" json:"partitioned,omitempty"` // The node cannot reach a storage node that is up. It needs release.Release040.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1369,6 +1370,13 @@ func (x *Node) GetCertificateFloorMs() int64 {
 		return x.CertificateFloorMs
 	}
 	return 0
+}
+
+func (x *Node) GetPartitioned() bool {
+	if x != nil {
+		return x.Partitioned
+	}
+	return false
 }
 
 // Binary is a node's release, and the cluster versions at which it can run.
@@ -2586,8 +2594,10 @@ type Extent struct {
 	// the allocation. Repair does not clear them, because it writes no block beyond block_count.
 	UntrustedSlotsLow  uint64   `protobuf:"varint,22,opt,name=untrusted_slots_low,json=untrustedSlotsLow,proto3" json:"untrusted_slots_low,omitempty"`
 	UntrustedSlotsHigh []uint64 `protobuf:"fixed64,23,rep,packed,name=untrusted_slots_high,json=untrustedSlotsHigh,proto3" json:"untrusted_slots_high,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last report of damage for each missing slot that has one. It needs release.Release040.
+	DamageReports []*DamageReport `protobuf:"bytes,24,rep,name=damage_reports,json=damageReports,proto3" json:"damage_reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
@@ -2788,6 +2798,66 @@ func (x *Extent) GetUntrustedSlotsHigh() []uint64 {
 	return nil
 }
 
+func (x *Extent) GetDamageReports() []*DamageReport {
+	if x != nil {
+		return x.DamageReports
+	}
+	return nil
+}
+
+// DamageReport keeps a rebuild that began before it from completing its slot.
+type DamageReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // The first revision of the extent's row with the report.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamageReport) Reset() {
+	*x = DamageReport{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamageReport) ProtoMessage() {}
+
+func (x *DamageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
+func (*DamageReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DamageReport) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *DamageReport) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // GroupSummary aggregates the extent rows of one placement group.
 type GroupSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2803,7 +2873,7 @@ type GroupSummary struct {
 
 func (x *GroupSummary) Reset() {
 	*x = GroupSummary{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2885,7 @@ func (x *GroupSummary) String() string {
 func (*GroupSummary) ProtoMessage() {}
 
 func (x *GroupSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2898,7 @@ func (x *GroupSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSummary.ProtoReflect.Descriptor instead.
 func (*GroupSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupSummary) GetGroupId() uint32 {
@@ -2888,7 +2958,7 @@ type ExtentClass struct {
 
 func (x *ExtentClass) Reset() {
 	*x = ExtentClass{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2970,7 @@ func (x *ExtentClass) String() string {
 func (*ExtentClass) ProtoMessage() {}
 
 func (x *ExtentClass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2983,7 @@ func (x *ExtentClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClass.ProtoReflect.Descriptor instead.
 func (*ExtentClass) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExtentClass) GetState() Extent_State {
@@ -3023,7 +3093,7 @@ type Locator struct {
 
 func (x *Locator) Reset() {
 	*x = Locator{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3105,7 @@ func (x *Locator) String() string {
 func (*Locator) ProtoMessage() {}
 
 func (x *Locator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3118,7 @@ func (x *Locator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locator.ProtoReflect.Descriptor instead.
 func (*Locator) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Locator) GetExtentId() uint64 {
@@ -3111,7 +3181,7 @@ type ExtentBytes struct {
 
 func (x *ExtentBytes) Reset() {
 	*x = ExtentBytes{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3193,7 @@ func (x *ExtentBytes) String() string {
 func (*ExtentBytes) ProtoMessage() {}
 
 func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3206,7 @@ func (x *ExtentBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentBytes.ProtoReflect.Descriptor instead.
 func (*ExtentBytes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExtentBytes) GetExtentId() uint64 {
@@ -3170,7 +3240,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3252,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3265,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ErasureReport) GetKind() ErasureReport_Kind {
@@ -3312,7 +3382,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rrepack_age_ms\x18\x1e \x01(\x03R\vrepackAgeMs\x120\n" +
 	"\x14checkpoint_period_ms\x18( \x01(\x03R\x12checkpointPeriodMs\x12,\n" +
 	"\x12repack_group_width\x18\x1f \x01(\rR\x10repackGroupWidth\x12*\n" +
-	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\xe5\x05\n" +
+	"\x11erasure_period_ms\x182 \x01(\x03R\x0ferasurePeriodMs\"\x87\x06\n" +
 	"\x04Node\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -3334,7 +3404,8 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06binary\x18\x10 \x01(\v2\x18.tristore.cluster.BinaryR\x06binary\x12%\n" +
 	"\x0ecertificate_id\x18\x11 \x01(\x06R\rcertificateId\x12:\n" +
 	"\x19withdrawn_certificate_ids\x18\x12 \x03(\x06R\x17withdrawnCertificateIds\x120\n" +
-	"\x14certificate_floor_ms\x18\x1e \x01(\x03R\x12certificateFloorMs\".\n" +
+	"\x14certificate_floor_ms\x18\x1e \x01(\x03R\x12certificateFloorMs\x12 \n" +
+	"\vpartitioned\x189 \x01(\bR\vpartitioned\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -3476,7 +3547,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x04 \x01(\bR\x05write\x12\x10\n" +
-	"\x03put\x18\x05 \x01(\bR\x03put\"\xd6\a\n" +
+	"\x03put\x18\x05 \x01(\bR\x03put\"\x9d\b\n" +
 	"\x06Extent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x124\n" +
@@ -3505,12 +3576,16 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10erased_before_ms\x182 \x01(\x03R\x0eerasedBeforeMs\x120\n" +
 	"\x14has_provisional_seal\x18\x15 \x01(\bR\x12hasProvisionalSeal\x12.\n" +
 	"\x13untrusted_slots_low\x18\x16 \x01(\x04R\x11untrustedSlotsLow\x120\n" +
-	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\".\n" +
+	"\x14untrusted_slots_high\x18\x17 \x03(\x06R\x12untrustedSlotsHigh\x12E\n" +
+	"\x0edamage_reports\x18\x18 \x03(\v2\x1e.tristore.cluster.DamageReportR\rdamageReports\".\n" +
 	"\x05State\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06SEALED\x10\x01\x12\x0f\n" +
-	"\vQUARANTINED\x10\x02\"\xd9\x01\n" +
+	"\vQUARANTINED\x10\x02\">\n" +
+	"\fDamageReport\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd9\x01\n" +
 	"\fGroupSummary\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x127\n" +
 	"\aclasses\x18\x02 \x03(\v2\x1d.tristore.cluster.ExtentClassR\aclasses\x12'\n" +
@@ -3587,7 +3662,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(Versioning)(0),         // 0: tristore.cluster.Versioning
 	(RepackReason)(0),       // 1: tristore.cluster.RepackReason
@@ -3618,11 +3693,12 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*AccessKey)(nil),       // 26: tristore.cluster.AccessKey
 	(*Scope)(nil),           // 27: tristore.cluster.Scope
 	(*Extent)(nil),          // 28: tristore.cluster.Extent
-	(*GroupSummary)(nil),    // 29: tristore.cluster.GroupSummary
-	(*ExtentClass)(nil),     // 30: tristore.cluster.ExtentClass
-	(*Locator)(nil),         // 31: tristore.cluster.Locator
-	(*ExtentBytes)(nil),     // 32: tristore.cluster.ExtentBytes
-	(*ErasureReport)(nil),   // 33: tristore.cluster.ErasureReport
+	(*DamageReport)(nil),    // 29: tristore.cluster.DamageReport
+	(*GroupSummary)(nil),    // 30: tristore.cluster.GroupSummary
+	(*ExtentClass)(nil),     // 31: tristore.cluster.ExtentClass
+	(*Locator)(nil),         // 32: tristore.cluster.Locator
+	(*ExtentBytes)(nil),     // 33: tristore.cluster.ExtentBytes
+	(*ErasureReport)(nil),   // 34: tristore.cluster.ErasureReport
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	9,  // 0: tristore.cluster.MapUpdate.header:type_name -> tristore.cluster.Header
@@ -3651,15 +3727,16 @@ var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
 	27, // 23: tristore.cluster.AccessKey.scopes:type_name -> tristore.cluster.Scope
 	6,  // 24: tristore.cluster.Extent.state:type_name -> tristore.cluster.Extent.State
 	1,  // 25: tristore.cluster.Extent.repack_reason:type_name -> tristore.cluster.RepackReason
-	30, // 26: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
-	6,  // 27: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
-	1,  // 28: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
-	7,  // 29: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	29, // 26: tristore.cluster.Extent.damage_reports:type_name -> tristore.cluster.DamageReport
+	31, // 27: tristore.cluster.GroupSummary.classes:type_name -> tristore.cluster.ExtentClass
+	6,  // 28: tristore.cluster.ExtentClass.state:type_name -> tristore.cluster.Extent.State
+	1,  // 29: tristore.cluster.ExtentClass.repack_reason:type_name -> tristore.cluster.RepackReason
+	7,  // 30: tristore.cluster.ErasureReport.kind:type_name -> tristore.cluster.ErasureReport.Kind
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -3674,7 +3751,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -280,6 +280,7 @@ func (m *Node) CloneVT() *Node {
 	r.Binary = m.Binary.CloneVT()
 	r.CertificateId = m.CertificateId
 	r.CertificateFloorMs = m.CertificateFloorMs
+	r.Partitioned = m.Partitioned
 	if rhs := m.WithdrawnCertificateIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -690,6 +691,13 @@ func (m *Extent) CloneVT() *Extent {
 		copy(tmpContainer, rhs)
 		r.UntrustedSlotsHigh = tmpContainer
 	}
+	if rhs := m.DamageReports; rhs != nil {
+		tmpContainer := make([]*DamageReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DamageReports = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -698,6 +706,24 @@ func (m *Extent) CloneVT() *Extent {
 }
 
 func (m *Extent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DamageReport) CloneVT() *DamageReport {
+	if m == nil {
+		return (*DamageReport)(nil)
+	}
+	r := new(DamageReport)
+	r.Slot = m.Slot
+	r.Revision = m.Revision
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DamageReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1319,6 +1345,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		}
 	}
 	if this.CertificateFloorMs != that.CertificateFloorMs {
+		return false
+	}
+	if this.Partitioned != that.Partitioned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1975,6 +2004,23 @@ func (this *Extent) EqualVT(that *Extent) bool {
 			return false
 		}
 	}
+	if len(this.DamageReports) != len(that.DamageReports) {
+		return false
+	}
+	for i, vx := range this.DamageReports {
+		vy := that.DamageReports[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DamageReport{}
+			}
+			if q == nil {
+				q = &DamageReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.ErasedBeforeMs != that.ErasedBeforeMs {
 		return false
 	}
@@ -1983,6 +2029,28 @@ func (this *Extent) EqualVT(that *Extent) bool {
 
 func (this *Extent) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Extent)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DamageReport) EqualVT(that *DamageReport) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Slot != that.Slot {
+		return false
+	}
+	if this.Revision != that.Revision {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DamageReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DamageReport)
 	if !ok {
 		return false
 	}
@@ -2916,6 +2984,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Partitioned {
+		i--
+		if m.Partitioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.CertificateFloorMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateFloorMs))
@@ -4154,6 +4234,20 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.DamageReports) > 0 {
+		for iNdEx := len(m.DamageReports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DamageReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.UntrustedSlotsHigh) > 0 {
 		for iNdEx := len(m.UntrustedSlotsHigh) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4309,6 +4403,49 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DamageReport) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DamageReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DamageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5040,6 +5177,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.CertificateFloorMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateFloorMs))
 	}
+	if m.Partitioned {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5547,8 +5687,30 @@ func (m *Extent) SizeVT() (n int) {
 	if len(m.UntrustedSlotsHigh) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UntrustedSlotsHigh)*8)) + len(m.UntrustedSlotsHigh)*8
 	}
+	if len(m.DamageReports) > 0 {
+		for _, e := range m.DamageReports {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.ErasedBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBeforeMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DamageReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Slot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	}
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8179,6 +8341,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partitioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partitioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11461,6 +11643,40 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedSlotsHigh", wireType)
 			}
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamageReports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamageReports = append(m.DamageReports, &DamageReport{})
+			if err := m.DamageReports[len(m.DamageReports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBeforeMs", wireType)
@@ -11476,6 +11692,95 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ErasedBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DamageReport) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DamageReport: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DamageReport: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+			}
+			m.Slot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -55,7 +55,13 @@ func (m *Command_ChangeMap) CloneVT() isCommand_Operation {
 		return (*Command_ChangeMap)(nil)
 	}
 	r := new(Command_ChangeMap)
-	r.ChangeMap = m.ChangeMap.CloneVT()
+	if rhs := m.ChangeMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.MapUpdate }); ok {
+			r.ChangeMap = vtpb.CloneVT()
+		} else {
+			r.ChangeMap = proto.Clone(rhs).(*clusterpb.MapUpdate)
+		}
+	}
 	return r
 }
 
@@ -73,7 +79,13 @@ func (m *Command_Seal) CloneVT() isCommand_Operation {
 		return (*Command_Seal)(nil)
 	}
 	r := new(Command_Seal)
-	r.Seal = m.Seal.CloneVT()
+	if rhs := m.Seal; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Extent }); ok {
+			r.Seal = vtpb.CloneVT()
+		} else {
+			r.Seal = proto.Clone(rhs).(*clusterpb.Extent)
+		}
+	}
 	return r
 }
 
@@ -82,7 +94,13 @@ func (m *Command_Update) CloneVT() isCommand_Operation {
 		return (*Command_Update)(nil)
 	}
 	r := new(Command_Update)
-	r.Update = m.Update.CloneVT()
+	if rhs := m.Update; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Extent }); ok {
+			r.Update = vtpb.CloneVT()
+		} else {
+			r.Update = proto.Clone(rhs).(*clusterpb.Extent)
+		}
+	}
 	return r
 }
 
@@ -181,7 +199,11 @@ func (m *Hints) CloneVT() *Hints {
 	if rhs := m.Garbage; rhs != nil {
 		tmpContainer := make([]*clusterpb.ExtentBytes, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.ExtentBytes }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.ExtentBytes)
+			}
 		}
 		r.Garbage = tmpContainer
 	}
@@ -238,7 +260,11 @@ func (m *Result) CloneVT() *Result {
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
+			}
 		}
 		r.Extents = tmpContainer
 	}
@@ -318,7 +344,6 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r := new(HeartbeatRequest)
 	r.ClusterId = m.ClusterId
 	r.MapVersion = m.MapVersion
-	r.Node = m.Node.CloneVT()
 	r.WriterId = m.WriterId
 	r.MinimumEpoch = m.MinimumEpoch
 	r.IndexFailure = m.IndexFailure
@@ -329,17 +354,35 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.IndexMountPoint = m.IndexMountPoint
 	r.RecoveryLagMs = m.RecoveryLagMs
 	r.CertificateIssuedMs = m.CertificateIssuedMs
+	r.Partitioned = m.Partitioned
+	if rhs := m.Node; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Node }); ok {
+			r.Node = vtpb.CloneVT()
+		} else {
+			r.Node = proto.Clone(rhs).(*clusterpb.Node)
+		}
+	}
 	if rhs := m.Drives; rhs != nil {
 		tmpContainer := make([]*clusterpb.DriveReport, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.DriveReport }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.DriveReport)
+			}
 		}
 		r.Drives = tmpContainer
 	}
 	if rhs := m.ErasureReports; rhs != nil {
 		tmpContainer := make([]*clusterpb.ErasureReport, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *clusterpb.ErasureReport
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.ErasureReport)
+			}
 		}
 		r.ErasureReports = tmpContainer
 	}
@@ -441,7 +484,11 @@ func (m *ExtentsResponse) CloneVT() *ExtentsResponse {
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*clusterpb.Extent, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *clusterpb.Extent }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.Extent)
+			}
 		}
 		r.Extents = tmpContainer
 	}
@@ -494,7 +541,13 @@ func (m *Status) CloneVT() *Status {
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*clusterpb.GroupSummary, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *clusterpb.GroupSummary
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*clusterpb.GroupSummary)
+			}
 		}
 		r.Groups = tmpContainer
 	}
@@ -597,7 +650,13 @@ func (this *Command_ChangeMap) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.MapUpdate{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*clusterpb.MapUpdate) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -647,7 +706,11 @@ func (this *Command_Seal) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.Extent{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -672,7 +735,11 @@ func (this *Command_Update) EqualVT(thatIface isCommand_Operation) bool {
 		if q == nil {
 			q = &clusterpb.Extent{}
 		}
-		if !p.EqualVT(q) {
+		if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -856,7 +923,13 @@ func (this *Hints) EqualVT(that *Hints) bool {
 			if q == nil {
 				q = &clusterpb.ExtentBytes{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.ExtentBytes) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -946,7 +1019,11 @@ func (this *Result) EqualVT(that *Result) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1054,7 +1131,11 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.MapVersion != that.MapVersion {
 		return false
 	}
-	if !this.Node.EqualVT(that.Node) {
+	if equal, ok := interface{}(this.Node).(interface{ EqualVT(*clusterpb.Node) bool }); ok {
+		if !equal.EqualVT(that.Node) {
+			return false
+		}
+	} else if !proto.Equal(this.Node, that.Node) {
 		return false
 	}
 	if this.WriterId != that.WriterId {
@@ -1075,7 +1156,13 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			if q == nil {
 				q = &clusterpb.DriveReport{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.DriveReport) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1113,7 +1200,13 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			if q == nil {
 				q = &clusterpb.ErasureReport{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.ErasureReport) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1128,6 +1221,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		}
 	}
 	if this.CertificateIssuedMs != that.CertificateIssuedMs {
+		return false
+	}
+	if this.Partitioned != that.Partitioned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1260,7 +1356,11 @@ func (this *ExtentsResponse) EqualVT(that *ExtentsResponse) bool {
 			if q == nil {
 				q = &clusterpb.Extent{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*clusterpb.Extent) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1327,7 +1427,13 @@ func (this *Status) EqualVT(that *Status) bool {
 			if q == nil {
 				q = &clusterpb.GroupSummary{}
 			}
-			if !p.EqualVT(q) {
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*clusterpb.GroupSummary) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
 				return false
 			}
 		}
@@ -1483,12 +1589,24 @@ func (m *Command_ChangeMap) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_ChangeMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.ChangeMap != nil {
-		size, err := m.ChangeMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ChangeMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ChangeMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1521,12 +1639,24 @@ func (m *Command_Seal) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Seal != nil {
-		size, err := m.Seal.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Seal).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Seal)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1540,12 +1670,24 @@ func (m *Command_Update) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Command_Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Update != nil {
-		size, err := m.Update.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Update).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Update)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -1835,12 +1977,24 @@ func (m *Hints) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Garbage) > 0 {
 		for iNdEx := len(m.Garbage) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Garbage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Garbage[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Garbage[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -1938,12 +2092,24 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Extents[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -2160,6 +2326,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Partitioned {
+		i--
+		if m.Partitioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.CertificateIssuedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateIssuedMs))
 		i--
@@ -2180,12 +2358,24 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.ErasureReports) > 0 {
 		for iNdEx := len(m.ErasureReports) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ErasureReports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.ErasureReports[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.ErasureReports[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1
 			i--
@@ -2239,12 +2429,24 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Drives) > 0 {
 		for iNdEx := len(m.Drives) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Drives[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Drives[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Drives[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x32
 		}
@@ -2261,12 +2463,24 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 	}
 	if m.Node != nil {
-		size, err := m.Node.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Node).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Node)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -2515,12 +2729,24 @@ func (m *ExtentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Extents[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Extents[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -2649,12 +2875,24 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Groups[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Groups[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -2786,7 +3024,13 @@ func (m *Command_ChangeMap) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ChangeMap != nil {
-		l = m.ChangeMap.SizeVT()
+		if size, ok := interface{}(m.ChangeMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ChangeMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2810,7 +3054,13 @@ func (m *Command_Seal) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Seal != nil {
-		l = m.Seal.SizeVT()
+		if size, ok := interface{}(m.Seal).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Seal)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2822,7 +3072,13 @@ func (m *Command_Update) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Update != nil {
-		l = m.Update.SizeVT()
+		if size, ok := interface{}(m.Update).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Update)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -2936,7 +3192,13 @@ func (m *Hints) SizeVT() (n int) {
 	_ = l
 	if len(m.Garbage) > 0 {
 		for _, e := range m.Garbage {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2987,7 +3249,13 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3073,7 +3341,13 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	if m.Node != nil {
-		l = m.Node.SizeVT()
+		if size, ok := interface{}(m.Node).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Node)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WriterId != 0 {
@@ -3084,7 +3358,13 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if len(m.Drives) > 0 {
 		for _, e := range m.Drives {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3114,7 +3394,13 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if len(m.ErasureReports) > 0 {
 		for _, e := range m.ErasureReports {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3126,6 +3412,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.CertificateIssuedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateIssuedMs))
+	}
+	if m.Partitioned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3217,7 +3506,13 @@ func (m *ExtentsResponse) SizeVT() (n int) {
 	}
 	if len(m.Extents) > 0 {
 		for _, e := range m.Extents {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3259,7 +3554,13 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.Groups) > 0 {
 		for _, e := range m.Groups {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3455,13 +3756,29 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_ChangeMap); ok {
-				if err := oneof.ChangeMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.ChangeMap).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ChangeMap); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &clusterpb.MapUpdate{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Operation = &Command_ChangeMap{ChangeMap: v}
 			}
@@ -3537,13 +3854,29 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_Seal); ok {
-				if err := oneof.Seal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.Seal).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Seal); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &clusterpb.Extent{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Operation = &Command_Seal{Seal: v}
 			}
@@ -3578,13 +3911,29 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Operation.(*Command_Update); ok {
-				if err := oneof.Update.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(oneof.Update).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Update); err != nil {
+						return err
+					}
 				}
 			} else {
 				v := &clusterpb.Extent{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
 				}
 				m.Operation = &Command_Update{Update: v}
 			}
@@ -4300,8 +4649,16 @@ func (m *Hints) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Garbage = append(m.Garbage, &clusterpb.ExtentBytes{})
-			if err := m.Garbage[len(m.Garbage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Garbage[len(m.Garbage)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Garbage[len(m.Garbage)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -4621,8 +4978,16 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 5:
@@ -5121,8 +5486,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			if m.Node == nil {
 				m.Node = &clusterpb.Node{}
 			}
-			if err := m.Node.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Node).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Node); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -5184,8 +5557,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Drives = append(m.Drives, &clusterpb.DriveReport{})
-			if err := m.Drives[len(m.Drives)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Drives[len(m.Drives)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Drives[len(m.Drives)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 7:
@@ -5372,8 +5753,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ErasureReports = append(m.ErasureReports, &clusterpb.ErasureReport{})
-			if err := m.ErasureReports[len(m.ErasureReports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ErasureReports[len(m.ErasureReports)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ErasureReports[len(m.ErasureReports)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -5427,6 +5816,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partitioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Partitioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6014,8 +6423,16 @@ func (m *ExtentsResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Extents = append(m.Extents, &clusterpb.Extent{})
-			if err := m.Extents[len(m.Extents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Extents[len(m.Extents)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Extents[len(m.Extents)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -6274,8 +6691,16 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Groups = append(m.Groups, &clusterpb.GroupSummary{})
-			if err := m.Groups[len(m.Groups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Groups[len(m.Groups)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Groups[len(m.Groups)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 5:
