@@ -107,3 +107,19 @@ func TestProvisionalSealIsRetriedWithoutReads(t *testing.T) {
 		}
 	})
 }
+
+// Slot 2 lacks the second stripe and holds the third. The retry surveys only the blocks after the first.
+func TestProvisionalSealBecomesFinalBeforeGapInShard(t *testing.T) {
+	runWithCluster(t, 12, 1, func(t *testing.T, f *fixture) {
+		twoSites, _ := erasure.TwoSiteGeometry(12, 0)
+		extentID, unitBlocks := f.abandonExtent(twoSites, twoSites.Slots(), erasure.SlotSet{}, erasure.SlotSetOf(2))
+		f.Network.Isolate(f.listSiteNodes(1)...)
+		extenttest.RequireEqual(t, "provisional block count", f.requireWaitingSeal(extentID).BlockCount, unitBlocks)
+
+		f.Network.Heal()
+		time.Sleep(5 * time.Second)
+		row, err := seal.New(f.dependencies).Seal(t.Context(), extentID)
+		extenttest.RequireNoError(t, err)
+		extenttest.RequireEqual(t, "final block count", row.BlockCount, unitBlocks)
+	})
+}

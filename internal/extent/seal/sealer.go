@@ -168,8 +168,13 @@ func (a *attempt) fenceShards(ctx context.Context) error {
 			a.fenced = a.fenced.With(slot)
 		}
 	}
-	trusted := a.fenced.Subtract(a.row.UntrustedSlots())
 	group := a.clusterMap.Groups[cluster.ExtentGroupID(a.row.Id)]
+	// A fence stops the writer on every drive that it appends to, also on a damaged one. Slots change only in a later
+	// generation, and there any untrusted slot may have a drive that the writer does not know.
+	trusted := a.fenced
+	if group.GetGeneration() != a.row.GroupGeneration {
+		trusted = trusted.Subtract(a.row.UntrustedSlots())
+	}
 	isGenerationFenced := group.GetGeneration() > a.row.GroupGeneration && group.State == clusterpb.Group_ACTIVE
 	if width == 0 || !isGenerationFenced && !erasure.IsGroupFenced(width, trusted) {
 		return fmt.Errorf("%w: extent %#x is fenced only in slots %v", extent.ErrSealUndecided, a.row.Id, trusted)

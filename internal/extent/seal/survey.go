@@ -15,7 +15,7 @@ import (
 
 // blockSurvey is what the fenced drives of an open extent hold. Its methods perform no I/O.
 type blockSurvey struct {
-	states      []drive.BlockStates // By slot. Blocks beyond the end are absent.
+	states      []drive.BlockStates // By slot, from prefix.BlockCount. Blocks beyond the end are absent.
 	unreachable erasure.SlotSet     // They may hold any block, and may return.
 	lost        erasure.SlotSet     // Replaced or failed: they may have held any block, and are not awaited.
 	failed      erasure.SlotSet     // The lost slots that still have their drive, which may yet return.
@@ -45,10 +45,11 @@ const (
 )
 
 func (s *blockSurvey) getState(slot int, block uint32) drive.BlockState {
-	if int(block) >= len(s.states[slot]) {
+	index := int(block - s.prefix.BlockCount)
+	if index >= len(s.states[slot]) {
 		return drive.BlockAbsent
 	}
-	return s.states[slot][block]
+	return s.states[slot][index]
 }
 
 func (s *blockSurvey) assessBlock(block uint32) blockEvidence {
@@ -193,7 +194,7 @@ func (s *blockSurvey) findNextStripe(start uint32, geometries []erasure.Geometry
 	mayBeLost := first.hasVerdict(geometries, verdictKeep)
 	end := 0
 	for _, states := range s.states {
-		end = max(end, len(states))
+		end = max(end, int(s.prefix.BlockCount)+len(states))
 	}
 	for block := start + 1; mayBeLost && int(block) < end; block++ {
 		if s.assessBlock(block).valid.IsEmpty() {
