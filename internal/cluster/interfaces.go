@@ -63,7 +63,7 @@ const (
 	// never measured or assessed, last measured before the audit period, at the compaction threshold or in need of
 	// re-encoding, or are quarantined for longer than the quarantine period.
 	CollectableExtents
-	// UnscrubbedExtents are sealed, and were neither sealed nor scrubbed within the scrub period.
+	// UnscrubbedExtents satisfy Map.IsScrubDue.
 	UnscrubbedExtents
 	// UncopiedExtents satisfy IsCopiedByMoves, and are in a group with a move that they have not completed.
 	UncopiedExtents
@@ -103,7 +103,7 @@ type ExtentTable interface {
 	IsRepairIdle() bool
 	// UpdateExtent replaces a sealed or quarantined row if its revision equals row.Revision, and
 	// returns the new row. The epoch, geometry and block count cannot change. With a provisional seal,
-	// only the missing slots and CopiedMoveId can.
+	// only the results of repair and scrubbing can.
 	UpdateExtent(ctx context.Context, row *clusterpb.Extent) (*clusterpb.Extent, error)
 	// ReadDeletionState reads a group and at most MaxDeletionStateExtents of its extents at replicas in
 	// two sites. It fails with ErrDeletionsSuspended while no shard file may be deleted.

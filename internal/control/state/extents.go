@@ -80,6 +80,7 @@ func (m *Machine) updateExtent(writer Writer, next *clusterpb.Extent, nowMs int6
 	case previous.Revision != next.Revision:
 		return reject(controlpb.Result_REVISION_MISMATCH, "extent %016x has revision %d, expected %d", next.Id, previous.Revision, next.Revision), nil
 	case previous.HasProvisionalSeal && isRepairResult(previous, next):
+	case previous.HasProvisionalSeal && m.workingMap.IsScrubbable(previous) && isScrubResult(previous, next):
 	case previous.State == clusterpb.Extent_OPEN || next.State < clusterpb.Extent_SEALED || next.State > clusterpb.Extent_QUARANTINED:
 		return reject(controlpb.Result_INVALID, "extent %016x cannot be updated from state %s to %s", next.Id, previous.State, next.State), nil
 	case next.State > previous.State && m.areDeletionsSuspended():
@@ -100,6 +101,15 @@ func isRepairResult(previous, next *clusterpb.Extent) bool {
 	repaired.SetMissingSlots(previous.MissingSlots().Intersect(next.MissingSlots()))
 	repaired.CopiedMoveId = next.CopiedMoveId
 	return repaired.EqualVT(next)
+}
+
+// isScrubResult reports whether next differs from previous at most by damaged slots, wrong parity and the time of the scrub.
+func isScrubResult(previous, next *clusterpb.Extent) bool {
+	scrubbed := previous.CloneVT()
+	scrubbed.InvalidateSlots(next.MissingSlots().Intersect(next.UntrustedSlots()))
+	scrubbed.HasWrongParity = previous.HasWrongParity || next.HasWrongParity
+	scrubbed.ScrubbedMs, scrubbed.DamageReports = next.ScrubbedMs, next.DamageReports
+	return scrubbed.EqualVT(next)
 }
 
 func (m *Machine) deleteExtent(writer Writer, extentID uint64, expectedQuarantinedMs int64) (*controlpb.Result, error) {
@@ -143,7 +153,11 @@ func (m *Machine) applyHints(writer Writer, hints *controlpb.Hints) error {
 		}
 	}
 	for _, damage := range hints.Damage {
-		if err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) { row.InvalidateSlots(damage.Slots()) }); err != nil {
+		err := modifyExtent(damage.ExtentId, func(row *clusterpb.Extent) {
+			row.InvalidateSlots(damage.Slots())
+			m.workingMap.AddDamageReports(row, damage.Slots())
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -213,6 +227,7 @@ func (m *Machine) storeExtent(writer Writer, previous, next *clusterpb.Extent) e
 	if next != nil {
 		next.Revision = previous.GetRevision() + 1
 		maskMissingSlots(next)
+		cluster.KeepDamageReports(next, next.MissingSlots())
 		nextKeys = listWorkKeys(next)
 		m.addToSummary(next, 1)
 	}

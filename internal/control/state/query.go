@@ -149,7 +149,8 @@ func (l Lister) visitGroup(group *clusterpb.Group, query cluster.ExtentQuery, vi
 		maxRanks = map[workIndex]int64{repackIndex: l.NowMs - settings.RepackAgeMs}
 		isSelected = func(row *clusterpb.Extent) bool { return !row.Unrecoverable && row.Epoch <= header.CollectableEpoch }
 	case cluster.UnscrubbedExtents:
-		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs)}
+		maxRanks = map[workIndex]int64{scrubIndex: max(l.NowMs-settings.ScrubPeriodMs, header.ScrubRequestedMs), openIndex: 0}
+		isSelected = func(row *clusterpb.Extent) bool { return l.Map.IsScrubDue(row, l.NowMs) }
 	default:
 		return fmt.Errorf("list extents with unknown filter %d", query.Filter)
 	}
@@ -191,11 +192,15 @@ func (l Lister) isAbandoned(row *clusterpb.Extent) bool {
 
 // VisitAbandonedExtents visits those of all groups with one scan.
 func (l Lister) VisitAbandonedExtents(visit func(*clusterpb.Extent)) error {
+	return l.visitOpenExtents(l.isAbandoned, visit)
+}
+
+func (l Lister) visitOpenExtents(isSelected func(*clusterpb.Extent) bool, visit func(*clusterpb.Extent)) error {
 	span := replication.Span{Start: buildWorkKey(openIndex, 0, 0, 0), End: buildWorkKey(openIndex+1, 0, 0, 0)}
 	return l.Reader.Scan(span, func(key, _ []byte) error {
 		_, extentID := parseWorkKey(key)
 		row, err := ReadExtent(l.Reader, extentID)
-		if row != nil && l.isAbandoned(row) {
+		if row != nil && isSelected(row) {
 			visit(row)
 		}
 		return err
@@ -251,7 +256,7 @@ func buildWorkSpan(index workIndex, groupID uint32, maxRank int64) replication.S
 	}
 }
 
-// FindOldestScrub returns the earliest time since which a sealed extent has not been scrubbed, or
+// FindOldestScrub returns the earliest time since which a scrubbable extent has not been scrubbed, or
 // zero if there is no such extent.
 func (l Lister) FindOldestScrub() (int64, error) {
 	var oldestMs int64
@@ -266,5 +271,10 @@ func (l Lister) FindOldestScrub() (int64, error) {
 			return 0, fmt.Errorf("scan the scrub index of group %d: %w", groupID, err)
 		}
 	}
-	return oldestMs, nil
+	err := l.visitOpenExtents(l.Map.IsScrubbable, func(row *clusterpb.Extent) {
+		if verifiedMs := cluster.FindVerifiedMs(row); verifiedMs != 0 && (oldestMs == 0 || verifiedMs < oldestMs) {
+			oldestMs = verifiedMs
+		}
+	})
+	return oldestMs, err
 }

@@ -180,7 +180,7 @@ func (t *Table) matchesFilter(row *clusterpb.Extent, filter cluster.ExtentFilter
 	case cluster.CollectableExtents:
 		return isSealed && row.MeasuredMs == 0 && row.Epoch <= clusterMap.Header.CollectableEpoch
 	case cluster.UnscrubbedExtents:
-		return isSealed && max(row.SealedMs, row.ScrubbedMs) <= max(time.Now().UnixMilli()-clusterMap.Settings().ScrubPeriodMs, clusterMap.Header.ScrubRequestedMs)
+		return clusterMap.IsScrubDue(row, time.Now().UnixMilli())
 	default:
 		return true
 	}
@@ -236,9 +236,12 @@ func (t *Table) DeleteExtent(ctx context.Context, row *clusterpb.Extent) error {
 func (t *Table) ReportDamage(extentID uint64, slots erasure.SlotSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if row := t.rows[extentID]; row != nil && !slots.Subtract(row.MissingSlots()).IsEmpty() {
+	if row := t.rows[extentID]; row != nil {
+		previous := row.CloneVT()
 		row.InvalidateSlots(slots)
-		row.Revision++
+		if t.source.Map().AddDamageReports(row, slots); !row.EqualVT(previous) {
+			row.Revision++
+		}
 	}
 }
 

@@ -40,3 +40,18 @@ func TestRebuildIsNotRecordedIfItsFileIsDeletedBetweenTimeSlices(t *testing.T) {
 		deletion.Do(func() { f.Error("the rebuild had one time slice, expected several") })
 	})
 }
+
+// With two slots, one is rebuilt as a secondary shard.
+func TestDamageReportedDuringRebuildIsRepaired(t *testing.T) {
+	for _, slot := range []int{0, 3} {
+		runWithCluster(t, 12, 1, func(f *fixture) {
+			stored := f.writeExtent(1, true, 100_000, 100_000)
+			f.replaceSlots(1, 0, 3)
+			resume := f.pauseAt(PointBeforeRecord)
+			f.corruptBlock(stored, slot, 1)
+			f.table.ReportDamage(stored.Id, erasure.SlotSetOf(slot))
+			resume()
+			f.requireRestored(stored, erasure.SlotSet{})
+		})
+	}
+}

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -146,6 +147,9 @@ func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 	if result.err != nil {
 		count := d.failures[extentID].count + 1
 		d.failures[extentID] = failure{count, time.Now().Add(min(time.Second<<min(count-1, 10), maxRetryDelay)), finished.online}
+		if errors.Is(result.err, errDamageReported) {
+			return
+		}
 		d.service.metrics.failures.Inc()
 		d.service.logFailure(ctx, "shard could not be rebuilt", result.err, "extent_id", extentID, "slot", finished.slot, "attempt", count)
 		return

@@ -23,6 +23,9 @@ const (
 	copyPriority = erasure.MaxWidth + 1
 )
 
+// errDamageReported ends a task whose slot needs another pass. Any read of a block that is not yet rebuilt causes it.
+var errDamageReported = errors.New("damage was reported during the rebuild")
+
 // task is the next step for one extent. An extent has one task at a time: each finished one raises
 // its margin, which may put other extents first, and adds local sources for the next.
 type task struct {
@@ -152,6 +155,8 @@ func (s *Service) runTask(ctx context.Context, t *task) (*clusterpb.Extent, erro
 		return nil, nil
 	case err != nil:
 		return t.row, fmt.Errorf("record result: %w", err)
+	case incompleteErr == nil && !t.isCopy && cluster.FindSlotsReportedAfter(row, t.row.Revision).Contains(t.slot):
+		return row, errDamageReported
 	}
 	return row, incompleteErr
 }
@@ -167,7 +172,7 @@ func (t *task) recordCompletion(clusterMap *cluster.Map, row *clusterpb.Extent) 
 		row.CopiedMoveId = group.Move.Id
 		return true
 	case !t.isCopy && group.DriveIds[t.slot] == t.destination.DriveID:
-		for slot := range t.secondarySlots.With(t.slot).All() {
+		for slot := range t.secondarySlots.With(t.slot).Subtract(cluster.FindSlotsReportedAfter(row, t.row.Revision)).All() {
 			if group.DriveIds[slot] == t.group.DriveIds[slot] {
 				row.SetMissingSlots(row.MissingSlots().Without(slot))
 			}

@@ -13,6 +13,7 @@ func TestFilesOfProvisionalSealAreComparedButNotTrimmed(t *testing.T) {
 		expected := row.BlockCount
 		row.State = clusterpb.Extent_OPEN
 		row.HasProvisionalSeal = true
+		row.ErasedBeforeMs = row.SealedMs
 		row.SealedMs = 0
 		row.BlockCount = f.locators[1].StripeBlock
 		_, err := f.table.UpdateExtent(t.Context(), row)

@@ -247,7 +247,7 @@ func TestUntrimmedFileIsTrimmedAndNotRepaired(t *testing.T) {
 				f.requireNoError(f.Client.WriteRepair(t.Context(), drive.ClassRepair, f.locateShard(3), blockCount+5, rpc.Payload{Buffer: block, Bytes: block.Bytes}))
 				f.startScrubber()
 				time.Sleep(90 * time.Second)
-				f.requireState(false)
+				f.requireState(sealClockOffset != 0) // A time in the future makes the scrub due.
 				files, err := f.Client.ListShardFiles(t.Context(), f.Nodes[3].Address(), 1)
 				if err != nil || len(files) != 1 || files[0].BlockCount != blockCount {
 					t.Fatalf("listing is %v, %v, expected one file of %d blocks", files, err, blockCount)
@@ -273,21 +273,33 @@ func TestFileIsNotTrimmedWhileDeletionsAreSuspended(t *testing.T) {
 	})
 }
 
-func TestUnresponsiveDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
-	for _, isDownInMap := range []bool{false, true} {
-		t.Run(fmt.Sprint("down in the map: ", isDownInMap), func(t *testing.T) {
-			runWithExtent(t, func(t *testing.T, f *fixture) {
-				f.Nodes[7].Stop()
-				f.setNodeDown(7, isDownInMap)
-				f.startScrubber()
-				time.Sleep(scrubPeriod*3/2 - time.Minute)
-				f.requireState(false)
-				f.flipBit(4, 0)
-				time.Sleep(3 * time.Minute)
-				f.requireState(true, 4)
-			})
-		})
-	}
+func TestOfflineDriveIsNotDamagedAndDelaysVerificationByHalfPeriod(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		f.Nodes[7].Stop()
+		f.setNodeDown(7, true)
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		f.flipBit(4, 0)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true, 4)
+	})
+}
+
+func TestUnresponsiveOnlineDriveIsNotDamagedAndLeavesVerificationUnfinished(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		disk := f.Nodes[7].Memory.Clone()
+		f.Nodes[7].Stop()
+		f.startScrubber()
+		time.Sleep(scrubPeriod*3/2 - time.Minute)
+		f.requireState(false)
+		f.flipBit(4, 0)
+		time.Sleep(3 * time.Minute)
+		f.requireState(false, 4)
+		f.Nodes[7].Start(disk)
+		time.Sleep(3 * time.Minute)
+		f.requireState(true, 4)
+	})
 }
 
 func TestUnrecoverableRecordsAreReportedByKeyOnce(t *testing.T) {
@@ -334,5 +346,21 @@ func TestRollbackBeforeTheSealIsFoundAfterIt(t *testing.T) {
 		f.Nodes[5].Start(f.oldDisk)
 		time.Sleep(time.Minute)
 		f.requireState(false, 5)
+	})
+}
+
+func TestDamageInSlotUnderRebuildIsReported(t *testing.T) {
+	runWithExtent(t, func(t *testing.T, f *fixture) {
+		row := f.getRow()
+		row.SetMissingSlots(erasure.SlotSetOf(3, 4))
+		_, err := f.table.UpdateExtent(t.Context(), row)
+		f.requireNoError(err)
+		f.flipBit(3, 1)
+		f.startScrubber()
+		time.Sleep(scrubPeriod + 2*time.Minute)
+		f.requireState(true, 3, 4)
+		if reports := f.getRow().DamageReports; len(reports) != 1 || reports[0].Slot != 3 {
+			t.Errorf("the damage reports are %v, expected one for slot 3", reports)
+		}
 	})
 }

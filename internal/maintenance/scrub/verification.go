@@ -71,24 +71,27 @@ func (s *Scrubber) verifyGroup(ctx context.Context, groupID uint32) error {
 	}
 }
 
-// verifyExtent verifies an extent and records the result. It waits for drives that are offline, but
-// only for half a period and not at an operator's request: they
+// verifyExtent verifies an extent and records the result. The scrub is finished once every slot on an online drive
+// was read. It waits for drives that are offline, but only for half a period and not at an operator's request: they
 // must not keep the other drives from being scrubbed.
+//
+// Missing slots are read up to their first invalid block, because a running rebuild may already have passed it.
 func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, row *clusterpb.Extent) error {
-	slots, online := findCompleteSlots(row), clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)])
-	verifiedMs, requestedMs := max(row.SealedMs, row.ScrubbedMs), clusterMap.Header.ScrubRequestedMs
-	isOverdue := s.config.Now().UnixMilli()-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs
-	if !slots.Subtract(online).IsEmpty() && !isOverdue {
+	startMs, verifiedMs, requestedMs := s.config.Now().UnixMilli(), cluster.FindVerifiedMs(row), clusterMap.Header.ScrubRequestedMs
+	complete, online := findCompleteSlots(row), findOnlineSlots(clusterMap, row)
+	isOverdue := startMs-verifiedMs >= clusterMap.Settings().ScrubPeriodMs*3/2 || verifiedMs <= requestedMs || verifiedMs > startMs
+	if !complete.Subtract(online).IsEmpty() && !isOverdue {
 		return nil
 	}
-	result := s.verifySlots(ctx, row, slots.Intersect(online))
+	result := s.verifySlots(ctx, row, online)
 	var inspection reader.Inspection
 	var inspectionErr error
 	if result.hasMismatch {
 		inspection, inspectionErr = s.inspectExtent(ctx, row)
-		result.damaged = result.damaged.Union(inspection.DamagedSlots.Intersect(slots))
+		result.damaged = result.damaged.Union(inspection.DamagedSlots.Intersect(online))
 	}
-	isFinished := inspectionErr == nil && (result.unresponsive.IsEmpty() || isOverdue && result.unresponsive != slots.Intersect(online))
+	returned := findOnlineSlots(s.config.Source.Map(), row).Subtract(online)
+	isFinished := inspectionErr == nil && result.unresponsive.IsEmpty() && returned.IsEmpty()
 	hasWrongParity := inspection.InconsistentStripeCount > 0
 	if !isFinished && result.damaged.IsEmpty() && !hasWrongParity {
 		return inspectionErr
@@ -96,25 +99,35 @@ func (s *Scrubber) verifyExtent(ctx context.Context, clusterMap *cluster.Map, ro
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	// A later seal has surveyed every block, and may have trimmed those that were found absent.
+	hasSameSeal := func(current *clusterpb.Extent) bool {
+		return cluster.IsSealedData(current) && current.BlockCount == row.BlockCount
+	}
+	newlyDamaged := result.damaged.Intersect(complete)
 	stored, err := cluster.ModifyExtent(ctx, s.config.Table, row, func(modified *clusterpb.Extent) bool {
-		modified.SetMissingSlots(modified.MissingSlots().Union(result.damaged))
+		modified.InvalidateSlots(newlyDamaged.Union(result.damaged.Subtract(modified.MissingSlots())))
+		clusterMap.AddDamageReports(modified, result.damaged)
 		// Repair can only reproduce what the writer wrote, so the collector moves the records.
 		modified.HasWrongParity = modified.HasWrongParity || hasWrongParity
 		if isFinished {
-			modified.ScrubbedMs = max(s.config.Now().UnixMilli(), requestedMs+1) // Control has another clock.
+			modified.ScrubbedMs = max(startMs, requestedMs+1) // Control has another clock.
 		}
-		return modified.State == clusterpb.Extent_SEALED
+		return hasSameSeal(modified)
 	})
 	if err != nil {
 		return fmt.Errorf("record the verification of extent %#x: %w", row.Id, err)
 	}
-	if stored.State == clusterpb.Extent_SEALED && !result.damaged.IsEmpty() {
-		s.logDamage(row, result.damaged)
+	if hasSameSeal(stored) && !newlyDamaged.IsEmpty() {
+		s.logDamage(row, newlyDamaged)
 	}
 	if isFinished {
 		s.metrics.verifiedExtents.Inc()
 	}
 	return inspectionErr
+}
+
+func findOnlineSlots(clusterMap *cluster.Map, row *clusterpb.Extent) erasure.SlotSet {
+	return clusterMap.FindOnlineSlots(clusterMap.Groups[cluster.ExtentGroupID(row.Id)]).Intersect(erasure.Geometry(row.Geometry).Slots())
 }
 
 // verifySlots has the drives check every block's trailer, and checks parity against data on the XOR

@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
+)
+
+// AddDamageReports notes, for the next revision of row, that those of slots that are missing were found damaged.
+// A rebuild that is running may already have passed the damage.
+func (m *Map) AddDamageReports(row *clusterpb.Extent, slots erasure.SlotSet) {
+	if !m.Supports(release.Release040) || row.BlockCount == 0 {
+		return
+	}
+	KeepDamageReports(row, row.MissingSlots().Subtract(slots))
+	for slot := range slots.Intersect(row.MissingSlots()).All() {
+		row.DamageReports = append(row.DamageReports, &clusterpb.DamageReport{Slot: uint32(slot), Revision: row.Revision + 1})
+	}
+}
+
+// KeepDamageReports removes the reports of all other slots from row.
+func KeepDamageReports(row *clusterpb.Extent, slots erasure.SlotSet) {
+	row.DamageReports = slices.DeleteFunc(row.DamageReports, func(report *clusterpb.DamageReport) bool { return !slots.Contains(int(report.Slot)) })
+}
+
+// FindSlotsReportedAfter returns the slots of row that were found damaged after it had revision.
+func FindSlotsReportedAfter(row *clusterpb.Extent, revision uint64) (slots erasure.SlotSet) {
+	for _, report := range row.DamageReports {
+		if report.Revision > revision {
+			slots = slots.With(int(report.Slot))
+		}
+	}
+	return slots
+}
