@@ -64,10 +64,11 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 }
 
 func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) error {
-	logger, err := newLogger(logOutput, values.logLevel, values.logFormat)
+	logger, stopLogger, err := startLogger(logOutput, values.logLevel, values.logFormat)
 	if err != nil {
 		return err
 	}
+	defer stopLogger()
 	cluster, err := config.Load(values.configPath)
 	if err != nil {
 		return err

@@ -28,6 +28,9 @@ type leader struct {
 	liveness   *liveness
 	timeSource *timeSource
 
+	// confirmationTime is the end of the last successful confirmLeadership.
+	confirmationTime atomic.Pointer[time.Time]
+
 	sequenceCheck sequenceCheck
 
 	updates         control.UpdateCache
@@ -66,6 +69,7 @@ func (s *Server) startLeader(ctx context.Context, host *replication.Host) (stop 
 		s.leader.Store(l)
 		s.metrics.isLeader.Set(1)
 		s.logger.Info("leading the control group", "map_version", l.getMap().Version)
+		goroutines.Go(func() { l.renewConfirmation(ctx) })
 		goroutines.Go(func() { l.checkSequences(ctx) })
 		goroutines.Go(func() { l.runSlotChanges(ctx) })
 		goroutines.Go(func() { l.runGrowth(ctx) })
@@ -88,6 +92,9 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 	l.host.ReadIndexAsync(control.GroupID, func(err error) { confirmed <- err })
 	select {
 	case err := <-confirmed:
+		if err == nil {
+			l.confirmationTime.Store(new(time.Now()))
+		}
 		return err
 	case <-ctx.Done():
 		return ctx.Err()

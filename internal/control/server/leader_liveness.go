@@ -88,6 +88,13 @@ func (l *liveness) detectPause(now time.Time) {
 	l.lastTick = now
 }
 
+// restartSilence restarts the count of every node's and writer's silence.
+func (l *liveness) restartSilence() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.listeningSince = time.Now()
+}
+
 // computeSilence returns the time since receivedAt that counts. The mutex is held.
 func (l *liveness) computeSilence(receivedAt, now time.Time) time.Duration {
 	listeningTime := now.Sub(l.listeningSince)

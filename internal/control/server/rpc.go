@@ -27,7 +27,7 @@ func handleOnLeader[Request leaderRequest, Response rpc.Message](
 	s *Server, method rpc.Method[Request, Response], handler func(*leader, context.Context, Request) (Response, error),
 ) {
 	method.Handle(s.transport, func(ctx context.Context, request Request) (response Response, err error) {
-		leader := s.leader.Load()
+		leader := s.getConfirmedLeader()
 		if leader == nil {
 			return response, control.ErrNotLeader
 		}
@@ -63,7 +63,7 @@ func (s *Server) unregisterHandlers() {
 
 func (s *Server) findLeader(context.Context, *rpc.Empty) (*controlpb.FindLeaderResponse, error) {
 	client := s.config.Client
-	response := &controlpb.FindLeaderResponse{IsLeader: s.leader.Load() != nil, ClusterId: client.Config().Identity.ClusterID()}
+	response := &controlpb.FindLeaderResponse{IsLeader: s.getConfirmedLeader() != nil, ClusterId: client.Config().Identity.ClusterID()}
 	status, _ := s.host.Status(control.GroupID)
 	leaderID := cmp.Or(status.LeaderNodeID, client.PresumedLeaderID())
 	if address, found := client.ResolveAddress(leaderID); found {
