@@ -68,8 +68,10 @@ type ListQuery struct {
 	// After excludes every key and common prefix up to and including it. To continue a listing,
 	// set it to the key of the last entry.
 	After string
-	// Limit bounds keys and common prefixes together.
+	// Limit bounds keys and common prefixes together. A truncated page that crosses many ranges can have fewer.
 	Limit int
+	// ReadTimeout, if not zero, bounds each read of a range. The number of ranges in a page has no bound.
+	ReadTimeout time.Duration
 }
 
 // ListEntry is the summary of an object, or a common prefix.
@@ -79,7 +81,7 @@ type ListEntry = indexpb.ListEntry
 func (c *Client) List(ctx context.Context, query ListQuery) (entries []ListEntry, truncated bool, err error) {
 	prefix, cursor := query.findStart()
 	entries = make([]ListEntry, 0, min(query.Limit, maxReadLimit)+1)
-	err = c.scanPrefix(ctx, prefix, cursor, func(key []byte) *indexpb.Read {
+	limit, err := c.scanPrefix(ctx, query, prefix, cursor, func() int { return len(entries) }, func(key []byte) *indexpb.Read {
 		return query.buildRead(indexpb.Read_LIST_OBJECTS, prefix, key, len(entries))
 	}, func(_ *indexpb.Read, result *indexpb.Result) (next []byte, err error) {
 		if entries, err = indexpb.DecodeListing(entries, result.Row); len(entries) > query.Limit {
@@ -90,7 +92,7 @@ func (c *Client) List(ctx context.Context, query ListQuery) (entries []ListEntry
 	if err != nil {
 		return nil, false, err
 	}
-	return entries[:min(len(entries), query.Limit)], len(entries) > query.Limit, nil
+	return entries[:min(len(entries), limit)], len(entries) > limit, nil
 }
 
 // ListUploads is List for incomplete uploads. If afterUploadID is not empty, the page starts with
@@ -102,7 +104,7 @@ func (c *Client) ListUploads(ctx context.Context, query ListQuery, afterUploadID
 	} else {
 		afterUploadID = nil
 	}
-	err = c.scanPrefix(ctx, prefix, cursor, func(key []byte) *indexpb.Read {
+	limit, err := c.scanPrefix(ctx, query, prefix, cursor, func() int { return len(uploads) }, func(key []byte) *indexpb.Read {
 		read := query.buildRead(indexpb.Read_LIST_UPLOADS, prefix, key, len(uploads))
 		if bytes.Equal(key, cursor) {
 			read.UploadId = afterUploadID
@@ -125,7 +127,7 @@ func (c *Client) ListUploads(ctx context.Context, query ListQuery, afterUploadID
 	if err != nil {
 		return nil, false, err
 	}
-	return uploads[:min(len(uploads), query.Limit)], len(uploads) > query.Limit, nil
+	return uploads[:min(len(uploads), limit)], len(uploads) > limit, nil
 }
 
 // maxReadLimit bounds the entries that one read of a listing asks for.

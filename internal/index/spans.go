@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,9 @@ const maxConcurrentRanges = 32
 
 // scanGrowthFactor multiplies the ranges that a scan reads at once after each round trip.
 const scanGrowthFactor = 4
+
+// maxPageRoundCount is the number of sequential rounds of reads after which a listing returns a short page.
+const maxPageRoundCount = 32
 
 // visitRanges calls visit, concurrently, at least once for every range that overlaps span. visit
 // acts on the range that owns key, and returns that range's end as it was at the time.
@@ -46,20 +50,26 @@ func (c *Client) visitRanges(ctx context.Context, span indexkey.Span, visit func
 // cursor outside the prefix. The more ranges a scan has crossed, the more it reads at once, so that
 // sparse ranges do not cost a round trip each. A read ahead is used, and waited for, only if it starts
 // at the cursor. A later page starts with one range, which usually fills it.
+//
+// It returns the limit of the page. After maxPageRoundCount rounds that is one less than countEntries, so that the
+// page is truncated and has an entry from which the next one continues.
 func (c *Client) scanPrefix(
-	ctx context.Context, prefix, cursor []byte,
+	ctx context.Context, query ListQuery, prefix, cursor []byte, countEntries func() int,
 	buildRead func(key []byte) *indexpb.Read, consume func(*indexpb.Read, *indexpb.Result) (next []byte, err error),
-) error {
+) (limit int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	rangeCount := 1
 	if bytes.Equal(cursor, prefix) {
 		rangeCount = scanGrowthFactor
 	}
-	for bytes.HasPrefix(cursor, prefix) {
+	for roundCount := 0; bytes.HasPrefix(cursor, prefix); roundCount++ {
+		if roundCount >= maxPageRoundCount && countEntries() > 1 {
+			return countEntries() - 1, nil
+		}
 		var reads []*scanRead
 		for _, piece := range c.routes.divideSpan(indexkey.Span{Start: cursor, End: indexkey.PrefixEnd(prefix)}, rangeCount) {
-			reads = append(reads, c.startScanRead(ctx, buildRead(piece.Start)))
+			reads = append(reads, c.startScanRead(ctx, buildRead(piece.Start), query.ReadTimeout))
 		}
 		for _, read := range reads {
 			if !bytes.Equal(read.request.Key, cursor) {
@@ -70,12 +80,12 @@ func (c *Client) scanPrefix(
 				cursor, err = consume(read.request, read.result)
 			}
 			if err != nil {
-				return err
+				return 0, err
 			}
 		}
 		rangeCount = min(rangeCount*scanGrowthFactor, maxConcurrentRanges)
 	}
-	return nil
+	return query.Limit, nil
 }
 
 // scanRead is one read of a scan. Its result is valid after a receive from done.
@@ -85,9 +95,14 @@ type scanRead struct {
 	done    chan error
 }
 
-func (c *Client) startScanRead(ctx context.Context, request *indexpb.Read) *scanRead {
+func (c *Client) startScanRead(ctx context.Context, request *indexpb.Read, timeout time.Duration) *scanRead {
 	read := &scanRead{request: request, done: make(chan error, 1)}
 	go func() {
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
 		result, err := c.read(ctx, request)
 		read.result = result
 		read.done <- err

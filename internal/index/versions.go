@@ -91,7 +91,7 @@ func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions
 	if after := indexkey.Encode(query.BucketID, query.After); query.AfterVersionNumber != nil && bytes.Equal(startKey, indexkey.Successor(after)) {
 		cursor = VersionCursor{Key: after, BelowVersionNumber: query.AfterVersionNumber}
 	}
-	err = c.scanPrefix(ctx, prefix, cursor.Key, func(key []byte) *indexpb.Read {
+	limit, err := c.scanPrefix(ctx, query.ListQuery, prefix, cursor.Key, func() int { return len(versions) }, func(key []byte) *indexpb.Read {
 		read := query.buildRead(indexpb.Read_LIST_VERSIONS, prefix, key, len(versions))
 		if bytes.Equal(key, cursor.Key) {
 			read.BelowVersionNumber = cursor.BelowVersionNumber
@@ -108,7 +108,7 @@ func (c *Client) ListVersions(ctx context.Context, query VersionQuery) (versions
 	if err != nil {
 		return nil, false, err
 	}
-	return versions[:min(len(versions), query.Limit)], len(versions) > query.Limit, nil
+	return versions[:min(len(versions), limit)], len(versions) > limit, nil
 }
 
 // VersionCursor is the position at which a scan of versions continues.

@@ -11,7 +11,7 @@ import (
 // List returns one page of objects.
 func (s *Store) List(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage
-	err := s.callIndex(ctx, query.BucketID, func(ctx context.Context) error {
+	err := s.scanIndex(ctx, query.BucketID, func(ctx context.Context) error {
 		entries, isTruncated, err := s.config.Index.List(ctx, query.toIndex())
 		page = ListPage{Entries: make([]ListEntry, len(entries)), IsTruncated: isTruncated}
 		for i := range entries {
@@ -32,7 +32,7 @@ func (s *Store) List(ctx context.Context, query ListQuery) (ListPage, error) {
 // ListUploads returns one page of uploads.
 func (s *Store) ListUploads(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage
-	err := s.callIndex(ctx, query.BucketID, func(ctx context.Context) error {
+	err := s.scanIndex(ctx, query.BucketID, func(ctx context.Context) error {
 		uploads, isTruncated, err := s.config.Index.ListUploads(ctx, query.toIndex(), parseUploadID(query.UploadIDAfter))
 		page.IsTruncated = isTruncated
 		for _, listed := range uploads {
@@ -50,5 +50,5 @@ func (s *Store) ListUploads(ctx context.Context, query ListQuery) (ListPage, err
 }
 
 func (q ListQuery) toIndex() index.ListQuery {
-	return index.ListQuery{BucketID: q.BucketID, Prefix: q.Prefix, Delimiter: q.Delimiter, After: q.StartAfter, Limit: q.Limit}
+	return index.ListQuery{BucketID: q.BucketID, Prefix: q.Prefix, Delimiter: q.Delimiter, After: q.StartAfter, Limit: q.Limit, ReadTimeout: stepTimeout}
 }

@@ -110,8 +110,15 @@ func (s *Store) DeleteBucket(ctx context.Context, bucketID uint64) error {
 func (s *Store) callIndex(ctx context.Context, bucketID uint64, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	return s.scanIndex(ctx, bucketID, call)
+}
+
+// scanIndex is callIndex for a call of any number of steps, each of which has its own timeout.
+func (s *Store) scanIndex(ctx context.Context, bucketID uint64, call func(context.Context) error) error {
 	err := call(ctx)
 	if errors.Is(err, index.ErrBucketDeleted) {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
 		if finishErr := s.finishBucketDeletion(ctx, bucketID); finishErr != nil {
 			return fmt.Errorf("%w: finish deletion of bucket %d: %w", flow.ErrControlUnavailable, bucketID, finishErr)
 		}

@@ -62,8 +62,10 @@ func (e *ListEntry) FormatVersionMarker() string {
 // ListVersions returns one page of versions and delete markers. It needs release.Versioning.
 func (s *Store) ListVersions(ctx context.Context, query ListQuery) (ListPage, error) {
 	var page ListPage
-	err := s.callIndex(ctx, query.BucketID, func(ctx context.Context) error {
-		afterNumber, err := s.resolveVersionMarker(ctx, query)
+	err := s.scanIndex(ctx, query.BucketID, func(ctx context.Context) error {
+		markerContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		afterNumber, err := s.resolveVersionMarker(markerContext, query)
 		if err != nil {
 			return err
 		}
