@@ -175,7 +175,7 @@ func (n *Node) startClients() (err error) {
 		Drives: n.environment.Drives, Logger: n.logger,
 	})
 	n.Control, err = controlclient.New(controlclient.Config{
-		Node: n.mapNode, Seeds: seeds, Identity: n.identity,
+		Node: n.mapNode, Seeds: seeds, SiteNames: n.cluster.SiteNames(), Identity: n.identity,
 		WriterID: n.writerID, WallClock: n.environment.Now, Logger: n.logger, Registerer: n.registry,
 		IsSiteSilent: n.siteMonitor.IsSilent,
 	})

@@ -35,6 +35,8 @@ type Config struct {
 	Node *clusterpb.Node
 	// Seeds are the nodes of the configuration file. Those with the control role are asked for the leader.
 	Seeds []*clusterpb.Node
+	// SiteNames are the sites of the configuration file, which Node.Site indexes.
+	SiteNames []string
 	// Identity decides which cluster's maps the node accepts.
 	Identity *identity.Resolver
 	// WriterID identifies this process as the writer of extents.

@@ -95,6 +95,7 @@ func (c *Client) sendHeartbeat() error {
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
 	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node
+		request.SiteNames = c.config.SiteNames
 	}
 	if reporter := c.report.Load(); reporter != nil {
 		report := (*reporter)()

@@ -40,6 +40,7 @@ type testOptions struct {
 type testNode struct {
 	*controlclient.Client
 	description     *clusterpb.Node
+	siteNames       []string
 	disk            *vfs.MemFS
 	writerID        uint64
 	transport       *rpc.Transport
@@ -102,7 +103,7 @@ func runCluster(t *testing.T, options testOptions, test func(*testing.T, *testCl
 func (c *testCluster) addNodes(countPerSite, metadataCountPerSite int) (nodeIDs []uint32) {
 	for index := range countPerSite * cluster.SiteCount {
 		nodeID, hasMetadata := uint32(len(c.nodes)+1), index/cluster.SiteCount < metadataCountPerSite
-		node := &testNode{disk: vfs.NewCrashableMem(), description: &clusterpb.Node{
+		node := &testNode{siteNames: []string{"a", "b", "c"}, disk: vfs.NewCrashableMem(), description: &clusterpb.Node{
 			Id: nodeID, Name: fmt.Sprintf("node-%04d", nodeID), Site: getSite(nodeID), Address: fmt.Sprintf("host-%d:1", nodeID),
 			Roles: &clusterpb.Roles{Gateway: true, Storage: true, Index: hasMetadata, Control: hasMetadata},
 		}}
@@ -125,7 +126,7 @@ func (c *testCluster) start(nodeIDs ...uint32) {
 		resolver := identity.NewResolver(identity.Config{
 			NodeID: nodeID, Seeds: c.seeds, InitialVoterIDs: schedule.ListInitialVoters(c.seeds), FS: node.disk, Directory: "/data", Logger: logger,
 		})
-		client, err := controlclient.New(controlclient.Config{Node: node.description, Seeds: c.seeds, Identity: resolver, WriterID: node.writerID, Logger: logger})
+		client, err := controlclient.New(controlclient.Config{Node: node.description, Seeds: c.seeds, SiteNames: node.siteNames, Identity: resolver, WriterID: node.writerID, Logger: logger})
 		c.check(err)
 		listener, err := c.network.Listen(nodeID, node.description.Address)
 		c.check(err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/control"
@@ -125,6 +126,8 @@ func checkRegistration(m *cluster.Map, nodeID uint32, request *controlpb.Heartbe
 		return nil
 	case configured.Id != nodeID || configured.Site >= cluster.SiteCount:
 		reason = fmt.Sprintf("describes itself with ID %d and site %d", configured.Id, configured.Site)
+	case known == nil && len(request.SiteNames) > 0 && !slices.Equal(request.SiteNames, listSiteNames(m)):
+		reason = fmt.Sprintf("has the sites %q in its cluster file, expected %q; the name of a site cannot change", request.SiteNames, listSiteNames(m))
 	case known != nil && known.Name != configured.Name:
 		reason = fmt.Sprintf("is named %q, but node %q has the same ID; rename it", configured.Name, known.Name)
 	case known != nil && known.Site != configured.Site:
@@ -133,6 +136,13 @@ func checkRegistration(m *cluster.Map, nodeID uint32, request *controlpb.Heartbe
 		return nil
 	}
 	return fmt.Errorf("node %d %s: %w", nodeID, reason, control.ErrInvalidRequest)
+}
+
+func listSiteNames(m *cluster.Map) (names []string) {
+	for _, site := range m.Header.Sites {
+		names = append(names, site.Name)
+	}
+	return names
 }
 
 func (l *leader) readMap(ctx context.Context, request *controlpb.MapRequest) (*controlpb.MapResponse, error) {

@@ -342,6 +342,18 @@ func TestAddedNodesJoinFormACellAndGetSlots(t *testing.T) {
 	})
 }
 
+func TestNewNodeWithOtherSiteNamesIsRefused(t *testing.T) {
+	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
+		nodeID := c.addNodes(1, 0)[0]
+		c.nodes[nodeID].siteNames = []string{"0", "a", "b"}
+		c.start(nodeID)
+		time.Sleep(10 * time.Second)
+		if err := c.nodes[nodeID].HeartbeatError(); !errors.Is(err, control.ErrInvalidRequest) || c.nodes[1].Map().Nodes[nodeID] != nil {
+			t.Fatalf("the heartbeat returned %v, and the map has %v; expected a refusal", err, c.nodes[1].Map().Nodes[nodeID])
+		}
+	})
+}
+
 func TestNodeCannotChangeItsSite(t *testing.T) {
 	runCluster(t, testOptions{}, func(t *testing.T, c *testCluster) {
 		c.stop(12)
