@@ -86,6 +86,7 @@ func (s *Service) activate(ctx context.Context, request adminapi.ActivateRequest
 			}
 		}
 		for _, entity := range resolved.Drives {
+			entity.ResumesDrain = false
 			switch entity.State {
 			case clusterpb.Drive_DRAINING:
 				entity.State = clusterpb.Drive_ACTIVE

@@ -7,6 +7,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // capacityTolerance is the relative change of a drive's capacity that does not update the map.
@@ -64,7 +65,7 @@ func (p *drivePlanner) applyReport(node *clusterpb.Node, report *clusterpb.Drive
 		ModifiedVersion: current.GetModifiedVersion(), Id: report.Id, NodeId: node.Id, Path: report.Path,
 		CapacityBytes: report.CapacityBytes, Full: report.Full, MountPoint: report.MountPoint, DeviceId: report.DeviceId,
 	}
-	if current.GetState() == clusterpb.Drive_DRAINING {
+	if current.GetState() == clusterpb.Drive_DRAINING || current.GetResumesDrain() {
 		next.State = clusterpb.Drive_DRAINING
 	}
 	p.changed[next.Id] = next
@@ -134,6 +135,7 @@ func (o *Observation) hasUndecodableExtent() bool {
 func (p *drivePlanner) setState(drive *clusterpb.Drive, state clusterpb.Drive_State) {
 	next := drive.CloneVT()
 	next.State = state
+	next.ResumesDrain = drive.State == clusterpb.Drive_DRAINING && state == clusterpb.Drive_FAILED && p.Map.Supports(release.Release040)
 	p.changed[drive.Id] = next
 }
 
