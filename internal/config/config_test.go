@@ -214,6 +214,26 @@ func TestInitializeSecurityOnlyAddsWhatIsMissing(t *testing.T) {
 	}
 }
 
+func TestInitializeSecurityRefusesAnIncompleteDirectory(t *testing.T) {
+	for _, removedNames := range [][]string{{"ca.crt"}, {"ca.crt", "admin.crt"}, {"ca.crt", "ca.key"}, {"root-key.json"}} {
+		parsed := mustParse(t, buildValidFile(), t.TempDir())
+		if _, err := parsed.InitializeSecurity(); err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range removedNames {
+			if err := os.Remove(filepath.Join(parsed.SecurityDirectory, name)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := parsed.InitializeSecurity(); err == nil || !strings.Contains(err.Error(), removedNames[0]) {
+			t.Errorf("without %v: error %v, expected one that names %s", removedNames, err, removedNames[0])
+		}
+		if _, err := os.Stat(filepath.Join(parsed.SecurityDirectory, removedNames[0])); err == nil {
+			t.Errorf("without %v: a new %s was created", removedNames, removedNames[0])
+		}
+	}
+}
+
 func TestExampleFileIsValid(t *testing.T) {
 	if _, err := Load("../../deploy/cluster.toml"); err != nil {
 		t.Fatal(err)

@@ -62,6 +62,9 @@ func (c *Cluster) InitializeSecurity() (issuedNames []string, err error) {
 		return nil, err
 	}
 	if _, err = c.LoadRootKey(); errors.Is(err, fs.ErrNotExist) {
+		if pki.HasCertificate(c.SecurityDirectory, pki.AdminName) { // It is issued after the root key.
+			return nil, fmt.Errorf("%s is missing: copy it from a node with the control role", c.RootKeyPath())
+		}
 		var encoded []byte
 		if encoded, err = json.Marshal(rootKeyFile{FormatVersion, GenerateRootKey()}); err == nil {
 			err = pki.WriteSecretFile(c.RootKeyPath(), append(encoded, '\n'))

@@ -38,10 +38,13 @@ type Authority struct {
 	keyPair   tls.Certificate
 }
 
-// OpenAuthority loads the authority of directory, and creates it if there is no ca.crt.
+// OpenAuthority loads the authority of directory, and creates it if directory has never had one.
 func OpenAuthority(directory string) (*Authority, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
+	}
+	if certificatePath, keyPath := buildPaths(directory, AuthorityName); isAbsent(certificatePath) && (!isAbsent(keyPath) || HasCertificate(directory, AdminName)) {
+		return nil, fmt.Errorf("%s is missing: copy it from any node or, for a new authority, delete every .crt and .key file beside it", certificatePath)
 	}
 	template := newTemplate("tristore cluster authority")
 	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
@@ -53,6 +56,17 @@ func OpenAuthority(directory string) (*Authority, error) {
 		return nil, err
 	}
 	return &Authority{directory: directory, keyPair: keyPair}, nil
+}
+
+// HasCertificate reports whether directory holds a certificate of the identity name.
+func HasCertificate(directory, name string) bool {
+	certificatePath, _ := buildPaths(directory, name)
+	return !isAbsent(certificatePath)
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // IssueCertificate writes the certificate and key of an identity, unless the certificate exists.
