@@ -33,7 +33,8 @@ func CheckMembership(m *cluster.Map, peer rpc.Identity) error {
 	switch node := m.Nodes[peer.NodeID]; {
 	case node.GetState() == clusterpb.Node_REMOVED:
 		return fmt.Errorf("node %s was removed from the cluster: %w", node.Name, ErrWithdrawn)
-	case slices.Contains(node.GetWithdrawnCertificateIds(), peer.Certificate.ID):
+	case slices.Contains(node.GetWithdrawnCertificateIds(), peer.Certificate.ID),
+		peer.Certificate.ID != node.GetCertificateId() && peer.Certificate.IssuedMs < node.GetCertificateFloorMs():
 		return fmt.Errorf("certificate %016x of node %s predates its removal or a newer certificate; delete it and run \"tristore init\": %w",
 			peer.Certificate.ID, node.Name, ErrWithdrawn)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
+	"strconv"
 )
 
 // RolelessCertificateID is the ID of every certificate without roles, as releases before 0.3.0 issued
@@ -16,6 +17,8 @@ type Certificate struct {
 	ID uint64
 	// Roles are those that the node may register with. They are the subject's organizational units.
 	Roles []string
+	// IssuedMs orders the certificates of one node. It is the subject's serial number, and zero before release 0.4.0.
+	IssuedMs int64
 }
 
 func describeCertificate(leaf *x509.Certificate) Certificate {
@@ -24,7 +27,8 @@ func describeCertificate(leaf *x509.Certificate) Certificate {
 	}
 	// The signature is excluded, because a holder can derive a second valid ECDSA signature from the first.
 	digest := sha256.Sum256(leaf.RawTBSCertificate)
-	return Certificate{ID: max(binary.BigEndian.Uint64(digest[:]), RolelessCertificateID+1), Roles: leaf.Subject.OrganizationalUnit}
+	issuedMs, _ := strconv.ParseInt(leaf.Subject.SerialNumber, 10, 64) // zero if absent
+	return Certificate{ID: max(binary.BigEndian.Uint64(digest[:]), RolelessCertificateID+1), Roles: leaf.Subject.OrganizationalUnit, IssuedMs: issuedMs}
 }
 
 // DescribeCertificate describes the identity's own certificate.

@@ -74,6 +74,7 @@ func isAbsent(path string) bool {
 func (a *Authority) IssueCertificate(name string, nodeID uint32, roles []string, hosts ...string) (created bool, err error) {
 	template := newTemplate(name)
 	template.Subject.OrganizationalUnit = roles
+	template.Subject.SerialNumber = fmt.Sprint(time.Now().UnixMilli())
 	template.DNSNames = []string{formatDNSName(nodeID)}
 	for _, host := range hosts {
 		if address, err := netip.ParseAddr(host); err == nil {

@@ -210,3 +210,32 @@ func TestNewCertificateWithdrawsThePreviousOne(t *testing.T) {
 		f.expectError("readiness with an earlier release's certificate that control never saw", f.Node(storageOnly).CheckReady(), control.ErrWithdrawn)
 	})
 }
+
+func TestNewCertificateWithdrawsOneThatWasNeverUsed(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.deleteCertificate(gatewayOnly)
+		_, err := f.Config.InitializeSecurity()
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		restoreUnusedCertificate := f.deleteCertificate(gatewayOnly)
+		f.restartNode(gatewayOnly)
+		f.requireNoError(f.Node(gatewayOnly).CheckReady())
+		restoreUnusedCertificate()
+		f.restartNode(gatewayOnly)
+		f.expectError("readiness with the unused certificate", f.Node(gatewayOnly).CheckReady(), control.ErrWithdrawn)
+	})
+}
+
+func TestRemovalWithdrawsACertificateThatWasNeverUsed(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.deleteCertificate(gatewayOnly)
+		_, err := f.Config.InitializeSecurity()
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		targets := []string{f.Config.Nodes[gatewayOnly].Name}
+		requireAdmin(f, adminapi.Remove, adminapi.RemoveRequest{Targets: targets})
+		requireAdmin(f, adminapi.Activate, adminapi.ActivateRequest{Targets: targets})
+		f.restartNode(gatewayOnly)
+		f.expectError("readiness with the unused certificate", f.Node(gatewayOnly).CheckReady(), control.ErrWithdrawn)
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // PlanNodes registers new and reconfigured nodes, and marks nodes down and up.
@@ -20,6 +21,10 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		if mountPoint := observed.Heartbeat.GetIndexMountPoint(); next != nil && mountPoint != "" && mountPoint != next.IndexMountPoint {
 			next = next.CloneVT()
 			next.IndexMountPoint = mountPoint
+		}
+		if issuedMs := observed.Heartbeat.GetCertificateIssuedMs(); next != nil && issuedMs > next.CertificateFloorMs && o.Map.Supports(release.Release040) {
+			next = next.CloneVT()
+			next.CertificateFloorMs = issuedMs
 		}
 		switch {
 		case next == nil:
@@ -46,6 +51,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
+	merged.CertificateFloorMs = current.GetCertificateFloorMs()
 	merged.WithdrawnCertificateIds = slices.Clone(current.GetWithdrawnCertificateIds())
 	if replacedID := cluster.GetLastCertificateID(current); merged.CertificateId != 0 && replacedID != merged.CertificateId {
 		cluster.WithdrawCertificate(merged, replacedID)

@@ -36,6 +36,7 @@ func (l *leader) authorizeHeartbeat(m *cluster.Map, peer rpc.Identity, request *
 	if claimed != nil && claimed.CertificateId != peer.Certificate.ID {
 		return fmt.Errorf("node %s has certificate %016x and reports %016x: %w", claimed.Name, peer.Certificate.ID, claimed.CertificateId, control.ErrForbidden)
 	}
+	request.CertificateIssuedMs = peer.Certificate.IssuedMs
 	if claimedRoles&rpc.StorageNodes == 0 {
 		request.Drives = nil
 	}
