@@ -25,7 +25,7 @@ func (s *Service) startErasure(ctx context.Context, _ adminapi.Empty) (adminapi.
 	if _, err := s.Control.WaitForTime(ctx); err != nil {
 		return adminapi.Empty{}, err
 	}
-	return adminapi.Empty{}, s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	return adminapi.Empty{}, s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		if err := checkErasureSupport(m); err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func (s *Service) rotateKey(ctx context.Context, request adminapi.KeyRequest) (a
 }
 
 func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (adminapi.AccessKey, error) {
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		if m.AccessKeys[request.ID].GetRevoked() {
 			return nil, nil
 		}
@@ -82,7 +82,7 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 }
 
 func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (adminapi.AccessKey, error) {
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		key, err := copyActiveKey(m, request.ID)
 		if err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (s *Service) scopeKey(ctx context.Context, request adminapi.ScopeRequest) (
 // addKey stores new credentials with the rights that buildKey returns.
 func (s *Service) addKey(ctx context.Context, buildKey func(*cluster.Map) (*clusterpb.AccessKey, error)) (adminapi.AccessKey, error) {
 	credentials := config.GenerateRootKey()
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		key, err := buildKey(m)
 		if err != nil {
 			return nil, err

@@ -87,6 +87,9 @@ func (s *Service) splitRanges(ctx context.Context, request adminapi.SplitRequest
 	if err != nil {
 		return adminapi.Empty{}, err
 	}
+	if !s.Control.Map().IsKeyActive(getRequesterKey(ctx).GetId()) { // findBucket has refreshed the map.
+		return adminapi.Empty{}, errRevoked
+	}
 	keys := make([]index.Key, len(request.Keys))
 	for position, name := range request.Keys {
 		if len(name) > maxSplitKeyBytes {

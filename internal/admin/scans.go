@@ -35,7 +35,11 @@ func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.Au
 
 // startScrub makes every sealed extent due for scrubbing.
 func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Empty, error) {
-	return adminapi.Empty{}, s.Control.ModifyHeader(ctx, func(header *clusterpb.Header) { header.ScrubRequestedMs = s.Now().UnixMilli() })
+	return adminapi.Empty{}, s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+		header := m.Header.CloneVT()
+		header.ScrubRequestedMs = s.Now().UnixMilli()
+		return &clusterpb.MapUpdate{Header: header}, nil
+	})
 }
 
 func (s *Service) describeFault(bucketID uint64, key string, extentID uint64, reason string) adminapi.ObjectFault {

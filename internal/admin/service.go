@@ -201,6 +201,8 @@ func chooseHTTPStatus(err error) int {
 		return http.StatusForbidden
 	case errors.Is(err, errNotFound):
 		return http.StatusNotFound
+	case errors.Is(err, errRevoked):
+		return http.StatusUnauthorized
 	case errors.Is(err, errReadOnly):
 		return http.StatusForbidden
 	case errors.Is(err, errRefused):

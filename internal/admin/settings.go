@@ -20,7 +20,7 @@ func (s *Service) getSettings(ctx context.Context, _ adminapi.Empty) (adminapi.S
 }
 
 func (s *Service) changeSettings(ctx context.Context, request adminapi.Settings) (adminapi.Settings, error) {
-	err := s.Control.ChangeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
+	err := s.changeMap(ctx, func(m *cluster.Map) (*clusterpb.MapUpdate, error) {
 		header := m.Header.CloneVT()
 		for name, value := range request.Values {
 			if err := config.SetSetting(header.Settings, name, value); err != nil {

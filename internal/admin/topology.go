@@ -22,7 +22,7 @@ const maxMaintenance = 7 * 24 * time.Hour
 func (s *Service) changeTargets(
 	ctx context.Context, resolve func(*cluster.Map) (health.Targets, error), modify func(*health.Snapshot, health.Targets) error,
 ) (change adminapi.Change, err error) {
-	err = s.Control.ChangeMap(ctx, func(*cluster.Map) (*clusterpb.MapUpdate, error) {
+	err = s.changeMap(ctx, func(*cluster.Map) (*clusterpb.MapUpdate, error) {
 		current, err := s.takeControlSnapshot(ctx)
 		if err != nil {
 			return nil, err
@@ -147,7 +147,7 @@ func markRemoved(current *health.Snapshot, removed health.Targets, acceptDataLos
 }
 
 func (s *Service) drain(ctx context.Context, request adminapi.DrainRequest) (response adminapi.DrainResponse, err error) {
-	err = s.Control.ChangeMap(ctx, func(*cluster.Map) (*clusterpb.MapUpdate, error) {
+	err = s.changeMap(ctx, func(*cluster.Map) (*clusterpb.MapUpdate, error) {
 		current, drained, err := s.resolveOnSnapshot(ctx, request.Targets)
 		if err != nil {
 			return nil, err

@@ -40,3 +40,9 @@ func dropTombstones[K comparable, E interface{ GetModifiedVersion() uint64 }](en
 	maps.DeleteFunc(kept, func(_ K, entity E) bool { return isTombstone(entity) && entity.GetModifiedVersion() <= floor })
 	return kept
 }
+
+// IsKeyActive reports whether the access key exists and is not revoked.
+func (m *Map) IsKeyActive(accessKeyID string) bool {
+	key := m.AccessKeys[accessKeyID]
+	return key != nil && !key.Revoked
+}

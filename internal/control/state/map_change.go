@@ -35,6 +35,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("cell", current.Cells, change.Cells),
 		checkVersions("bucket", current.Buckets, change.Buckets),
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
+		checkRequester(current, change.RequesterKeyId),
 		checkHeader(current.Header, change.Header, current.Version),
 		checkClusterVersion(current, change),
 		checkGroups(current, change.Groups),
