@@ -38,3 +38,14 @@ func TestRevokedKeyChangesNothingThroughANodeWithAnOldMap(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestNewKeyWorksOnEveryNodeImmediately(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		key := call(f, adminapi.RotateKey, adminapi.KeyRequest{ID: f.RootKey.AccessKey})
+		for _, index := range f.ListNodes() {
+			f.client = f.NewAdminClient(index)
+			f.client.AccessKey, f.client.SecretKey = key.ID, key.Secret
+			call(f, adminapi.GetSettings, adminapi.Empty{})
+		}
+	})
+}

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
+
+const keyLookupTimeout = 2 * time.Second
 
 // requireEncryption refuses requests that have crossed a network in clear text. It sends no
 // challenge, so a browser does not ask for credentials.
@@ -51,7 +55,7 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			return
 		}
 		accessKeyID, secret, hasCredentials := r.BasicAuth()
-		key := n.Control.Map().AccessKeys[accessKeyID]
+		key := n.findAccessKey(r.Context(), accessKeyID)
 		reason := findRefusalReason(key, secret)
 		if reason == "" {
 			next.ServeHTTP(w, admin.AttachKey(r, key))
@@ -63,6 +67,16 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 		w.Header().Set("WWW-Authenticate", `Basic realm="tristore"`)
 		http.Error(w, "basic authentication with an administrator's access key and secret key is required", http.StatusUnauthorized)
 	})
+}
+
+// findAccessKey returns nil for an unknown key. It asks control first, because the key may be newer than the cached map.
+func (n *Node) findAccessKey(ctx context.Context, accessKeyID string) *clusterpb.AccessKey {
+	if accessKeyID != "" && n.Control.Map().AccessKeys[accessKeyID] == nil {
+		ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
+		defer cancel()
+		_, _ = n.Control.RefreshMap(ctx) // Without control, the cached map decides.
+	}
+	return n.Control.Map().AccessKeys[accessKeyID]
 }
 
 // findRefusalReason returns "" if key, which may be nil, and secret authenticate an administrator.
