@@ -46,12 +46,17 @@ func TestTraceCollectsTheRequestsOfAllGateways(t *testing.T) {
 	})
 }
 
-func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
+func createLogFile(t *testing.T) *os.File {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer log.Close()
+	t.Cleanup(func() { log.Close() })
+	return log
+}
+
+func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
+	log := createLogFile(t)
 	runCluster(t, testcluster.Options{Log: log}, func(f *fixture) {
 		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "alice", Unrestricted: true})
 		expectError(f, adminapi.Drain, adminapi.DrainRequest{Targets: []string{"a\nb"}}, "is no site")
@@ -63,6 +68,21 @@ func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
 		}
 		if strings.Contains(text, key.Secret) || strings.Contains(text, f.RootKey.SecretKey) {
 			f.t.Error("the log has a secret key")
+		}
+	})
+}
+
+func TestAuditLogRecordsRefusedAndMalformedChanges(t *testing.T) {
+	log := createLogFile(t)
+	runCluster(t, testcluster.Options{Log: log}, func(f *fixture) {
+		key := call(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "oncall", ReadOnlyAdmin: true})
+		f.postText("remove", `{"unknown": 1}`)
+		f.client = f.newClient(key.ID, key.Secret)
+		expectError(f, adminapi.CreateKey, adminapi.AccessKey{Owner: "root", Admin: true}, "read-only")
+		for _, expected := range []string{`/remove access_key=` + f.RootKey.AccessKey + `.*invalid request`, `/keys access_key=` + key.ID + `.*read-only`} {
+			if !regexp.MustCompile(`msg="admin audit".*` + expected).MatchString(readFile(f.t, log.Name())) {
+				f.t.Errorf("no audit record matches %s", expected)
+			}
 		}
 	})
 }

@@ -136,6 +136,7 @@ func addRoute[Request, Response any](
 	routes router, endpoint adminapi.Endpoint[Request, Response], timeout time.Duration,
 	handler func(context.Context, Request) (Response, error),
 ) {
+	needsFullRights := endpoint.IsAudited || endpoint.Path == adminapi.Audit.Path // An audit of the index stores its result.
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		ctx := r.Context()
 		if timeout != noTimeout {
@@ -144,21 +145,22 @@ func addRoute[Request, Response any](
 			defer cancel()
 		}
 		var request Request
-		if err := decodeRequest(w, r, &request); err != nil {
-			writeResponse(w, nil, fmt.Errorf("%w: %w", errInvalid, err))
-			return
+		var response Response
+		err := decodeRequest(w, r, &request)
+		switch {
+		case needsFullRights && !getRequesterKey(ctx).GetAdmin():
+			err = errReadOnly
+		case err != nil:
+			err = fmt.Errorf("%w: %w", errInvalid, err)
+		default:
+			response, err = handler(ctx, request)
 		}
-		response, err := handler(ctx, request)
 		if endpoint.IsAudited {
 			requestID := adminapi.FormatID(rand.Uint64())
 			w.Header().Set(adminapi.RequestIDHeader, requestID)
 			writeAuditRecord(routes.logger, r, requestID, request, response, err)
 		}
 		writeResponse(w, response, err)
-	}
-	// An audit of the index stores its result.
-	if endpoint.IsAudited || endpoint.Path == adminapi.Audit.Path {
-		serve = RequireFullRights(serve)
 	}
 	routes.mux.HandleFunc(endpoint.Method+" "+adminapi.PathPrefix+endpoint.Path, serve)
 }
