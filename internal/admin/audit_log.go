@@ -9,20 +9,30 @@ import (
 )
 
 // writeAuditRecord logs who asked for which change, and the outcome. Refused requests are logged too.
-func writeAuditRecord(logger *slog.Logger, r *http.Request, requestID string, request, response any, err error) {
+func (s *Service) writeAuditRecord(r *http.Request, requestID string, request, response any, err error) {
 	accessKeyID, _, _ := r.BasicAuth()
 	outcome := slog.Any("error", err)
 	if err == nil {
-		outcome = slog.String("response", formatWithoutSecret(response))
+		outcome = slog.String("response", s.formatWithoutSecret(response))
 	}
-	logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", accessKeyID, "client", r.RemoteAddr,
-		"request", formatWithoutSecret(request), outcome)
+	s.Logger.Info("admin audit", "request_id", requestID, "path", r.URL.Path, "access_key", accessKeyID, "client", r.RemoteAddr,
+		"request", s.formatWithoutSecret(request), outcome)
 }
 
-func formatWithoutSecret(message any) string {
-	if key, isKey := message.(adminapi.AccessKey); isKey {
-		key.Secret = ""
-		message = key
+// formatWithoutSecret also omits the ID of an unknown key, which may be a misplaced secret.
+func (s *Service) formatWithoutSecret(message any) string {
+	keys := s.Control.Map().AccessKeys
+	switch typed := message.(type) {
+	case adminapi.AccessKey:
+		typed.ID = keys[typed.ID].GetId()
+		typed.Secret = ""
+		message = typed
+	case adminapi.KeyRequest:
+		typed.ID = keys[typed.ID].GetId()
+		message = typed
+	case adminapi.ScopeRequest:
+		typed.ID = keys[typed.ID].GetId()
+		message = typed
 	}
 	text, _ := json.Marshal(message) // every message of adminapi is encodable
 	return string(text)

@@ -122,11 +122,10 @@ func countActiveKeys(m *cluster.Map) int {
 }
 
 func copyActiveKey(m *cluster.Map, id string) (*clusterpb.AccessKey, error) {
-	key := m.AccessKeys[id]
-	if key == nil || key.Revoked {
-		return nil, fmt.Errorf("active access key %q: %w", id, errNotFound)
+	if !m.IsKeyActive(id) { // The error omits id, which may be a misplaced secret.
+		return nil, fmt.Errorf("active access key with that ID: %w", errNotFound)
 	}
-	return key.CloneVT(), nil
+	return m.AccessKeys[id].CloneVT(), nil
 }
 
 // setScopes requires every wide grant to be explicit, because the map stores each as an empty value.

@@ -1,6 +1,9 @@
 package admin_test
 
 import (
+	"fmt"
+	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -83,6 +87,36 @@ func TestAuditLogRecordsRefusedAndMalformedChanges(t *testing.T) {
 			if !regexp.MustCompile(`msg="admin audit".*` + expected).MatchString(readFile(f.t, log.Name())) {
 				f.t.Errorf("no audit record matches %s", expected)
 			}
+		}
+	})
+}
+
+func TestSecretInThePositionOfAKeyIDIsNeitherTracedNorLogged(t *testing.T) {
+	log := createLogFile(t)
+	runCluster(t, testcluster.Options{Log: log, LogLevel: slog.LevelDebug}, func(f *fixture) {
+		secret := f.RootKey.SecretKey
+		expectError(f, adminapi.RevokeKey, adminapi.KeyRequest{ID: secret}, "not found")
+		expectError(f, adminapi.ScopeKey, adminapi.ScopeRequest{ID: secret, Unrestricted: true}, "not found")
+		expectError(f, adminapi.CreateKey, adminapi.AccessKey{ID: secret}, "invalid")
+
+		call(f, adminapi.ReadTrace, adminapi.TraceRequest{SessionID: 1})
+		request, err := http.NewRequest(http.MethodGet, "http://"+f.Config.Nodes[0].S3Address, nil)
+		if err == nil {
+			err = sigv4.NewSigner(secret, f.RootKey.AccessKey, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now())
+		}
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		response, err := f.client.HTTP.Do(request)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		response.Body.Close()
+		if batch := call(f, adminapi.ReadTrace, adminapi.TraceRequest{SessionID: 1}); len(batch.Requests) != 1 || strings.Contains(fmt.Sprint(batch), secret) {
+			f.t.Errorf("the trace is %+v, expected one request without the secret", batch)
+		}
+		if count := strings.Count(readFile(f.t, log.Name()), secret); count > 0 {
+			f.t.Errorf("the log has the secret %d times", count)
 		}
 	})
 }

@@ -93,7 +93,7 @@ func NewService(config Config) *Service {
 
 // Handler serves the paths under adminapi.PathPrefix.
 func (s *Service) Handler() http.Handler {
-	routes := router{http.NewServeMux(), s.Logger}
+	routes := router{http.NewServeMux(), s}
 	addRoute(routes, adminapi.GetStatus, requestTimeout, s.getStatus)
 	addRoute(routes, adminapi.GetTraffic, requestTimeout, s.getTraffic)
 	addRoute(routes, adminapi.ReadTrace, requestTimeout, s.readTrace)
@@ -127,8 +127,8 @@ func (s *Service) Handler() http.Handler {
 }
 
 type router struct {
-	mux    *http.ServeMux
-	logger *slog.Logger
+	mux     *http.ServeMux
+	service *Service
 }
 
 // addRoute serves an endpoint.
@@ -158,7 +158,7 @@ func addRoute[Request, Response any](
 		if endpoint.IsAudited {
 			requestID := adminapi.FormatID(rand.Uint64())
 			w.Header().Set(adminapi.RequestIDHeader, requestID)
-			writeAuditRecord(routes.logger, r, requestID, request, response, err)
+			routes.service.writeAuditRecord(r, requestID, request, response, err)
 		}
 		writeResponse(w, response, err)
 	}

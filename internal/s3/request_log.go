@@ -21,7 +21,7 @@ func (r *request) record(err error, isAborted bool, duration time.Duration) {
 	}
 	if r.logger.Enabled(r.ctx, level) {
 		r.logger.Log(r.ctx, level, "S3 request", "request_id", r.id, "operation", r.operation.name,
-			"bucket", r.bucketName, "key", r.key, "access_key", r.authorization.AccessKeyID, "client", r.http.RemoteAddr,
+			"bucket", r.bucketName, "key", r.key, "access_key", r.accessKey.GetId(), "client", r.http.RemoteAddr,
 			"status", r.status, "received_bytes", r.payload.readBytes, "sent_bytes", r.sentBytes, "duration", duration, "error", err)
 	}
 }
@@ -43,7 +43,7 @@ func (r *request) addTraceRecords(err error, duration time.Duration) {
 func (r *request) buildTraceRecord(key string, err error, duration time.Duration) *tracepb.Record {
 	record := &tracepb.Record{
 		EndTimeNs: r.now().UnixNano(), DurationNs: int64(duration), RequestId: r.id, Operation: r.operation.name,
-		Bucket: r.bucketName, Key: key, AccessKeyId: r.authorization.AccessKeyID, Client: r.http.RemoteAddr,
+		Bucket: r.bucketName, Key: key, AccessKeyId: r.accessKey.GetId(), Client: r.http.RemoteAddr,
 		Status: uint32(r.status), ReceivedBytes: r.payload.readBytes, SentBytes: r.sentBytes,
 	}
 	if err != nil {
@@ -64,6 +64,6 @@ func (r *request) logDeletion(key string, err error, versionAttributes ...slog.A
 	const maxAttributeCount = 9 // A constant capacity keeps the slice on the stack.
 	attributes := append(make([]slog.Attr, 0, maxAttributeCount),
 		slog.String("request_id", r.id), slog.String("operation", r.operation.name), slog.String("bucket", r.bucketName), slog.String("key", key),
-		slog.String("access_key", r.authorization.AccessKeyID), slog.String("client", r.http.RemoteAddr), slog.String("outcome", outcome))
+		slog.String("access_key", r.accessKey.GetId()), slog.String("client", r.http.RemoteAddr), slog.String("outcome", outcome))
 	r.logger.LogAttrs(r.ctx, slog.LevelInfo, "S3 deletion", append(attributes, versionAttributes...)...)
 }

@@ -1,0 +1,25 @@
+# A secret in the position of an access key ID reached the trace and the logs
+
+## Found
+
+By a model that tested access rights.
+
+## Symptom
+
+With a client's key and secret swapped, a read-only administrator saw the secret in the trace. `keys revoke SECRET` wrote it to the audit log.
+
+## Cause
+
+Both recorded the ID as it was sent.
+
+## Fix
+
+They record an ID only if the cluster has that key, and the error for an unknown key no longer quotes it.
+
+## Test
+
+`TestSecretInThePositionOfAKeyIDIsNeitherTracedNorLogged`
+
+## Cost
+
+The trace does not show a mistyped ID, or the ID of a request that is refused before its authentication.
