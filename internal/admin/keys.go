@@ -65,6 +65,7 @@ func (s *Service) revokeKey(ctx context.Context, request adminapi.KeyRequest) (a
 			return nil, err
 		}
 		key.Revoked = true
+		key.Scopes = nil // They would count toward the limit of the map.
 		change := &clusterpb.MapUpdate{AccessKeys: []*clusterpb.AccessKey{key}}
 		if !key.Admin {
 			return change, nil
@@ -170,7 +171,7 @@ func describeKey(key *clusterpb.AccessKey) adminapi.AccessKey {
 	described := adminapi.AccessKey{
 		ID: key.GetId(), Owner: key.GetOwner(), Admin: key.GetAdmin(), Revoked: key.GetRevoked(),
 		Created: adminapi.ConvertTime(key.GetCreatedMs()), Scopes: []adminapi.Scope{}, ReadOnlyAdmin: key.GetReadOnlyAdmin(),
-		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin(),
+		Unrestricted: len(key.GetScopes()) == 0 && !key.GetReadOnlyAdmin() && !key.GetRevoked(),
 	}
 	for _, scope := range key.GetScopes() {
 		described.Scopes = append(described.Scopes, adminapi.Scope{Bucket: cmp.Or(scope.Bucket, adminapi.AllBuckets), Prefix: scope.Prefix, Read: scope.Read, Write: scope.Write, Put: scope.Put})

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -135,5 +136,21 @@ func TestReadOnlyAdministratorReadsAndChangesNothing(t *testing.T) {
 		if response := f.NewS3Client(0).Get("key-0"); response.Status != http.StatusForbidden {
 			t.Errorf("the S3 request returned %+v, expected status 403", response)
 		}
+	})
+}
+
+func TestRevocationReleasesTheSpaceOfScopes(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(f *fixture) {
+		scope := adminapi.Scope{Bucket: strings.Repeat("b", 1024), Prefix: strings.Repeat("p", 1024), Read: true}
+		request := adminapi.AccessKey{Owner: "root", Scopes: slices.Repeat([]adminapi.Scope{scope}, 100)}
+		var key adminapi.AccessKey
+		for range 102 {
+			key = call(f, adminapi.CreateKey, request)
+		}
+		expectError(f, adminapi.CreateKey, request, "the scopes of all access keys")
+		if revoked := call(f, adminapi.RevokeKey, adminapi.KeyRequest{ID: key.ID}); revoked.Unrestricted {
+			f.t.Errorf("the revoked key is described as unrestricted")
+		}
+		call(f, adminapi.CreateKey, request)
 	})
 }

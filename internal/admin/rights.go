@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/control/state"
 	"github.com/tristore/tristore/internal/release"
 )
 
@@ -37,10 +39,16 @@ func (s *Service) changeMap(ctx context.Context, buildChange func(*cluster.Map) 
 			return nil, errRevoked
 		}
 		change, err := buildChange(m)
-		if change != nil && m.Supports(release.Release040) {
+		if change == nil || err != nil {
+			return nil, err
+		}
+		if err := state.CheckScopeBytes(m, change.AccessKeys); err != nil {
+			return nil, fmt.Errorf("%w: %w", errRefused, err)
+		}
+		if m.Supports(release.Release040) {
 			change.RequesterKeyId = keyID
 		}
-		return change, err
+		return change, nil
 	})
 }
 

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/control/controlpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 func (s *testStore) buildKeyChange(key *clusterpb.AccessKey, requesterKeyID string) *controlpb.Command {
@@ -18,4 +20,24 @@ func TestChangeConflictsWithTheRevocationOfItsRequester(t *testing.T) {
 	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "first", Revoked: true}, "first"))
 	s.expectCode(controlpb.Result_MAP_CONFLICT, s.buildKeyChange(&clusterpb.AccessKey{Id: "second"}, "first"))
 	s.expectCode(controlpb.Result_MAP_CONFLICT, s.buildKeyChange(&clusterpb.AccessKey{Id: "second"}, "absent"))
+}
+
+func TestScopesCannotMakeTheMapExceedOneMessage(t *testing.T) {
+	s := newSmallStore(t)
+	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
+	buildKey := func(id string, prefixBytes int) *controlpb.Command {
+		return s.buildKeyChange(&clusterpb.AccessKey{Id: id, Scopes: []*clusterpb.Scope{{Prefix: strings.Repeat("p", prefixBytes)}}}, "")
+	}
+	s.expectCode(controlpb.Result_OK, buildKey("first", 19<<20))
+	s.expectCode(controlpb.Result_INVALID, buildKey("second", 2<<20))
+	s.expectCode(controlpb.Result_INVALID, buildKey("first", 21<<20))
+	s.expectCode(controlpb.Result_OK, buildKey("first", 17<<20))
+	s.expectCode(controlpb.Result_OK, buildKey("second", 2<<20))
+
+	// Replicas of release 0.3.0 have no limit. Above it, keys without scopes and reductions still succeed.
+	s.workingMap.Header.ClusterVersion = uint32(release.LocalParity)
+	s.expectCode(controlpb.Result_OK, buildKey("second", 6<<20))
+	s.workingMap.Header.ClusterVersion = uint32(release.Release040)
+	s.expectCode(controlpb.Result_OK, buildKey("second", 5<<20))
+	s.expectCode(controlpb.Result_OK, s.buildKeyChange(&clusterpb.AccessKey{Id: "root", Admin: true}, ""))
 }

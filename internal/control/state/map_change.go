@@ -36,6 +36,7 @@ func (m *Machine) changeMap(writer Writer, change *clusterpb.MapUpdate, nowMs in
 		checkVersions("bucket", current.Buckets, change.Buckets),
 		checkVersions("access key", current.AccessKeys, change.AccessKeys),
 		checkRequester(current, change.RequesterKeyId),
+		checkScopes(current, change.AccessKeys),
 		checkHeader(current.Header, change.Header, current.Version),
 		checkClusterVersion(current, change),
 		checkGroups(current, change.Groups),
