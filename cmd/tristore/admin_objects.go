@@ -62,9 +62,9 @@ func printFaults(output io.Writer, faults []adminapi.ObjectFault) {
 	if len(faults) == 0 {
 		return
 	}
-	rows := newTable(output, "BUCKET", "KEY", "EXTENT", "REASON")
+	rows := newTable(output, "BUCKET", "KEY", "VERSION", "UPLOAD", "EXTENT", "REASON")
 	for _, fault := range faults {
-		rows.addRow(fault.Bucket, fault.Key, fault.Extent, fault.Reason)
+		rows.addRow(fault.Bucket, fault.Key, fault.VersionID, fault.UploadID, fault.Extent, fault.Reason)
 	}
 	rows.flush()
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
-	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -100,18 +99,7 @@ func TestSecretInThePositionOfAKeyIDIsNeitherTracedNorLogged(t *testing.T) {
 		expectError(f, adminapi.CreateKey, adminapi.AccessKey{ID: secret}, "invalid")
 
 		call(f, adminapi.ReadTrace, adminapi.TraceRequest{SessionID: 1})
-		request, err := http.NewRequest(http.MethodGet, "http://"+f.Config.Nodes[0].S3Address, nil)
-		if err == nil {
-			err = sigv4.NewSigner(secret, f.RootKey.AccessKey, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now())
-		}
-		if err != nil {
-			f.t.Fatal(err)
-		}
-		response, err := f.client.HTTP.Do(request)
-		if err != nil {
-			f.t.Fatal(err)
-		}
-		response.Body.Close()
+		f.sendS3Request(secret, f.RootKey.AccessKey, http.MethodGet, "", "")
 		if batch := call(f, adminapi.ReadTrace, adminapi.TraceRequest{SessionID: 1}); len(batch.Requests) != 1 || strings.Contains(fmt.Sprint(batch), secret) {
 			f.t.Errorf("the trace is %+v, expected one request without the secret", batch)
 		}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/erasure"
+	"github.com/tristore/tristore/internal/extent"
+	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/health"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
@@ -22,15 +25,37 @@ const (
 )
 
 func (s *Service) auditIndex(ctx context.Context, _ adminapi.Empty) (adminapi.AuditReport, error) {
+	report, _, err := s.runAudit(ctx)
+	return report, err
+}
+
+func (s *Service) runAudit(ctx context.Context) (report adminapi.AuditReport, isTruncated bool, err error) {
 	result, err := audit.RunAll(ctx, s.Index, s.Control)
 	if err == nil {
 		err = audit.Record(ctx, s.Control, result)
 	}
-	report := adminapi.AuditReport{KeyCount: result.KeyCount, ReferencedBytes: result.ReferencedBytes, DanglingCount: result.DanglingCount, Dangling: []adminapi.ObjectFault{}}
-	for _, entry := range result.Dangling {
-		report.Dangling = append(report.Dangling, s.describeFault(entry.BucketID, entry.Key, entry.ExtentID, entry.Reason))
+	if err != nil {
+		return report, false, err
 	}
-	return report, err
+	report = adminapi.AuditReport{KeyCount: result.KeyCount, ReferencedBytes: result.ReferencedBytes, DanglingCount: result.DanglingCount, Dangling: []adminapi.ObjectFault{}}
+	var keys []index.Key
+	reasonsByKey := map[index.Key]map[uint64]string{}
+	for _, entry := range result.Dangling {
+		key := index.Key{BucketID: entry.BucketID, Name: entry.Key}
+		if reasonsByKey[key] == nil {
+			keys = append(keys, key)
+			reasonsByKey[key] = map[uint64]string{}
+		}
+		reasonsByKey[key][entry.ExtentID] = entry.Reason
+	}
+	for _, key := range keys {
+		faults, err := s.listObjectFaults(ctx, key, func(locator *clusterpb.Locator) string { return reasonsByKey[key][locator.ExtentId] })
+		if err != nil {
+			return report, false, err
+		}
+		report.Dangling = append(report.Dangling, faults...)
+	}
+	return report, result.DanglingCount > uint64(len(result.Dangling)), nil
 }
 
 // startScrub makes every sealed extent due for scrubbing.
@@ -42,10 +67,6 @@ func (s *Service) startScrub(ctx context.Context, _ adminapi.Empty) (adminapi.Em
 	})
 }
 
-func (s *Service) describeFault(bucketID uint64, key string, extentID uint64, reason string) adminapi.ObjectFault {
-	return adminapi.ObjectFault{Bucket: s.Control.Map().Buckets[bucketID].GetName(), Key: key, Extent: adminapi.FormatID(extentID), Reason: reason}
-}
-
 // listDamagedObjects scans the index for the objects in extents that cannot be decoded. The record
 // directories of those extents cannot be read, so the index is the only source of the keys.
 func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adminapi.DamageReport, error) {
@@ -55,12 +76,12 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 		return report, err
 	}
 	if s.Control.Map().CountDanglingEntries() > 0 {
-		audited, err := s.auditIndex(ctx, adminapi.Empty{})
+		audited, isTruncated, err := s.runAudit(ctx)
 		if err != nil {
 			return report, fmt.Errorf("list the dangling entries: %w", err)
 		}
 		report.Objects = audited.Dangling
-		report.Truncated = audited.DanglingCount > uint64(len(audited.Dangling))
+		report.Truncated = isTruncated
 	}
 	report.ExtentCount = len(hasTooFewShards)
 	if report.ExtentCount == 0 {
@@ -76,9 +97,11 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 			return report, fmt.Errorf("scan the index: %w", err)
 		}
 		for _, key := range keys {
-			if fault, isDamaged := s.checkKey(ctx, key, hasTooFewShards); isDamaged {
-				report.Objects = append(report.Objects, fault)
+			faults, err := s.checkKey(ctx, key, hasTooFewShards)
+			if err != nil {
+				return report, err
 			}
+			report.Objects = append(report.Objects, faults...)
 		}
 		if cursor == nil || len(report.Objects) >= maxDamagedObjects {
 			report.Truncated = report.Truncated || cursor != nil
@@ -87,20 +110,35 @@ func (s *Service) listDamagedObjects(ctx context.Context, _ adminapi.Empty) (adm
 	}
 }
 
-func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasTooFewShards map[uint64]bool) (adminapi.ObjectFault, bool) {
+// checkKey returns an error if a read fails for a reason that proves no damage, such as its own timeout.
+func (s *Service) checkKey(ctx context.Context, key *indexpb.KeyReferences, hasTooFewShards map[uint64]bool) ([]adminapi.ObjectFault, error) {
+	reasons := map[recordID]string{}
 	for _, locator := range key.Locators {
 		isUnreadable, isSuspect := hasTooFewShards[locator.ExtentId]
 		if isUnreadable {
-			return s.describeFault(key.BucketId, key.Key, locator.ExtentId, "too few shards are online"), true
+			reasons[getRecordID(locator)] = "too few shards are online"
 		}
-		if !isSuspect {
+		if isUnreadable || !isSuspect {
 			continue
 		}
-		if err := s.readRecords(ctx, []*clusterpb.Locator{locator}); err != nil {
-			return s.describeFault(key.BucketId, key.Key, locator.ExtentId, err.Error()), true
+		switch err := s.readRecords(ctx, []*clusterpb.Locator{locator}); {
+		case err == nil || errors.Is(err, extent.ErrExtentDeleted): // The key no longer refers to a deleted extent.
+		case errors.Is(err, format.ErrCorrupt) || errors.Is(err, extent.ErrUnavailable) && s.hasOfflineSlots(locator.ExtentId):
+			reasons[getRecordID(locator)] = err.Error()
+		default:
+			return nil, fmt.Errorf("cannot tell whether key %q is readable; if repair_bytes_per_second is low, raise it: %w", key.Key, err)
 		}
 	}
-	return adminapi.ObjectFault{}, false
+	if len(reasons) == 0 {
+		return nil, nil
+	}
+	return s.listObjectFaults(ctx, index.Key{BucketID: key.BucketId, Name: key.Key}, func(locator *clusterpb.Locator) string { return reasons[getRecordID(locator)] })
+}
+
+func (s *Service) hasOfflineSlots(extentID uint64) bool {
+	m := s.Control.Map()
+	group := m.Groups[cluster.ExtentGroupID(extentID)]
+	return m.FindOnlineSlots(group).Count() < len(group.GetDriveIds())
 }
 
 // findDamagedExtents returns the extents that may have unreadable records. The value is true if too
@@ -116,7 +154,8 @@ func (s *Service) findDamagedExtents(ctx context.Context) (map[uint64]bool, erro
 	var query cluster.ExtentQuery
 	for group, class := range current.IterateClasses() {
 		geometry, stored := cluster.DescribeStoredSlots(group, class)
-		if !stored.IsEmpty() && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
+		hasData := cluster.IsSealedData(class) || class.State == clusterpb.Extent_OPEN
+		if hasData && (class.Unrecoverable || geometry.Margin(stored.Intersect(current.FindOnlineSlots(group))) < 0) {
 			query.GroupIDs = append(query.GroupIDs, group.Id)
 		}
 	}

@@ -122,8 +122,12 @@ type DamageReport struct {
 type ObjectFault struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
-	Extent string `json:"extent"`
-	Reason string `json:"reason"`
+	// VersionID is empty for a current object without a version ID, and for an upload.
+	VersionID string `json:"version_id,omitempty"`
+	// UploadID is set if a part of that incomplete multipart upload is affected.
+	UploadID string `json:"upload_id,omitempty"`
+	Extent   string `json:"extent"`
+	Reason   string `json:"reason"`
 }
 
 // AuditReport is the result of comparing the whole index with the extent table.
