@@ -50,6 +50,9 @@ type superblock struct {
 
 func formatSuperblockName(copyIndex int) string { return fmt.Sprint(superblockPrefix, copyIndex) }
 
+// IsSuperblockName reports whether an entry with that name marks its directory as a data drive.
+func IsSuperblockName(name string) bool { return strings.HasPrefix(name, superblockPrefix) }
+
 func computeSuperblockChecksum(header, fences []byte) uint32 {
 	return crc32.Update(crc32.Checksum(header[:identitySize+4], castagnoliTable), castagnoliTable, fences)
 }

@@ -114,3 +114,30 @@ func TestCreationNeedsVotersAndMostStorageNodesWithoutData(t *testing.T) {
 		}
 	}
 }
+
+func TestDataDriveIsRefusedAsIndexDirectory(t *testing.T) {
+	for name, admit := range map[string]func(*Resolver) error{
+		"before a map": func(r *Resolver) error { _, err := r.AdmitStore(); return err },
+		"after a map": func(r *Resolver) error {
+			mapErr := r.AcceptMap(&clusterpb.MapUpdate{Header: &clusterpb.Header{ClusterId: 5}})
+			_, err := r.AdmitStore()
+			return errors.Join(mapErr, err)
+		},
+		"in a recovery": func(r *Resolver) error { return r.AdmitForRecovery(5, "") },
+		"in a new cluster": func(r *Resolver) error {
+			_, err := r.handleProposal(t.Context(), &identitypb.Proposal{ClusterId: 5})
+			return err
+		},
+	} {
+		for _, superblockName := range []string{"superblock.0", "superblock.1"} {
+			filesystem := vfs.NewMem()
+			if _, err := filesystem.Create("/"+superblockName, vfs.WriteCategoryUnspecified); err != nil {
+				t.Fatal(err)
+			}
+			err := admit(NewResolver(Config{NodeID: 1, FS: filesystem, Directory: "/"}))
+			if names, _ := filesystem.List("/"); err == nil || errors.Is(err, ErrUndecided) || len(names) != 1 {
+				t.Errorf("%s: error %v and entries %q, expected a failure and only %s", name, err, names, superblockName)
+			}
+		}
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
+const wrongDriveRemedy = "keep its contents, and mount the right drive or a new one there"
+
 // AdmitStore is called before each attempt to open a store in the index directory. It reads the label
 // anew, because another drive may have been mounted there since the last attempt.
 func (r *Resolver) AdmitStore() (owner replication.Owner, err error) {
@@ -47,13 +49,12 @@ func (r *Resolver) admitDirectory(next *state) (replication.Owner, error) {
 }
 
 func (r *Resolver) checkLabel(current *state, found label) error {
-	const remedy = "keep its contents, and mount the right drive or a new one there"
 	switch {
 	case current.clusterID != 0 && found.clusterID != current.clusterID:
 		return fmt.Errorf("index directory %s belongs to cluster %016x, and this is cluster %016x; %s",
-			r.config.Directory, found.clusterID, current.clusterID, remedy)
+			r.config.Directory, found.clusterID, current.clusterID, wrongDriveRemedy)
 	case found.stage != stageLegacy && found.nodeID != r.config.NodeID:
-		return fmt.Errorf("index directory %s belongs to node %s; %s", r.config.Directory, r.describeNode(found.nodeID), remedy)
+		return fmt.Errorf("index directory %s belongs to node %s; %s", r.config.Directory, r.describeNode(found.nodeID), wrongDriveRemedy)
 	}
 	return nil
 }

@@ -6,9 +6,12 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tristore/tristore/internal/drive"
 )
 
 const (
@@ -67,6 +70,10 @@ func (r *Resolver) readLabel() (label, error) {
 	path := r.config.FS.PathJoin(r.config.Directory, labelFileName)
 	file, err := r.config.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		// A directory that cannot be listed is absent, or fails when it is labeled.
+		if names, _ := r.config.FS.List(r.config.Directory); slices.ContainsFunc(names, drive.IsSuperblockName) {
+			return label{}, fmt.Errorf("index directory %s is a data drive; %s", r.config.Directory, wrongDriveRemedy)
+		}
 		return label{}, fmt.Errorf("%w: %s does not exist", errNoLabel, path)
 	}
 	if err != nil {
