@@ -63,6 +63,29 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
 }
 
+// waitForStart returns the result of start, or an error if start outlasts ctx by 10 s. Disk I/O cannot be canceled.
+func waitForStart(ctx context.Context, start func() (*node.Node, error)) (*node.Node, error) {
+	const stopTimeout = 10 * time.Second
+	var running *node.Node
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		running, err = start()
+		result <- err
+	}()
+	var timeout <-chan time.Time
+	for signaled := ctx.Done(); ; {
+		select {
+		case err := <-result:
+			return running, err
+		case <-signaled:
+			signaled, timeout = nil, time.After(stopTimeout)
+		case <-timeout:
+			return nil, fmt.Errorf("the node was still starting %v after the signal; its index drive may be slow or hung", stopTimeout)
+		}
+	}
+}
+
 func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) error {
 	logger, stopLogger, err := startLogger(logOutput, values.logLevel, values.logFormat)
 	if err != nil {
@@ -89,7 +112,7 @@ func runServer(ctx context.Context, logOutput io.Writer, values serverFlags) err
 	configureHeap(self.MemoryLimit)
 	interrupted, stopInterrupts := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT)
 	defer stopInterrupts()
-	running, err := node.Start(cluster, self, environment)
+	running, err := waitForStart(ctx, func() (*node.Node, error) { return node.Start(cluster, self, environment) })
 	if err != nil {
 		return err
 	}

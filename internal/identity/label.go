@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +18,8 @@ import (
 const (
 	labelFileName = "incarnation"
 	maxLabelBytes = 1024
+	// labelReadTimeout bounds the delay that a hung index drive adds to a start.
+	labelReadTimeout = 10 * time.Second
 
 	labelPrefix       = "tristore incarnation v2 "
 	legacyLabelPrefix = "tristore incarnation v1 "
@@ -24,6 +27,8 @@ const (
 
 // errNoLabel reports that the label is absent or damaged.
 var errNoLabel = errors.New("no valid label")
+
+var errLabelTimeout = fmt.Errorf("its drive has not answered for %v", labelReadTimeout)
 
 // stage is how far the node had come when it wrote its label.
 type stage string
@@ -63,10 +68,33 @@ func decodeLabel(text string) (decoded label, isValid bool) {
 	return decoded, err == nil && decoded.encode() == text
 }
 
+// readLabel fails with errLabelTimeout after labelReadTimeout, and then at once until that read has returned.
 func (r *Resolver) readLabel() (label, error) {
 	if r.config.Directory == "" {
 		return label{}, errNoLabel
 	}
+	if hung := r.hungLabelRead.Load(); hung == nil || len(*hung) > 0 {
+		results := make(chan labelResult, 1)
+		go func() {
+			found, err := r.readLabelFile()
+			results <- labelResult{found, err}
+		}()
+		select {
+		case result := <-results:
+			return result.found, result.err
+		case <-time.After(labelReadTimeout):
+			r.hungLabelRead.Store(&results)
+		}
+	}
+	return label{}, fmt.Errorf("index directory %s: %w", r.config.Directory, errLabelTimeout)
+}
+
+type labelResult struct {
+	found label
+	err   error
+}
+
+func (r *Resolver) readLabelFile() (label, error) {
 	path := r.config.FS.PathJoin(r.config.Directory, labelFileName)
 	file, err := r.config.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {

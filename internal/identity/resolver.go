@@ -88,6 +88,8 @@ type Resolver struct {
 	updateToken      chan struct{}
 	state            atomic.Pointer[state]
 	mayCreateCluster atomic.Bool
+	// hungLabelRead receives the result of the last read of the label that timed out.
+	hungLabelRead atomic.Pointer[chan labelResult]
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,6 +68,8 @@ func (r *Resolver) handleSurvey(ctx context.Context, _ *rpc.Empty) (*identitypb.
 	response.HasJoined = len(clusterIDs) > 0 || labelErr == nil && found.stage != stageProposed
 	if driveErr != nil {
 		response.Failure = driveErr.Error()
+	} else if errors.Is(labelErr, errLabelTimeout) {
+		response.Failure = labelErr.Error()
 	}
 	return response, nil
 }

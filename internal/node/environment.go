@@ -17,7 +17,11 @@ import (
 	"github.com/tristore/tristore/internal/pki"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/tcp"
+	"github.com/tristore/tristore/internal/timing"
 )
+
+// permissionsTimeout bounds the wait of a start for restrictToOwner.
+const permissionsTimeout = 2 * time.Second
 
 // Environment is everything outside the process that a node uses.
 type Environment struct {
@@ -80,10 +84,15 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 	for _, directory := range self.Drives {
 		environment.Drives = append(environment.Drives, drivefs.OS(directory))
 	}
-	// A failed index drive must not keep the node from serving its data drives.
-	if err := restrictToOwner(self.IndexDirectory); err != nil {
-		logger.Error("files in index_directory may be readable by other users", "error", err)
-	}
+	// A failed or hung index drive must not keep the node from serving its data drives.
+	restricted := make(chan struct{})
+	go func() {
+		defer close(restricted)
+		if err := restrictToOwner(self.IndexDirectory); err != nil {
+			logger.Error("files in index_directory may be readable by other users", "error", err)
+		}
+	}()
+	timing.WaitForWakeup(context.Background(), permissionsTimeout, restricted)
 	environment.Credentials, err = pki.LoadCredentials(cluster.SecurityDirectory, self.Name, self.ID())
 	if err == nil && self.HasRole(config.RoleControl) {
 		environment.RootKey, err = cluster.LoadRootKey()

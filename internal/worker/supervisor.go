@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,11 @@ import (
 // reopenInterval separates the attempts to open a failed store. It also precedes the first of them: a store
 // that opens and fails again must not cause a busy loop, and a heartbeat must report its failure.
 const reopenInterval = 2 * time.Second
+
+// openTimeout bounds the delay that a store on a hung drive adds to the start of its node.
+const openTimeout = time.Minute
+
+var errOpenTimeout = fmt.Errorf("the store has not opened within %v; its drive may be hung", openTimeout)
 
 // Store is what a Supervisor keeps open.
 type Store interface {
@@ -45,11 +51,22 @@ type storeState[S Store] struct {
 	notReady NotReadyError
 }
 
-// SuperviseStore makes the first attempt to open the store before it returns.
+// SuperviseStore makes the first attempt to open the store before it returns. If that exceeds openTimeout, the store
+// counts as failed while the attempt continues.
 func SuperviseStore[S Store](logger *slog.Logger, open func() (S, error)) *Supervisor[S] {
 	s := &Supervisor[S]{logger: logger, open: open, workers: NewGroup()}
-	s.openStore()
-	s.workers.Repeat(s.waitForNextAttempt, func(context.Context) { s.openStore() })
+	attempted := make(chan struct{})
+	s.workers.Go(func(ctx context.Context) {
+		s.openStore()
+		close(attempted)
+		for s.waitForNextAttempt(ctx) {
+			s.openStore()
+		}
+	})
+	timing.WaitForWakeup(context.Background(), openTimeout, attempted)
+	if s.state.CompareAndSwap(nil, &storeState[S]{failure: errOpenTimeout}) {
+		logger.Error("starting without the store", "error", errOpenTimeout)
+	}
 	return s
 }
 
