@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
 
 // lockInterval separates the checks for a newly mounted drive, and bounds the wait for a hung one.
@@ -54,8 +57,9 @@ func isSameFile(first, second *os.File) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }
 
-// holdLock sends the result of the first attempt, and then follows the path until ctx ends.
-func holdLock(ctx context.Context, path string, firstResult chan<- error, logger *slog.Logger) {
+// holdLock sends the result of the first attempt, and then follows the path until ctx ends. It releases the
+// lock while isInUse returns false, because an open directory keeps its filesystem from being unmounted.
+func holdLock(ctx context.Context, path string, isInUse func(path string) bool, firstResult chan<- error, logger *slog.Logger) {
 	lock := directoryLock{path: path}
 	defer lock.release()
 	// The tickers of all paths start together and do not drift, so they share one wake-up of the process.
@@ -69,6 +73,10 @@ func holdLock(ctx context.Context, path string, firstResult chan<- error, logger
 		case <-ctx.Done():
 			return
 		}
+		if !isInUse(path) {
+			lock.release()
+			continue
+		}
 		err := lock.acquire()
 		if err != nil && previousErr == nil {
 			logger.Error("lock a newly mounted directory", "error", err)
@@ -78,7 +86,7 @@ func holdLock(ctx context.Context, path string, firstResult chan<- error, logger
 }
 
 // lockDirectories keeps other processes from using the directories until unlock is called.
-func lockDirectories(paths []string, logger *slog.Logger) (unlock func(), err error) {
+func lockDirectories(paths []string, isInUse func(path string) bool, logger *slog.Logger) (unlock func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var holders sync.WaitGroup
 	unlock = func() {
@@ -87,7 +95,7 @@ func lockDirectories(paths []string, logger *slog.Logger) (unlock func(), err er
 	}
 	results := make(chan error, len(paths))
 	for _, path := range paths {
-		holders.Go(func() { holdLock(ctx, path, results, logger) })
+		holders.Go(func() { holdLock(ctx, path, isInUse, results, logger) })
 	}
 	timeout := time.After(lockInterval)
 	for range paths {
@@ -102,4 +110,29 @@ func lockDirectories(paths []string, logger *slog.Logger) (unlock func(), err er
 		}
 	}
 	return unlock, nil
+}
+
+// isDirectoryInUse returns false for a data drive that has failed, or that has lost all its slots in a drain or a removal.
+func (n *Node) isDirectoryInUse(path string) bool {
+	if !n.hasStarted.Load() || n.driveService == nil {
+		return true
+	}
+	reports := n.driveService.Reports()
+	index := slices.IndexFunc(reports, func(report *clusterpb.DriveReport) bool { return report.Path == path })
+	if index < 0 {
+		return true
+	}
+	if reports[index].Failure != "" {
+		return false
+	}
+	m, driveID := n.Control.Map(), reports[index].Id
+	if m.Drives[driveID].GetState() == clusterpb.Drive_ACTIVE {
+		return true
+	}
+	for _, group := range m.Groups {
+		if slices.Contains(group.DriveIds, driveID) {
+			return true
+		}
+	}
+	return false
 }

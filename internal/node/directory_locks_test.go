@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,9 +20,11 @@ func TestSecondProcessExitsBeforeItListens(t *testing.T) {
 		logger, drive := slog.New(slog.DiscardHandler), filepath.Join(t.TempDir(), "drive")
 		errListen := errors.New("the node has tried to listen")
 		environment := Environment{
-			Logger:          logger,
-			LockDirectories: func() (func(), error) { return lockDirectories([]string{drive + ".absent", drive}, logger) },
-			Listen:          func(string) (net.Listener, error) { return nil, errListen },
+			Logger: logger,
+			LockDirectories: func(isInUse func(string) bool) (func(), error) {
+				return lockDirectories([]string{drive + ".absent", drive}, isInUse, logger)
+			},
+			Listen: func(string) (net.Listener, error) { return nil, errListen },
 		}
 		file := &config.Cluster{Nodes: []config.Node{{Name: "node"}}}
 		requireRefusal := func() {
@@ -33,7 +36,7 @@ func TestSecondProcessExitsBeforeItListens(t *testing.T) {
 		if err := os.Mkdir(drive, 0o700); err != nil {
 			t.Fatal(err)
 		}
-		unlock, err := environment.LockDirectories()
+		unlock, err := environment.LockDirectories(func(string) bool { return true })
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -48,6 +51,27 @@ func TestSecondProcessExitsBeforeItListens(t *testing.T) {
 		unlock()
 		if _, err := Start(file, &file.Nodes[0], environment); !errors.Is(err, errListen) {
 			t.Errorf("Start returned %v after the first process ended, expected %v", err, errListen)
+		}
+	})
+}
+
+func TestDirectoryIsLockedOnlyWhileItIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isInUse atomic.Bool
+		other := directoryLock{path: t.TempDir()}
+		unlock, err := lockDirectories([]string{other.path}, func(string) bool { return isInUse.Load() }, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer unlock()
+		for _, expected := range []bool{false, true} {
+			isInUse.Store(expected)
+			time.Sleep(lockInterval)
+			synctest.Wait()
+			if isLocked := other.acquire() != nil; isLocked != expected {
+				t.Errorf("isLocked is %t, expected %t", isLocked, expected)
+			}
+			other.release()
 		}
 	})
 }

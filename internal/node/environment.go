@@ -39,7 +39,8 @@ type Environment struct {
 	// IsMountPoint reports whether a filesystem is mounted at a path of IndexFS. It is nil if none can be.
 	IsMountPoint func(path string) bool
 	// LockDirectories, if set, keeps other processes from the node's directories until unlock is called.
-	LockDirectories func() (unlock func(), err error)
+	// It leaves a directory unlocked while isInUse returns false for it.
+	LockDirectories func(isInUse func(path string) bool) (unlock func(), err error)
 	// Drives has one filesystem for each drive of the node.
 	Drives []drivefs.FS
 	// MemTableBytes and MaxLogBytes, if not zero, size both stores. Tests shrink them, so that
@@ -69,12 +70,12 @@ func LoadEnvironment(cluster *config.Cluster, self *config.Node, logger *slog.Lo
 		volume, _ := drivefs.OS(path).Stat(".") // A missing path is no mount point.
 		return volume.IsMountPoint
 	}
-	environment.LockDirectories = func() (func(), error) {
+	environment.LockDirectories = func(isInUse func(string) bool) (func(), error) {
 		paths := slices.Clone(self.Drives)
 		if self.IndexDirectory != "" {
 			paths = append(paths, self.IndexDirectory)
 		}
-		return lockDirectories(paths, logger)
+		return lockDirectories(paths, isInUse, logger)
 	}
 	if len(self.Drives) > 0 {
 		if err := drivefs.CheckAsynchronousIO(); err != nil {

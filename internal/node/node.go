@@ -87,6 +87,7 @@ type Node struct {
 	prober            *connectivityProber
 	hasFailedListener atomic.Bool
 
+	hasStarted atomic.Bool
 	isStopping atomic.Bool
 	closers    []func() // run in reverse order
 	closeOnce  sync.Once
@@ -109,12 +110,13 @@ func Start(cluster *config.Cluster, self *config.Node, environment Environment) 
 		n.Close()
 		return nil, err
 	}
+	n.hasStarted.Store(true)
 	return n, nil
 }
 
 func (n *Node) start() (err error) {
 	if n.environment.LockDirectories != nil {
-		unlock, err := n.environment.LockDirectories()
+		unlock, err := n.environment.LockDirectories(n.isDirectoryInUse)
 		if err != nil {
 			return fmt.Errorf("start node %s: %w", n.self.Name, err)
 		}
