@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -48,19 +47,11 @@ type history struct {
 	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
 	visitDeletion deletionVisitor
 
-	mutex sync.Mutex // Guards the following fields while the log is read.
-	// links holds those that end after the position of a base that they overlap.
-	links     map[*recoverypb.Base][]timedLink
+	mutex     sync.Mutex // Guards the following fields while the log is read.
+	links     map[*recoverypb.Base]linkSet
 	localRows map[localRowID]localChange
-	newestMs  int64
 	// lastPosition is nil, or the encoded position after which changes are ignored.
 	lastPosition []byte
-}
-
-// timedLink is a link, and the time of the newest change in its change set.
-type timedLink struct {
-	*backuppb.Link
-	timeMs int64
 }
 
 type baseRowSpan struct {
@@ -87,9 +78,9 @@ func (quietLogger) Infof(string, ...any) {}
 func withHistory(ctx context.Context, reader baseReader, bases []*recoverypb.Base, listRowSpans func(*backuppb.KeySpan) []replication.Span,
 	filesystem vfs.FS, scratchDirectory string, use func(*history) error,
 ) error {
-	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base][]timedLink{}, localRows: map[localRowID]localChange{}}
+	h := &history{baseReader: reader, bases: bases, links: map[*recoverypb.Base]linkSet{}, localRows: map[localRowID]localChange{}}
 	for _, base := range bases {
-		h.newestMs = max(h.newestMs, base.Checkpoint.GetStartMs())
+		h.links[base] = linkSet{}
 		for _, span := range listRowSpans(base.Span) {
 			h.rowSpans = append(h.rowSpans, baseRowSpan{span, base})
 		}
@@ -127,18 +118,14 @@ func (h *history) readLog(ctx context.Context) error {
 	})
 }
 
-// findOlderBases returns the bases that overlap keys and precede position.
-func (h *history) findOlderBases(keys *backuppb.KeySpan, position *backuppb.Position) (older []*recoverypb.Base) {
+// findBases returns the bases that overlap keys.
+func (h *history) findBases(keys *backuppb.KeySpan) []*recoverypb.Base {
 	first := sort.Search(len(h.bases), func(index int) bool { return h.bases[index].Span.EndsAfter(keys.GetStart()) })
-	for _, base := range h.bases[first:] {
-		if !base.Span.Overlaps(keys) {
-			break
-		}
-		if position.IsAfter(base.Position) {
-			older = append(older, base)
-		}
+	end := first
+	for end < len(h.bases) && h.bases[end].Span.Overlaps(keys) {
+		end++
 	}
-	return older
+	return h.bases[first:end]
 }
 
 func (h *history) addChangeSet(message []byte) error {
@@ -146,26 +133,17 @@ func (h *history) addChangeSet(message []byte) error {
 	if err := set.UnmarshalVT(message); err != nil {
 		return err
 	}
+	h.addLinks(set)
 	writes := h.scratch.NewBatch()
 	defer writes.Close()
-	var newestMs int64
 	for _, batch := range set.Batches {
-		if len(h.findOlderBases(batch.Span, batch.Position)) == 0 {
+		if !slices.ContainsFunc(h.findBases(batch.Span), func(base *recoverypb.Base) bool { return batch.Position.IsAfter(base.Position) }) {
 			continue
 		}
-		newestMs = max(newestMs, batch.TimeMs)
 		if err := h.addBatch(writes, batch); err != nil {
 			return err
 		}
 	}
-	h.mutex.Lock()
-	h.newestMs = max(h.newestMs, newestMs)
-	for _, link := range set.Links {
-		for _, base := range h.findOlderBases(link.Span, link.Last) {
-			h.links[base] = append(h.links[base], timedLink{link, newestMs})
-		}
-	}
-	h.mutex.Unlock()
 	return writes.Commit(pebble.NoSync)
 }
 
@@ -217,60 +195,4 @@ func (h *history) addLocalChange(batch *backuppb.ChangeBatch, change replication
 		copied := replication.Change{Kind: change.Kind, Key: []byte(id.key), Value: bytes.Clone(change.Value)}
 		h.localRows[id] = localChange{copied, batch.Span, batch.Position}
 	}
-}
-
-// listGroupSpans divides the keys of base where the log shows later splits, so that no two groups merge.
-func (h *history) listGroupSpans(base *recoverypb.Base) (spans []*backuppb.KeySpan) {
-	starts := map[string]bool{string(base.Span.GetStart()): true}
-	for _, link := range h.links[base] {
-		for _, key := range [][]byte{link.Span.GetStart(), link.Span.GetEnd()} {
-			if base.Span.Contains(key) {
-				starts[string(key)] = true
-			}
-		}
-	}
-	for index, start := range slices.Sorted(maps.Keys(starts)) {
-		if index > 0 {
-			spans[index-1].End = []byte(start)
-		}
-		spans = append(spans, &backuppb.KeySpan{Start: []byte(start), End: base.Span.GetEnd()})
-	}
-	return spans
-}
-
-// findGaps returns the keys of each link whose predecessor is neither in the log nor covered by its base.
-func (h *history) findGaps() (gaps []*backuppb.KeySpan) {
-	for _, base := range h.bases {
-		spansByEnd := map[[2]uint64][]*backuppb.KeySpan{}
-		for _, link := range h.links[base] {
-			end := [2]uint64{link.Last.GetGeneration(), link.Last.GetIndex()}
-			spansByEnd[end] = append(spansByEnd[end], link.Span)
-		}
-		for _, link := range h.links[base] {
-			predecessors := spansByEnd[[2]uint64{link.Previous.GetGeneration(), link.Previous.GetIndex()}]
-			isGap := link.Previous.IsAfter(base.Position) && !slices.ContainsFunc(predecessors, link.Span.Overlaps)
-			if isGap && !slices.ContainsFunc(gaps, link.Span.EqualVT) {
-				gaps = append(gaps, link.Span)
-			}
-		}
-	}
-	return gaps
-}
-
-// endAtFirstGap ignores the changes that follow a gap, so that the rows are a state that the group once had.
-// It requires a history with one base, and without splits or group-local rows.
-func (h *history) endAtFirstGap() {
-	base := h.bases[0]
-	links := h.links[base]
-	slices.SortFunc(links, func(a, b timedLink) int { return a.Previous.Compare(b.Previous) })
-	last := base.Position
-	h.newestMs = base.Checkpoint.GetStartMs()
-	for _, link := range links {
-		if link.Previous.IsAfter(last) {
-			break
-		}
-		last = backuppb.SelectLater(last, link.Last)
-		h.newestMs = max(h.newestMs, link.timeMs)
-	}
-	h.lastPosition = appendPosition(nil, last)
 }

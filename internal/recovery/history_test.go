@@ -79,8 +79,8 @@ func TestRepeatedAndReorderedBatchesGiveTheLatestRows(t *testing.T) {
 			actual := map[string]string{}
 			span := backup.IndexSchema.ListRowSpans(nil)[0]
 			err = cmp.Or(err, h.scanLatest(t.Context(), base, nil, span, func(key, value []byte) { actual[string(key)] = string(value) }))
-			if !maps.Equal(actual, expected) || len(h.findGaps()) > 0 {
-				t.Errorf("seed %d: the rows are %q with gaps %v, expected %q", seed, actual, h.findGaps(), expected)
+			if _, gaps := h.assessLog(); !maps.Equal(actual, expected) || len(gaps) > 0 {
+				t.Errorf("seed %d: the rows are %q with gaps %v, expected %q", seed, actual, gaps, expected)
 			}
 			return err
 		})
@@ -94,7 +94,7 @@ func TestMissingChangeSetIsAGap(t *testing.T) {
 		for _, message := range slices.Delete(encodeChangeSets(random, changes), 1, 2) {
 			err = cmp.Or(err, h.addChangeSet(message))
 		}
-		if gaps := h.findGaps(); len(gaps) != 1 {
+		if _, gaps := h.assessLog(); len(gaps) != 1 {
 			t.Errorf("the gaps are %v, expected one", gaps)
 		}
 		return err

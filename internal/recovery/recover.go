@@ -33,9 +33,9 @@ type Result struct {
 	RowCount   uint64 `json:"row_count"`
 	// SurvivorCount counts the key spans that began from a surviving replica, which may be newer than Point.
 	SurvivorCount int `json:"survivor_count"`
-	// Point is the time of the newest change or checkpoint on the data drives that was used, or zero.
+	// Point is the time before which every change of every key was recovered, or zero.
 	Point time.Time `json:"point,omitzero"`
-	// Gaps lists the keys that may also have lost earlier writes.
+	// Gaps lists the keys and intervals of which the log lacks changes. None begins before Point.
 	Gaps []string `json:"gaps,omitempty"`
 	// LostAccessKeyCount counts the access keys that the root key of the control node could not decrypt.
 	LostAccessKeyCount uint64 `json:"lost_access_key_count,omitempty"`
@@ -250,7 +250,7 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
 		state.BeginIncarnation(header, job.incarnation, holdReason)
 		job.epochFloor = header.Epoch
-		header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findNewestStartMs(found.manifests)) // The log is not read yet.
+		header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
 	})
 	if err != nil {
 		return nil, err
@@ -268,9 +268,12 @@ func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
 	return result, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { header.RecoveryPointMs = result.Point.UnixMilli() })
 }
 
-func findNewestStartMs(manifests []*backuppb.Manifest) (startMs int64) {
-	for _, manifest := range manifests {
-		startMs = max(startMs, manifest.StartMs)
+// findCheckpointPointMs returns the recovery point of manifests, which are sorted newest first, without the log.
+func findCheckpointPointMs(manifests []*backuppb.Manifest) (startMs int64) {
+	for _, assignment := range backup.AssignKeys(&backuppb.KeySpan{}, manifests, (*backuppb.Manifest).GetSpan) {
+		if manifest := assignment.Candidate; manifest != nil {
+			startMs = min(cmp.Or(startMs, manifest.StartMs), manifest.StartMs)
+		}
 	}
 	return startMs
 }
@@ -364,10 +367,14 @@ func (r *Result) addResponse(response *recoverypb.RestoreResponse) {
 	r.GroupCount += response.GetGroupCount()
 	r.RowCount += response.GetRowCount()
 	r.LostAccessKeyCount += response.GetLostAccessKeyCount()
-	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && point.After(r.Point) {
+	if point := time.UnixMilli(response.GetPointMs()).UTC(); response.GetPointMs() > 0 && (r.Point.IsZero() || point.Before(r.Point)) {
 		r.Point = point
 	}
-	for _, gap := range response.GetGaps() {
-		r.Gaps = append(r.Gaps, FormatSpan(gap))
+	for index, keys := range response.GetGaps() {
+		gap := &backuppb.Gap{Span: keys}
+		if index < len(response.GapIntervals) { // A node of release 0.3.0 reports no times.
+			gap = response.GapIntervals[index]
+		}
+		r.Gaps = append(r.Gaps, formatGap(gap))
 	}
 }

@@ -161,12 +161,14 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	}
 	source := baseReader{transport: s.config.Transport, schema: schema, inventory: inventory}
 	err = withHistory(ctx, source, request.Bases, schema.ListRowSpans, s.config.FS, filepath.Join(s.config.Directory, scratchDirectoryName), func(h *history) error {
-		r.response.Gaps = h.findGaps()
+		r.response.PointMs, r.response.GapIntervals = h.assessLog()
+		for _, gap := range r.response.GapIntervals {
+			r.response.Gaps = append(r.response.Gaps, gap.Span)
+		}
 		// The rows of control depend on each other. The counter after a gap would hide the extents allocated in it.
 		if request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
 			h.endAtFirstGap()
 		}
-		r.response.PointMs = h.newestMs
 		for _, base := range request.Bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {

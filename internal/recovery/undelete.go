@@ -153,8 +153,9 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	}
 	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
 	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
-		for _, gap := range h.findGaps() {
-			u.gaps = append(u.gaps, FormatSpan(gap))
+		_, gaps := h.assessLog()
+		for _, gap := range gaps {
+			u.gaps = append(u.gaps, formatGap(gap))
 		}
 		return h.visitDeletedRows(ctx, u.request.Since, startKey)
 	})

@@ -39,7 +39,8 @@ type Application interface {
 // different groups apply in parallel.
 //
 // The rows present after Flush must depend only on the sequence of commands: not on the replica,
-// the clock, or where the Flush calls fall, because replicas are compared byte for byte.
+// the clock, or where the Flush calls fall, because replicas are compared byte for byte. The same holds for
+// the changes that Apply makes to rows that the observer does not omit: see ChangeDigest.
 type StateMachine interface {
 	// Apply executes command, which is immutable and may be retained, and returns the value for its
 	// proposer. A command proposed before a split can be applied after it, so Apply must check its

@@ -108,7 +108,10 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	batch.filters = &h.store.filters
 	batch.skips = h.skips
 	defer batch.closeIterators()
+	task.applied.ChangeDigest = task.replica.changeDigests.getLatest().Value
+	var digests []ChangeDigest
 	for i, entry := range task.entries {
+		batch.entryOffset = batch.writes.Len()
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
 		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
 			var command []byte
@@ -123,13 +126,23 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 				results = append(results, result)
 			}
 		}
+		if value := extendChangeDigest(task.applied.ChangeDigest, batch, h.config.Observer); value != task.applied.ChangeDigest {
+			task.applied.ChangeDigest = value
+			digests = append(digests, ChangeDigest{Index: entry.GetIndex(), Value: value})
+		}
 	}
 	if err := task.stateMachine.Flush(batch); err != nil {
 		return nil, err
 	}
-	h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.iterateChanges)
+	if record := h.config.Observer.ObserveChanges(task.descriptor, task.applied.Index, batch.iterateChanges); record.Value != nil {
+		batch.setMessage(makeRecordKey(record.ID), record.Value)
+	}
 	batch.setMessage(makeStateKey(task.descriptor.GroupId, suffixApplied), task.applied)
-	return results, h.store.commit(batch, pebble.NoSync)
+	if err := h.store.commit(batch, pebble.NoSync); err != nil {
+		return nil, err
+	}
+	task.replica.changeDigests.advance(task.applied.Index, digests...)
+	return results, nil
 }
 
 func (r *replica) finishApply(entries []*raftpb.Entry) {
@@ -168,6 +181,8 @@ func (r *replica) applyHostCommand(entry *raftpb.Entry) {
 	case *pb.HostCommand_Confirmation:
 		r.commitHostCommand(entry, r.newHostCommandBatch())
 		r.applyConfirmation(operation.Confirmation)
+	case *pb.HostCommand_Marker:
+		r.applyMarker(entry, operation.Marker)
 	case *pb.HostCommand_ChecksumRequest:
 		r.commitHostCommand(entry, r.newHostCommandBatch())
 		r.startChecksum(operation.ChecksumRequest)
@@ -185,11 +200,19 @@ func (r *replica) commitHostCommand(entry *raftpb.Entry, batch *Batch) {
 	if batch.descriptor != r.descriptor {
 		batch.setMessage(makeStateKey(r.groupID, suffixDescriptor), batch.descriptor)
 	}
-	batch.setMessage(makeStateKey(r.groupID, suffixApplied), r.log.encodePosition(entry.GetIndex()))
+	batch.setMessage(makeStateKey(r.groupID, suffixApplied), r.encodeHostCommandPosition(entry))
 	failStoreOnError(r.host.store.commit(batch, pebble.NoSync))
+	r.changeDigests.advance(entry.GetIndex())
 	r.descriptor = batch.descriptor
 	r.appliedIndex.Store(entry.GetIndex())
 	r.finishApply([]*raftpb.Entry{entry})
+}
+
+// encodeHostCommandPosition returns the applied position after entry, which changes no rows.
+func (r *replica) encodeHostCommandPosition(entry *raftpb.Entry) *pb.LogPosition {
+	position := r.log.encodePosition(entry.GetIndex())
+	position.ChangeDigest = r.changeDigests.getLatest().Value
+	return position
 }
 
 // makeNextDescriptor returns a copy of the descriptor in the generation that entry produces.

@@ -17,6 +17,8 @@ type Batch struct {
 	descriptor *Descriptor
 	index      uint64
 	isProposer bool
+	// entryOffset is the length of writes before the current entry.
+	entryOffset int
 	// committedRows serves PeekCommitted, and is nil until then.
 	committedRows *Iterator
 	// currentRows serves Get, and is nil until then.

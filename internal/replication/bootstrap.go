@@ -123,9 +123,9 @@ func (h *Host) createFirstGroup(descriptor *Descriptor, writeInitialRows func(*B
 func (h *Host) startCreatedGroup(batch *Batch) *replica {
 	descriptor := batch.descriptor
 	leaderID := descriptor.Replicas[0].ReplicaId
-	r := h.writeNewGroup(batch, descriptor, leaderID, initialHistoryDigest)
+	r := h.writeNewGroup(batch, descriptor, leaderID, &pb.LogPosition{HistoryDigest: initialHistoryDigest})
 	failStoreOnError(h.store.commit(batch, pebble.Sync))
-	h.config.Observer.ObserveReset(descriptor, initialIndex)
+	h.config.Observer.ObserveCreation(descriptor, initialIndex)
 	r.startNewGroup(leaderID, true)
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -52,7 +53,7 @@ func (c *localChecksum) makeResult() *pb.Message {
 	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: c.checkID, Index: c.index, Context: c.digest}
 }
 
-// CheckConsistency makes every replica hash its descriptor and rows at one log index, which also
+// CheckConsistency makes every replica hash its descriptor, rows and change digest at one log index, which also
 // verifies the checksums of the blocks that it reads, and replaces the rows of each replica that
 // differs from a majority of the voters. It must be called on the leader. It fails with the errors
 // of Propose, or if no majority agrees before ctx ends.
@@ -193,9 +194,10 @@ func (r *replica) startChecksum(request *pb.ChecksumRequest) {
 	checksum := &localChecksum{checkID: request.CheckId, index: r.applied.index, descriptor: r.descriptor}
 	r.checksum = checksum
 	h.runningChecksumCount++
+	changeDigest := r.changeDigests.getLatest().Value
 	h.goroutines.Go(func() {
 		defer view.Close()
-		digest, err := h.computeDigest(view)
+		digest, err := h.computeDigest(view, changeDigest)
 		h.inbox.postTask(func() {
 			h.runningChecksumCount--
 			if err == nil { // otherwise the store has failed or is closing
@@ -239,11 +241,14 @@ func (r *replica) applyVerdict(checksum *localChecksum) {
 	}
 }
 
-func (h *Host) computeDigest(view *View) ([]byte, error) {
+func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 	hash := sha256.New()
 	row, err := view.descriptor.MarshalVT()
 	if err != nil {
 		return nil, err
+	}
+	if changeDigest != 0 { // Replicas of 0.3.0 have none.
+		row = binary.BigEndian.AppendUint64(row, changeDigest)
 	}
 	hash.Write(row)
 	err = h.scanDataRows(view, func(key, value []byte) error {

@@ -28,6 +28,15 @@ func (r *replica) requestComparison() {
 	}
 }
 
+// RequestConsistencyCheck queues a consistency check of a group that this store leads, unless one is pending.
+func (h *Host) RequestConsistencyCheck(groupID uint64) {
+	h.inbox.postTask(func() {
+		if r := h.replicaTable.byGroupID[groupID]; r != nil {
+			r.handleComparisonRequest()
+		}
+	})
+}
+
 func (r *replica) handleComparisonRequest() {
 	h := r.host
 	if r.leader != nil && !r.isComparisonPending && h.tickCount >= r.nextComparisonTick {

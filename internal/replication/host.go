@@ -89,6 +89,9 @@ func Open(config Config) (*Host, error) {
 	if err = h.loadReplicas(); err == nil {
 		err = h.startRun()
 	}
+	if err == nil {
+		err = h.config.Observer.Open(h)
+	}
 	if err != nil {
 		h.store.Fail(err)
 		return nil, errors.Join(fmt.Errorf("load replicas of store %s: %w", config.Directory, err), h.store.Close())

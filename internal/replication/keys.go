@@ -8,11 +8,12 @@ import (
 
 // The first byte of each kind of host key; see docs/formats/replication.md.
 const (
-	prefixStore     = 0x01
-	prefixTombstone = 0x02
-	prefixState     = 0x03
-	prefixLocalRow  = 0x04
-	prefixLog       = 0x05
+	prefixStore          = 0x01
+	prefixTombstone      = 0x02
+	prefixState          = 0x03
+	prefixLocalRow       = 0x04
+	prefixLog            = 0x05
+	prefixObserverRecord = 0x06
 )
 
 // The last byte of the keys under prefixState.
@@ -54,6 +55,8 @@ func makeLocalRowKey(groupID uint64, key []byte) []byte {
 func makeLogKey(groupID, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeGroupPrefix(prefixLog, groupID), index)
 }
+
+func makeRecordKey(recordID uint64) []byte { return makeGroupPrefix(prefixObserverRecord, recordID) }
 
 // makePrefixSpan returns the keys that start with prefix, whose first byte is below 0xff.
 func makePrefixSpan(prefix []byte) Span {

@@ -2,142 +2,147 @@ package replication
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/tristore/tristore/internal/replication/replicationpb"
-	"github.com/tristore/tristore/internal/rpc"
 )
 
-// ChangeKind is the operation of a Change.
-type ChangeKind byte
-
-// The kinds of changes. Their values are stored.
-const (
-	ChangeSet ChangeKind = iota + 1
-	ChangeDelete
-	// ChangeDeleteSpan has the end of its span as the value.
-	ChangeDeleteSpan
-)
-
-// Change is one write of a state machine. Its key is portable: that of a group-local row is in
-// GetLocalRowSpan, and lacks the group ID.
-type Change struct {
-	Kind       ChangeKind
-	Key, Value []byte
-}
-
-// GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
-func GetLocalRowSpan() Span { return makePrefixSpan([]byte{prefixLocalRow}) }
-
-// IsLocalRow reports whether a portable key is that of a group-local row.
-func IsLocalRow(key []byte) bool { return key[0] == prefixLocalRow }
-
-func makePortableKey(storeKey []byte) []byte {
-	if !IsLocalRow(storeKey) {
-		return storeKey
-	}
-	return append([]byte{prefixLocalRow}, storeKey[groupPrefixLength:]...)
-}
-
-func makeStoreKey(groupID uint64, portableKey []byte) []byte {
-	if !IsLocalRow(portableKey) {
-		return portableKey
-	}
-	return makeLocalRowKey(groupID, portableKey[1:])
-}
-
-// ChangeObserver follows the committed changes of the rows of every local replica. The calls for one group
-// are in log order, precede the change of its ReplicaStatus, and must not block.
+// ChangeObserver follows the committed changes of the rows of every local replica, and keeps rows of its own in the
+// store. The calls for one group are in log order, precede the change of its ReplicaStatus, and must not wait for the
+// event loop or the network, unless they take a context.
 type ChangeObserver interface {
-	// ObserveReset reports a replica that was loaded or created, or has installed a snapshot.
-	ObserveReset(descriptor *Descriptor, appliedIndex uint64)
+	// Open is called once the replicas are loaded, and before any other method.
+	Open(host *Host) error
+	// ObserveCreation reports a group that was bootstrapped or restored.
+	ObserveCreation(descriptor *Descriptor, appliedIndex uint64)
 	// ObserveSplit reports a new child of the group parentID.
 	ObserveSplit(parentID uint64, child *Descriptor)
 	// ObserveChanges reports the changes of the entries up to index. They are valid during the call only.
-	ObserveChanges(descriptor *Descriptor, index uint64, changes iter.Seq[Change])
+	// The returned record is committed atomically with them.
+	ObserveChanges(descriptor *Descriptor, index uint64, changes iter.Seq[Change]) Record
+	// IsOmitted reports whether the observer ignores the row with the key of a Change. So does the ChangeDigest.
+	IsOmitted(key []byte) bool
+	// ObserveDeletion reports that a removed replica has deleted its rows.
+	ObserveDeletion(groupID uint64)
+	// ExportState returns the parts that accompany a snapshot whose view has just been opened.
+	ExportState(groupID uint64) iter.Seq[[]byte]
+	// ImportState receives those parts. What it writes is synced before the snapshot is installed.
+	ImportState(host *Host, descriptor *Descriptor, appliedIndex uint64, parts [][]byte) error
+	// HandleMarker is called in its own goroutine, with the state of a replica at the entry of CommitMarker.
+	// view is valid during the call only.
+	HandleMarker(ctx context.Context, payload []byte, view *View)
+	// DrainRecords returns nil once the records that the store now has are deleted.
+	DrainRecords(ctx context.Context, host *Host) error
 	// Run is called once the host is open. It returns when ctx ends.
 	Run(ctx context.Context, host *Host)
+}
+
+// Record is a row of the observer. One with a nil Value is not stored.
+type Record struct {
+	ID    uint64
+	Value sizedMessage
 }
 
 // nullObserver is the default ChangeObserver.
 type nullObserver struct{}
 
-func (nullObserver) ObserveReset(*Descriptor, uint64)                     {}
-func (nullObserver) ObserveSplit(uint64, *Descriptor)                     {}
-func (nullObserver) ObserveChanges(*Descriptor, uint64, iter.Seq[Change]) {}
-func (nullObserver) Run(context.Context, *Host)                           {}
+func (nullObserver) Open(*Host) error                                            { return nil }
+func (nullObserver) ObserveCreation(*Descriptor, uint64)                         {}
+func (nullObserver) ObserveSplit(uint64, *Descriptor)                            {}
+func (nullObserver) ObserveChanges(*Descriptor, uint64, iter.Seq[Change]) Record { return Record{} }
+func (nullObserver) IsOmitted([]byte) bool                                       { return false }
+func (nullObserver) ObserveDeletion(uint64)                                      {}
+func (nullObserver) ExportState(uint64) iter.Seq[[]byte]                         { return func(func([]byte) bool) {} }
+func (nullObserver) ImportState(*Host, *Descriptor, uint64, [][]byte) error      { return nil }
+func (nullObserver) HandleMarker(context.Context, []byte, *View)                 {}
+func (nullObserver) DrainRecords(context.Context, *Host) error                   { return nil }
+func (nullObserver) Run(context.Context, *Host)                                  {}
 
-// iterateChanges yields the writes of the batch in order. An error fails its commit.
-func (b *Batch) iterateChanges(yield func(Change) bool) {
-	reader := b.writes.Reader()
-	for {
-		kind, key, value, found, err := reader.Next()
-		if !found {
-			b.recordError(err)
-			return
-		}
-		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value}
-		switch kind {
-		case pebble.InternalKeyKindDelete:
-			change.Kind = ChangeDelete
-		case pebble.InternalKeyKindRangeDelete:
-			change.Kind = ChangeDeleteSpan
-		}
-		if !yield(change) {
-			return
-		}
+// ObserverRows holds rows of the observer by ID. They are not replicated.
+type ObserverRows struct{ Notes, Records map[uint64][]byte }
+
+// NewObserverRows returns an empty set of rows.
+func NewObserverRows() ObserverRows {
+	return ObserverRows{Notes: map[uint64][]byte{}, Records: map[uint64][]byte{}}
+}
+
+// mapByPrefix returns both maps, by the common start of their stored keys.
+func (r ObserverRows) mapByPrefix() map[string]map[uint64][]byte {
+	return map[string]map[uint64][]byte{
+		string([]byte{prefixStore, kindObserverNote}): r.Notes,
+		string([]byte{prefixObserverRecord}):          r.Records,
 	}
 }
 
-// ReadPosition returns the descriptor and the applied index that were stored with the rows of the view.
-func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err error) {
-	readState := func(suffix byte, message rpc.Message) error {
-		value, found, err := v.Get(makeStateKey(v.descriptor.GroupId, suffix))
-		if !found {
-			return cmp.Or(err, ErrGroupNotFound)
+// ReadObserverRows returns all rows of the observer.
+func (h *Host) ReadObserverRows() (ObserverRows, error) {
+	rows := NewObserverRows()
+	return rows, h.useDatabase(func() error {
+		for prefix, values := range rows.mapByPrefix() {
+			err := scanSpan(h.store.newIterator, makePrefixSpan([]byte(prefix)), func(key, value []byte) error {
+				values[binary.BigEndian.Uint64(key[len(prefix):])] = bytes.Clone(value)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
 		}
-		return message.UnmarshalVT(value)
-	}
-	descriptor = &Descriptor{}
-	applied := &pb.LogPosition{}
-	err = errors.Join(readState(suffixDescriptor, descriptor), readState(suffixApplied, applied))
-	return descriptor, applied.Index, err
-}
-
-// ScanPortable is Scan with the keys of a Change. A span of group-local rows extends to the last of them.
-func (v *View) ScanPortable(span Span, visit func(key, value []byte) error) error {
-	if groupID := v.descriptor.GroupId; IsLocalRow(span.Start) {
-		span = Span{Start: makeStoreKey(groupID, span.Start), End: makeGroupSpan(prefixLocalRow, groupID).End}
-	}
-	return v.Scan(span, func(key, value []byte) error { return visit(makePortableKey(key), value) })
-}
-
-// ReadNotes returns what WriteNotes has stored, by group ID. Only ChangeObserver.Run may call either.
-func (h *Host) ReadNotes() (map[uint64][]byte, error) {
-	prefix := []byte{prefixStore, kindObserverNote}
-	notes := map[uint64][]byte{}
-	return notes, scanSpan(h.store.newIterator, makePrefixSpan(prefix), func(key, value []byte) error {
-		notes[binary.BigEndian.Uint64(key[len(prefix):])] = bytes.Clone(value)
 		return nil
 	})
 }
 
-// WriteNotes stores a value for each group ID, or deletes it if it is nil. Notes are neither replicated nor synced.
-func (h *Host) WriteNotes(notes map[uint64][]byte) error {
-	batch := newBatch(h.store.database, nil)
-	for groupID, note := range notes {
-		key := makeStoreRowKey(kindObserverNote, groupID)
-		if note == nil {
-			batch.Delete(key)
-		} else {
-			batch.Set(key, note)
-		}
+// WriteObserverRows atomically stores rows, and deletes those with a nil value. It does not sync.
+func (h *Host) WriteObserverRows(rows ObserverRows) error {
+	if len(rows.Notes)+len(rows.Records) == 0 {
+		return nil
 	}
-	return h.store.commit(batch, pebble.NoSync)
+	return h.useDatabase(func() error {
+		batch := newBatch(h.store.database, nil)
+		for prefix, values := range rows.mapByPrefix() {
+			for _, id := range slices.Sorted(maps.Keys(values)) { // The memtable inserts ascending keys faster.
+				key := binary.BigEndian.AppendUint64([]byte(prefix), id)
+				if values[id] == nil {
+					batch.Delete(key)
+				} else {
+					batch.Set(key, values[id])
+				}
+			}
+		}
+		return h.store.commit(batch, pebble.NoSync)
+	})
+}
+
+// CommitMarker commits an entry at which every replica calls ChangeObserver.HandleMarker with payload. It requires
+// release.Release040, and fails with the errors of Propose.
+func (h *Host) CommitMarker(ctx context.Context, groupID uint64, payload []byte) error {
+	return h.executeHostCommand(ctx, groupID, &pb.HostCommand{Operation: &pb.HostCommand_Marker{Marker: payload}})
+}
+
+func (r *replica) applyMarker(entry *raftpb.Entry, payload []byte) {
+	if r.changeDigests.getLatest().Value == 0 {
+		r.changeDigests.advance(entry.GetIndex(), ChangeDigest{Index: entry.GetIndex(), Value: initialChangeDigest})
+	}
+	r.commitHostCommand(entry, r.newHostCommandBatch())
+	h := r.host
+	view, err := h.openView(r.descriptor)
+	failStoreOnError(err)
+	h.goroutines.Go(func() {
+		defer view.Close()
+		h.config.Observer.HandleMarker(h.ctx, payload, view)
+	})
+}
+
+// importObserverState makes the observer's part of a snapshot durable. An ingestion does not sync earlier commits.
+func (h *Host) importObserverState(offer *pb.SnapshotOffer, parts [][]byte) error {
+	if err := h.config.Observer.ImportState(h, offer.GroupDescriptor, offer.Applied.Index, parts); err != nil {
+		return err
+	}
+	return h.store.Sync()
 }

@@ -32,6 +32,9 @@ func (h *Host) Purge(ctx context.Context, commitIndexes map[uint64]uint64) error
 	}
 	select {
 	case <-written:
+		if err := h.config.Observer.DrainRecords(ctx, h); err != nil {
+			return err
+		}
 		return h.useDatabase(func() error { return h.store.Purge(ctx) })
 	case <-ctx.Done():
 		return ctx.Err()

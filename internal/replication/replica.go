@@ -33,8 +33,9 @@ type replica struct {
 	id       uint64
 	startKey []byte
 	// published is nil while the rows are being replaced or deleted.
-	published    atomic.Pointer[ReplicaStatus]
-	appliedIndex atomic.Uint64
+	published     atomic.Pointer[ReplicaStatus]
+	appliedIndex  atomic.Uint64
+	changeDigests changeDigestHistory
 
 	descriptor   *Descriptor
 	stateMachine StateMachine
@@ -101,15 +102,17 @@ type replica struct {
 }
 
 // newReplica returns a recovering replica without a state machine.
-func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied logPosition, log *raftLog) (*replica, error) {
+func (h *Host) newReplica(descriptor *Descriptor, state hardState, applied *pb.LogPosition, log *raftLog) (*replica, error) {
 	for _, member := range descriptor.Replicas {
 		if member.StoreId == h.store.id {
-			state.commit = max(state.commit, applied.index)
-			return &replica{
+			state.commit = max(state.commit, applied.Index)
+			r := &replica{
 				host: h, groupID: descriptor.GroupId, id: member.ReplicaId, startKey: descriptor.StartKey,
-				descriptor: descriptor, log: log, hardState: state, applied: applied,
+				descriptor: descriptor, log: log, hardState: state, applied: decodePosition(applied),
 				election: election.NewMachine(member.ReplicaId, newRandomID(), descriptor),
-			}, nil
+			}
+			r.changeDigests.reset(applied)
+			return r, nil
 		}
 	}
 	return nil, fmt.Errorf("group %d has no replica on store %x", descriptor.GroupId, h.store.id)

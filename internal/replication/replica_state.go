@@ -67,7 +67,7 @@ func (h *Host) loadReplica(groupID uint64) error {
 		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log is (%d, %d]",
 			ErrCorrupt, groupID, applied.Index, state.Commit, truncated.Index, log.lastIndex())
 	}
-	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, decodePosition(applied), log)
+	r, err := h.newReplica(descriptor, hardState{state.Term, state.Vote, state.Commit}, applied, log)
 	if err == nil {
 		err = r.loadStateMachine()
 	}
@@ -79,7 +79,6 @@ func (h *Host) loadReplica(groupID uint64) error {
 	if err != nil && !r.needsComparison {
 		return err
 	}
-	h.config.Observer.ObserveReset(descriptor, applied.Index)
 	r.startHistoryPoll()
 	h.replicaTable.add(r)
 	r.publishStatus()

@@ -156,6 +156,7 @@ func (r *replica) deleteRows() {
 	}
 	batch.setMessage(makeGroupPrefix(prefixTombstone, r.groupID), h.tombstones[r.groupID])
 	failStoreOnError(h.store.commit(batch, pebble.NoSync))
+	h.config.Observer.ObserveDeletion(r.groupID)
 	h.replicaTable.remove(r)
 	r.retirement = nil
 	r.getLogger().Info("deleted the rows of a removed replica")

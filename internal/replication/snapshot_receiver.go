@@ -243,7 +243,7 @@ func (h *Host) installSnapshot(session *snapshotSession, stager *snapshotStager,
 	h.inbox.postTask(func() {
 		r := plan.replica
 		r.descriptor, r.stateMachine, r.applied, r.hardState, r.isDiverged = descriptor, stateMachine, applied, plan.hardState, false
-		h.config.Observer.ObserveReset(descriptor, applied.index)
+		r.changeDigests.reset(session.offer.Applied)
 		r.historyPoll = nil
 		r.needsComparison = false
 		r.checksum = nil
@@ -274,7 +274,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 	if isNew {
 		// It starts as a recovering replica: the store may have held it before a rollback.
 		var err error
-		r, err = h.newReplica(descriptor, hardState{}, applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
+		r, err = h.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
 		h.replicaTable.add(r)
 	}
@@ -297,6 +297,9 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 
 func (h *Host) commitSnapshot(stager *snapshotStager, lastPayload []byte, descriptor *Descriptor, applied logPosition, plan installPlan) (StateMachine, error) {
 	if err := stager.addRows(lastPayload); err != nil {
+		return nil, err
+	}
+	if err := h.importObserverState(stager.offer, stager.observerParts); err != nil {
 		return nil, err
 	}
 	obsoleteLog := makeGroupSpan(prefixLog, descriptor.GroupId)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"math"
 	"time"
 
@@ -67,12 +68,13 @@ func (h *Host) startQueuedSnapshots() {
 		}
 		view, err := h.openView(r.descriptor)
 		failStoreOnError(err)
+		observerParts := h.config.Observer.ExportState(r.groupID)
 		h.sendingSnapshotCount++
 		r.runningSnapshotCount++
 		history := r.log.extendTermHistory(r.hardState.commit)
 		h.goroutines.Go(func() {
 			defer view.Close()
-			index, err := h.sendSnapshot(view, history, recipient)
+			index, err := h.sendSnapshot(view, observerParts, history, recipient)
 			h.inbox.postTask(func() { r.finishSnapshot(recipient, index, err) })
 		})
 	}
@@ -94,8 +96,8 @@ func (r *replica) finishSnapshot(recipient *pb.Replica, index uint64, err error)
 	h.startQueuedSnapshots()
 }
 
-// sendSnapshot streams view, one chunk at a time, and returns its applied index.
-func (h *Host) sendSnapshot(view *View, history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
+// sendSnapshot streams observerParts and view, one chunk at a time, and returns its applied index.
+func (h *Host) sendSnapshot(view *View, observerParts iter.Seq[[]byte], history *pb.TermHistory, recipient *pb.Replica) (uint64, error) {
 	offer := &pb.SnapshotOffer{
 		Sender: h.identity, SessionId: newRandomID(), ToReplicaId: recipient.ReplicaId,
 		GroupDescriptor: view.descriptor, Applied: &pb.LogPosition{}, TermHistory: history,
@@ -122,13 +124,18 @@ func (h *Host) sendSnapshot(view *View, history *pb.TermHistory, recipient *pb.R
 		payload = payload[:0] // a reply proves that the transport has finished with it
 		return err
 	}
-	err = h.scanDataRows(view, func(key, value []byte) error {
+	addRow := func(key, value []byte) error {
 		if payload = appendField(appendField(payload, key), value); len(payload) < snapshotChunkBytes {
 			return nil
 		}
 		return sendChunk()
-	})
-	if err != nil {
+	}
+	for part := range observerParts {
+		if err := addRow([]byte{prefixObserverRecord}, part); err != nil {
+			return 0, err
+		}
+	}
+	if err := h.scanDataRows(view, addRow); err != nil {
 		return 0, err
 	}
 	chunk.IsLast = true

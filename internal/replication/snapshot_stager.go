@@ -29,6 +29,8 @@ type snapshotStager struct {
 	// currentSpan is the last span that was begun, and remainingSpans are those after it.
 	currentSpan    Span
 	remainingSpans []Span
+	// observerParts are the values of the rows whose key is only prefixObserverRecord.
+	observerParts [][]byte
 }
 
 // newSnapshotStager stages a snapshot of one chunk in a batch, because an ingestion forces a
@@ -56,6 +58,10 @@ func (s *snapshotStager) addRows(payload []byte) (err error) {
 		}
 		if value, payload, err = cutField(payload); err != nil {
 			return err
+		}
+		if bytes.Equal(key, []byte{prefixObserverRecord}) {
+			s.observerParts = append(s.observerParts, bytes.Clone(value))
+			continue
 		}
 		for len(s.remainingSpans) > 0 && bytes.Compare(key, s.currentSpan.End) >= 0 {
 			s.beginNextSpan()

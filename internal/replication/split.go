@@ -86,7 +86,7 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 		descriptor := parent.CloneVT()
 		descriptor.GroupId, descriptor.StartKey = child.GroupId, child.StartKey
 		parent.EndKey = child.StartKey
-		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.log.getHistoryDigest(entry.GetIndex()))
+		children[i] = h.writeNewGroup(batch, descriptor, child.LeaderReplicaId, r.encodeHostCommandPosition(entry))
 		children[i].inheritVerification(r, batch)
 		h.config.Observer.ObserveSplit(r.groupID, descriptor)
 	}
@@ -115,13 +115,14 @@ func (r *replica) applySplit(entry *raftpb.Entry, split *pb.Split) {
 	h.deliverEarlyMessages()
 }
 
-// writeNewGroup adds the initial state of a group to batch, and returns its local replica.
-func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID, historyDigest uint64) *replica {
+// writeNewGroup adds the initial state of a group to batch, and returns its local replica. The group continues the
+// digests of origin.
+func (h *Host) writeNewGroup(batch *Batch, descriptor *Descriptor, leaderID uint64, origin *pb.LogPosition) *replica {
 	descriptor.EntryIndex, descriptor.EntryTerm = initialIndex, initialTerm
 	state := hardState{term: firstLeaderTerm, vote: leaderID, commit: initialIndex}
-	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: historyDigest}
+	position := &pb.LogPosition{Index: initialIndex, Term: initialTerm, HistoryDigest: origin.HistoryDigest, ChangeDigest: origin.ChangeDigest}
 	writeReplicaState(batch.setMessage, descriptor, state, position)
-	r, err := h.newReplica(descriptor, state, decodePosition(position), newRaftLog(h.store, descriptor.GroupId, position))
+	r, err := h.newReplica(descriptor, state, position, newRaftLog(h.store, descriptor.GroupId, position))
 	failStoreOnError(err)
 	return r
 }

@@ -8,11 +8,22 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/node"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
-// The first mutation of each key falls into the gap that a restart of all voters leaves in the log, and the second does not.
+// killWithoutChangeBuffers kills nodeIndexes, whose stores then lack the unarchived changes, as after an overflow.
+func (f *fixture) killWithoutChangeBuffers(storeName string, nodeIndexes ...int) {
+	notes := replication.Span{Start: []byte("\x01n"), End: []byte("\x01o")} // See docs/formats/replication.md.
+	for _, nodeIndex := range f.listReplicaHolders(storeName) {
+		requireNoError(f.t, f.findHost(nodeIndex, storeName).InjectRowLoss(notes))
+	}
+	f.Kill(nodeIndexes...)
+}
+
+// The first mutation of each key falls into the gap that the loss of all change buffers leaves in the log, and the second does not.
 func TestGapInTheLogOfTheIndexLeavesVersionsAndUploadsConsistent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -26,7 +37,7 @@ func TestGapInTheLogOfTheIndexLeavesVersionsAndUploadsConsistent(t *testing.T) {
 		uploadID, err := f.Node(0).Store.CreateUpload(t.Context(), f.toAddress("video"), object.Upload{})
 		requireNoError(t, err)
 		f.putObjects(0, "later", 3) // A restart applies and logs the last entries again.
-		f.Kill(f.ListNodes()...)
+		f.killWithoutChangeBuffers(node.IndexStoreDirectory, f.ListNodes()...)
 		f.Start(f.ListNodes()...)
 		f.failReads(cluster.CheckpointExtent)
 		f.WaitUntilReady()

@@ -155,7 +155,7 @@ func (f *fixture) failReads(kinds ...cluster.ExtentKind) {
 	}
 }
 
-// The extent is allocated in the gap that a restart of all voters leaves in the log of control, and is written long after it.
+// The extent is allocated in the gap that the loss of all change buffers leaves in the log of control, and is written long after it.
 func TestGapInTheLogOfControlLosesNoExtent(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -168,7 +168,7 @@ func TestGapInTheLogOfControlLosesNoExtent(t *testing.T) {
 		f.Start(gateway)
 		f.WaitUntilReady()
 		f.putObjects(gateway, "first", 1)
-		f.Kill(voters...)
+		f.killWithoutChangeBuffers(node.ControlStoreDirectory, voters...)
 		f.Start(voters...)
 		f.failReads(cluster.CheckpointExtent)
 		f.WaitUntilReady()

@@ -54,6 +54,8 @@ type Machine struct {
 	counters       *controlpb.Counters
 	workingMap     *cluster.Map
 	dirtySummaries map[uint32]*clusterpb.GroupSummary
+	// unwrittenSummaries are those of dirtySummaries whose rows are outdated.
+	unwrittenSummaries map[uint32]*clusterpb.GroupSummary
 
 	mutex        sync.Mutex
 	publishedMap *cluster.Map
@@ -71,10 +73,11 @@ func WriteInitialRows(writer Writer, initial *clusterpb.MapUpdate) error {
 
 func newMachine() *Machine {
 	return &Machine{
-		counters:       &controlpb.Counters{FormatVersion: FormatVersion},
-		workingMap:     cluster.NewEmptyMap(),
-		dirtySummaries: map[uint32]*clusterpb.GroupSummary{},
-		summaries:      map[uint32]*clusterpb.GroupSummary{},
+		counters:           &controlpb.Counters{FormatVersion: FormatVersion},
+		workingMap:         cluster.NewEmptyMap(),
+		dirtySummaries:     map[uint32]*clusterpb.GroupSummary{},
+		unwrittenSummaries: map[uint32]*clusterpb.GroupSummary{},
+		summaries:          map[uint32]*clusterpb.GroupSummary{},
 	}
 }
 
@@ -131,7 +134,11 @@ func (m *Machine) Apply(batch *replication.Batch, encoded []byte) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the control command at index %d: %w", batch.Index(), err)
 	}
-	return m.Execute(batch, command)
+	result, err := m.Execute(batch, command)
+	if err != nil {
+		return nil, err
+	}
+	return result, m.writeCachedRows(batch) // The change digest does not cover the writes of Flush.
 }
 
 // DecodeCommand refuses a command with an operation, a field or an enum value that this release lacks.
@@ -144,7 +151,10 @@ func DecodeCommand(encoded []byte) (*controlpb.Command, error) {
 }
 
 // Flush implements replication.StateMachine.
-func (m *Machine) Flush(batch *replication.Batch) error { return m.Commit(batch) }
+func (m *Machine) Flush(*replication.Batch) error {
+	m.publishState()
+	return nil
+}
 
 // Execute applies command, which it may modify and retain. An error is a failure of the store.
 func (m *Machine) Execute(writer Writer, command *controlpb.Command) (*controlpb.Result, error) {
@@ -211,17 +221,29 @@ func (m *Machine) storeResult(writer Writer, resultKey []byte, result *controlpb
 
 // Commit writes the rows that Execute keeps in memory, and publishes the map and the summaries.
 func (m *Machine) Commit(writer Writer) error {
-	for groupID, summary := range m.dirtySummaries {
+	if err := m.writeCachedRows(writer); err != nil {
+		return err
+	}
+	m.publishState()
+	return nil
+}
+
+func (m *Machine) writeCachedRows(writer Writer) error {
+	for groupID, summary := range m.unwrittenSummaries {
 		if err := writeRow(writer, buildKey(prefixSummary, uint64(groupID)), summary); err != nil {
 			return err
 		}
 	}
+	clear(m.unwrittenSummaries)
+	return writeRow(writer, []byte{prefixCounters}, m.counters)
+}
+
+func (m *Machine) publishState() {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.publishedMap = m.workingMap
 	maps.Copy(m.summaries, m.dirtySummaries)
-	m.mutex.Unlock()
 	clear(m.dirtySummaries)
-	return writeRow(writer, []byte{prefixCounters}, m.counters)
 }
 
 func reject(code controlpb.Result_Code, format string, arguments ...any) *controlpb.Result {

@@ -13,9 +13,10 @@ import (
 func (m *Machine) getMutableSummary(extentID uint64) *clusterpb.GroupSummary {
 	groupID := cluster.ExtentGroupID(extentID)
 	if m.dirtySummaries[groupID] == nil {
-		// Only Commit, which is never concurrent with this call, writes m.summaries.
+		// Only publishState, which is never concurrent with this call, writes m.summaries.
 		m.dirtySummaries[groupID] = cmp.Or(m.summaries[groupID].CloneVT(), &clusterpb.GroupSummary{GroupId: groupID})
 	}
+	m.unwrittenSummaries[groupID] = m.dirtySummaries[groupID]
 	return m.dirtySummaries[groupID]
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tristore/tristore/internal/extent"
 	"github.com/tristore/tristore/internal/extent/archive"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -77,7 +78,7 @@ func (s *Service) isCheckpointDue(g *group, clusterMap *cluster.Map, nowMs int64
 	isRequested := g.coverage.CheckpointMs < requestedStartMs && requestedStartMs <= nowMs
 	// The root key can change when the process starts.
 	mayHaveOtherKey := s.config.Cipher != nil && ageMs > (time.Since(s.startTime)+maxClockError).Milliseconds()
-	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.changedBytes >= checkpointLogBytes
+	return ageMs >= periodMs || isRequested || mayHaveOtherKey || g.lacksChangeDigest || g.changedBytes >= checkpointLogBytes
 }
 
 // listDueGroups returns the groups with a gap or, if there is none, those whose checkpoint is due.
@@ -147,20 +148,14 @@ func selectCheckpointBatch(host *replication.Host, groupIDs []uint64) []uint64 {
 
 func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, groupID uint64) error {
 	manifest := &backuppb.Manifest{Store: s.config.Schema.Store, StartMs: s.config.Clock.Now().UnixMilli()}
-	view, err := host.Read(ctx, groupID)
-	if err != nil {
+	writeRows := s.writeAgreedRows
+	if !s.config.Source.Map().Supports(release.Release040) {
+		writeRows = s.writeLocalRows
+	}
+	if err := writeRows(ctx, host, groupID, manifest); err != nil {
 		return err
 	}
-	err = s.writeRows(ctx, view, manifest)
-	view.Close()
-	if err != nil {
-		return err
-	}
-	message, err := manifest.MarshalVT()
-	if err != nil {
-		return err
-	}
-	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, message); err != nil {
+	if _, err := s.appendAndVerify(ctx, s.manifestWriter, ManifestLabel, encodeMessage(manifest)); err != nil {
 		return err
 	}
 	s.checkpoints.Inc()
@@ -168,11 +163,22 @@ func (s *Service) writeCheckpoint(ctx context.Context, host *replication.Host, g
 	return nil
 }
 
-// writeRows stores the rows of view, and describes them in manifest.
-func (s *Service) writeRows(ctx context.Context, view *replication.View, manifest *backuppb.Manifest) error {
-	descriptor, appliedIndex, err := view.ReadPosition()
+// writeLocalRows is writeAgreedRows for a cluster whose version has no markers.
+func (s *Service) writeLocalRows(ctx context.Context, host *replication.Host, groupID uint64, manifest *backuppb.Manifest) error {
+	view, err := host.Read(ctx, groupID)
 	if err != nil {
 		return err
+	}
+	defer view.Close()
+	_, err = s.writeRows(ctx, view, manifest)
+	return err
+}
+
+// writeRows stores the rows of view, describes them in manifest, and returns their digest.
+func (s *Service) writeRows(ctx context.Context, view *replication.View, manifest *backuppb.Manifest) ([]byte, error) {
+	descriptor, appliedIndex, err := view.ReadPosition()
+	if err != nil {
+		return nil, err
 	}
 	manifest.Span = GetKeySpan(descriptor)
 	manifest.CellId = descriptor.CellId
@@ -188,26 +194,21 @@ func (s *Service) writeRows(ctx context.Context, view *replication.View, manifes
 		timing.Sleep(ctx, pause-time.Since(startTime))
 		return err
 	}
-	for _, span := range s.config.Schema.listSpans(manifest.Span) {
-		err := view.ScanPortable(span, func(key, value []byte) error {
-			if len(rows) == 0 {
-				firstKey = bytes.Clone(key)
-			}
-			lastKey = append(lastKey[:0], key...)
-			rows = s.AppendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
-			if len(rows) < ChunkBytes {
-				return nil
-			}
-			return writeChunk()
-		})
-		if err != nil {
-			return err
+	digest, err := s.scanRows(ctx, view, func(key, value []byte) error {
+		if len(rows) == 0 {
+			firstKey = bytes.Clone(key)
 		}
+		lastKey = append(lastKey[:0], key...)
+		rows = s.AppendRow(rows, replication.Change{Kind: replication.ChangeSet, Key: key, Value: value})
+		if len(rows) < ChunkBytes {
+			return nil
+		}
+		return writeChunk()
+	})
+	if err != nil || len(rows) == 0 {
+		return digest, err
 	}
-	if len(rows) == 0 {
-		return nil
-	}
-	return writeChunk()
+	return digest, writeChunk()
 }
 
 // sharedWriter serializes the appends of a batch of checkpoints. Extents are sealed only between batches.

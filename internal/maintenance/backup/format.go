@@ -6,10 +6,13 @@
 //
 // Invariants:
 //  1. Only committed entries are stored, and no commit waits for this package.
-//  2. A leader that cannot show that the log has all changes since the group's checkpoint writes another.
-//  3. A manifest is written only after all its rows were read back.
+//  2. A change stays in the stores of its replicas until it is in the log. After an overflow of that buffer,
+//     the leader writes a checkpoint, and the recovery point does not advance until then.
+//  3. A manifest is written only after all its rows were read back, and replicas in two sites agree on their digest.
+//     A change is written only after they agree on its change digest.
 //  4. A recovery extent is quarantined only when every key has a checkpoint that began after its seal. The
 //     recovery points therefore cover the quarantine period.
+//  5. A checkpoint is written only after the log has all its changes, or shows a gap for them.
 package backup
 
 import (
@@ -45,7 +48,10 @@ type Schema struct {
 	LogKind cluster.ExtentKind
 	// exchangeMethod merges the coverage of the request, and returns the receiver's for the same groups.
 	exchangeMethod rpc.Method[*backuppb.CoverageList, *backuppb.CoverageList]
-	ListRowSpans   func(keys *backuppb.KeySpan) []replication.Span
+	digestMethod   rpc.Method[*backuppb.DigestReport, *rpc.Empty]
+	// changeDigestMethod returns the receiver's digests at those entries of the request that it has recently applied.
+	changeDigestMethod rpc.Method[*backuppb.AppliedDigestList, *backuppb.AppliedDigestList]
+	ListRowSpans       func(keys *backuppb.KeySpan) []replication.Span
 	// isOmitted selects the rows that only recognize retries, which a recovery fences.
 	isOmitted func(key []byte) bool
 }
@@ -53,20 +59,24 @@ type Schema struct {
 // The schemas. They are never modified.
 var (
 	IndexSchema = Schema{
-		Store:          IndexStore,
-		LogKind:        cluster.IndexLogExtent,
-		exchangeMethod: rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](700, "backup.ExchangeIndexCoverage", rpc.IndexNodes),
+		Store:              IndexStore,
+		LogKind:            cluster.IndexLogExtent,
+		exchangeMethod:     rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](700, "backup.ExchangeIndexCoverage", rpc.IndexNodes),
+		digestMethod:       rpc.NewMethod[backuppb.DigestReport, rpc.Empty](702, "backup.ReportIndexDigest", rpc.IndexNodes),
+		changeDigestMethod: rpc.NewMethod[backuppb.AppliedDigestList, backuppb.AppliedDigestList](704, "backup.ReadIndexChangeDigests", rpc.IndexNodes),
 		ListRowSpans: func(keys *backuppb.KeySpan) []replication.Span {
 			return rangestate.GetRowSpans(indexkey.Span{Start: keys.GetStart(), End: keys.GetEnd()})
 		},
 		isOmitted: func(key []byte) bool { return replication.IsLocalRow(key) && rangestate.IsResultRow(key[1:]) },
 	}
 	ControlSchema = Schema{
-		Store:          ControlStore,
-		LogKind:        cluster.CatalogExtent,
-		exchangeMethod: rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](701, "backup.ExchangeControlCoverage", rpc.ControlNodes),
-		ListRowSpans:   func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.AllRows()} },
-		isOmitted:      state.IsResultRow,
+		Store:              ControlStore,
+		LogKind:            cluster.CatalogExtent,
+		exchangeMethod:     rpc.NewMethod[backuppb.CoverageList, backuppb.CoverageList](701, "backup.ExchangeControlCoverage", rpc.ControlNodes),
+		digestMethod:       rpc.NewMethod[backuppb.DigestReport, rpc.Empty](703, "backup.ReportControlDigest", rpc.ControlNodes),
+		changeDigestMethod: rpc.NewMethod[backuppb.AppliedDigestList, backuppb.AppliedDigestList](705, "backup.ReadControlChangeDigests", rpc.ControlNodes),
+		ListRowSpans:       func(*backuppb.KeySpan) []replication.Span { return []replication.Span{state.AllRows()} },
+		isOmitted:          state.IsResultRow,
 	}
 )
 

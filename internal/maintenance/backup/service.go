@@ -1,11 +1,10 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,7 +17,6 @@ import (
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/timing"
 )
 
 const (
@@ -26,6 +24,8 @@ const (
 	LogInterval = 2 * time.Second
 	// exchangeTimeout bounds the wait for the other voters' coverage.
 	exchangeTimeout = time.Second
+	// confirmationTimeout bounds the time for which a group without a quorum delays the log of the others.
+	confirmationTimeout = 500 * time.Millisecond
 )
 
 // Config configures a Service.
@@ -36,7 +36,7 @@ type Config struct {
 	Clock     maintenance.Clock
 	// Cipher is set for control, and nil for the index.
 	Cipher *SecretCipher
-	// MaxBufferedBytes bounds the changes that wait for the log.
+	// MaxBufferedBytes bounds the changes that wait for the log, in memory and in the store.
 	MaxBufferedBytes int
 	// RequestCheckpoints is set for control, whose leader also ends the retention of recovery extents.
 	RequestCheckpoints func(ctx context.Context) error
@@ -53,6 +53,13 @@ type Service struct {
 	startTime                 time.Time
 	// encodingBuffers holds values of type *[]byte.
 	encodingBuffers sync.Pool
+	// storeSemaphore orders the calls of storeBuffer. Unlike a mutex, a channel lets a simulated clock advance.
+	storeSemaphore chan struct{}
+	agreements     agreementTable
+	// runningHost is the argument of the current call of Run, or nil.
+	runningHost atomic.Pointer[replication.Host]
+	// flushRequests starts the next write of the log before its interval ends.
+	flushRequests chan struct{}
 
 	logBytes, checkpointBytes, checkpoints, failures prometheus.Counter
 }
@@ -72,6 +79,8 @@ func NewService(config Config) *Service {
 		rowWriter:       newSharedWriter(config.WriterConfig, cluster.CheckpointExtent),
 		manifestWriter:  newSharedWriter(config.WriterConfig, cluster.CatalogExtent),
 		startTime:       time.Now(),
+		storeSemaphore:  make(chan struct{}, 1),
+		flushRequests:   make(chan struct{}, 1),
 		encodingBuffers: sync.Pool{New: func() any { return new([]byte) }},
 		logBytes:        newCounter("log_bytes_total", "Bytes written to the change log, before compression."),
 		checkpointBytes: newCounter("checkpoint_bytes_total", "Bytes of rows written to checkpoints, before compression."),
@@ -94,56 +103,49 @@ func (s *Service) AppendRow(encoded []byte, change replication.Change) []byte {
 	return AppendChange(encoded, change)
 }
 
-// ObserveChanges implements replication.ChangeObserver.
-func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint64, changes iter.Seq[replication.Change]) {
-	encoded := s.encodingBuffers.Get().(*[]byte)
-	defer s.encodingBuffers.Put(encoded)
-	*encoded = (*encoded)[:0]
-	for change := range changes {
-		*encoded = s.AppendRow(*encoded, change)
-	}
-	if len(*encoded) > 0 {
-		s.addBatch(descriptor, index, bytes.Clone(*encoded), s.config.Clock.Now().UnixMilli())
-	}
-}
-
 // Run implements replication.ChangeObserver.
 func (s *Service) Run(ctx context.Context, host *replication.Host) {
-	s.loadNotes(host)
+	s.runningHost.Store(host)
+	defer s.runningHost.Store(nil)
+	s.config.Schema.digestMethod.Handle(s.config.Transport, s.handleDigestReport)
+	defer s.config.Schema.digestMethod.Unregister(s.config.Transport)
+	s.config.Schema.changeDigestMethod.Handle(s.config.Transport, func(ctx context.Context, request *backuppb.AppliedDigestList) (*backuppb.AppliedDigestList, error) {
+		return readChangeDigests(ctx, host, request), nil
+	})
+	defer s.config.Schema.changeDigestMethod.Unregister(s.config.Transport)
 	method := s.config.Schema.exchangeMethod
 	method.Handle(s.config.Transport, func(_ context.Context, request *backuppb.CoverageList) (*backuppb.CoverageList, error) {
 		return &backuppb.CoverageList{Groups: s.mergeCoverage(request.Groups...)}, nil
 	})
 	defer method.Unregister(s.config.Transport)
 	var jobs sync.WaitGroup
-	jobs.Go(func() { s.repeatStep(ctx, "write the change log", func() error { return s.writeLog(ctx, host) }) })
-	jobs.Go(func() { s.repeatStep(ctx, "write checkpoints", func() error { return s.writeCheckpoints(ctx, host) }) })
+	jobs.Go(func() {
+		s.repeatStep(ctx, "write the change log", s.flushRequests, func() error { return s.writeLog(ctx, host) })
+	})
+	jobs.Go(func() {
+		s.repeatStep(ctx, "write checkpoints", nil, func() error { return s.writeCheckpoints(ctx, host) })
+	})
 	if s.config.RequestCheckpoints != nil {
 		r := &retention{config: s.config, host: host, manifests: map[uint64][]*backuppb.Manifest{}}
 		jobs.Go(func() {
-			s.repeatStep(ctx, "end the retention of recovery extents", func() error { return r.runIfDue(ctx) })
+			s.repeatStep(ctx, "end the retention of recovery extents", nil, func() error { return r.runIfDue(ctx) })
 		})
 	}
 	jobs.Wait()
-	s.updateReplicas(nil) // A closed store leads nothing, and reports no lag.
+	s.updateReplicas(nil) // A closed store leads nothing.
 }
 
-// loadNotes ignores what it cannot read, which costs a checkpoint at most.
-func (s *Service) loadNotes(host *replication.Host) {
-	notes, _ := host.ReadNotes()
-	for _, note := range notes {
-		coverage := &backuppb.Coverage{}
-		if coverage.UnmarshalVT(note) == nil {
-			s.mergeCoverage(coverage)
-		}
-	}
-}
-
-// repeatStep runs step every LogInterval while the cluster can store recovery extents. It logs the first
-// of consecutive failures.
-func (s *Service) repeatStep(ctx context.Context, task string, step func() error) {
+// repeatStep runs step every LogInterval and for each of requests, which may be nil, while the cluster can store
+// recovery extents. It logs the first of consecutive failures.
+func (s *Service) repeatStep(ctx context.Context, task string, requests <-chan struct{}, step func() error) {
 	var previousErr error
-	for timing.Sleep(ctx, LogInterval) {
+	for {
+		select {
+		case <-time.After(LogInterval):
+		case <-requests:
+		case <-ctx.Done():
+			return
+		}
 		clusterMap := s.config.Source.Map()
 		if !clusterMap.Supports(release.MetadataRecovery) || len(clusterMap.Groups) == 0 || !s.config.Clock.IsTimeKnown() {
 			continue
@@ -160,32 +162,58 @@ func (s *Service) repeatStep(ctx context.Context, task string, step func() error
 }
 
 func (s *Service) writeLog(ctx context.Context, host *replication.Host) error {
-	if notes := s.updateReplicas(host.ListReplicas()); len(notes) > 0 {
-		if err := host.WriteNotes(notes); err != nil {
-			return err
-		}
+	s.updateReplicas(host.ListReplicas())
+	if err := s.storeBuffer(host); err != nil {
+		return err
 	}
+	s.exchangeCoverage(s.selectGroups((*group).isFollowerOutdated))
 	// Another voter may know that the changes are in the log.
 	s.exchangeCoverage(s.selectLedGroups((*group).lacksChanges)).Wait()
 	// The seal comes first, so that an extent that has just lost a drive stays complete.
 	sealErr := s.logWriter.SealDueExtents(ctx, s.computeMaxExtentAge())
-	return errors.Join(sealErr, s.appendChanges(ctx))
+	return errors.Join(sealErr, s.appendChanges(ctx, host))
 }
 
-func (s *Service) appendChanges(ctx context.Context) error {
-	set, statements := s.planChangeSet()
-	if len(statements) == 0 {
+// confirmGroups returns the current cluster time for each of groupIDs whose local replica has applied all earlier commits.
+func (s *Service) confirmGroups(ctx context.Context, host *replication.Host, groupIDs []uint64) (completeTimes map[uint64]int64) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	nowMs := s.config.Clock.Now().UnixMilli()
+	type outcome struct {
+		groupID uint64
+		err     error
+	}
+	outcomes := make(chan outcome, len(groupIDs))
+	for _, groupID := range groupIDs {
+		host.ReadIndexAsync(groupID, func(err error) { outcomes <- outcome{groupID, err} })
+	}
+	completeTimes = map[uint64]int64{}
+	for range groupIDs {
+		select {
+		case result := <-outcomes:
+			if result.err == nil {
+				completeTimes[result.groupID] = nowMs
+			}
+		case <-ctx.Done():
+			return completeTimes
+		}
+	}
+	return completeTimes
+}
+
+func (s *Service) appendChanges(ctx context.Context, host *replication.Host) error {
+	s.agreeOnChanges(ctx, host, s.confirmGroups(ctx, host, s.selectGroups(s.needsLink)))
+	write := s.planLogWrite()
+	if len(write.set.Links) == 0 {
 		return nil
 	}
-	message, err := set.MarshalVT()
-	if err != nil {
-		return err
-	}
+	message := encodeMessage(write.set)
 	if _, err := s.logWriter.Append(ctx, ChangesLabel, message); err != nil {
 		return err
 	}
 	s.logBytes.Add(float64(len(message)))
-	s.publishCoverage(statements...)
+	s.finishLogWrite(write)
+	s.publishCoverage(write.statements...)
 	return nil
 }
 

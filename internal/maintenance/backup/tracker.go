@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -12,94 +11,129 @@ import (
 	"github.com/tristore/tristore/internal/replication"
 )
 
-// batchOverheadBytes makes small batches count against the limit of the buffer.
-const batchOverheadBytes = 256
-
-// pendingBatch is a batch that is not known to be in the log.
-type pendingBatch struct {
-	*backuppb.ChangeBatch
-	// previous is the group's lastChange before the batch.
-	previous *backuppb.Position
-	// chargedBytes is zero in a child of a split, which shares the batch with its parent.
-	chargedBytes int
-	observedTime time.Time
-}
+// IdleLinkInterval separates the links of a group without changes. They let a recovery tell an idle group from one
+// whose log has stalled. Each costs a stripe on an idle store.
+const IdleLinkInterval = time.Minute
 
 // group is what the tracker knows about one local replica.
 type group struct {
 	// coverage is replaced and never modified. Its generation is the replica's.
 	coverage *backuppb.Coverage
-	// storedCoverage is the last one that was written to the store's notes.
-	storedCoverage *backuppb.Coverage
-	// lastChange is at or after the last entry that changed rows.
-	lastChange *backuppb.Position
-	pending    []pendingBatch
+	span     *backuppb.KeySpan
+	// pending has, in log order, every change after bufferStart that the replica has applied.
+	pending     []*pendingBatch
+	bufferStart *backuppb.Position
+	// evictedMs is Buffer.evicted_ms.
+	evictedMs int64
+	// lastEvictedMs is the time of the last batch that this process has discarded.
+	lastEvictedMs int64
+	// storedNote is the last note that was written to the store.
+	storedNote *backuppb.Coverage
 	// changedBytes counts the changes since the checkpoint, as far as this process has observed them.
 	changedBytes int
-	// ledDescriptor is nil unless the replica was a verified leader at the last call of updateReplicas.
-	ledDescriptor *replication.Descriptor
-	// gapTime is when this leader first needed a checkpoint to close a gap, or zero.
+	// descriptor and isLeader are from the last call of updateReplicas. Only a verified replica counts as a leader.
+	descriptor *replication.Descriptor
+	isLeader   bool
+	// applied is the replica's position at that call.
+	applied *backuppb.Position
+	changeAgreement
+	// gapTime is when this leader first needed a checkpoint to close a gap, or zero. Each checkpoint resets it.
 	gapTime time.Time
-	// wasAbsent reports that the last call of updateReplicas did not list the replica.
-	wasAbsent bool
+	// linkTime is when this store last wrote a link with a complete_ms, or zero.
+	linkTime time.Time
+	// linked is the position up to which the log had every change, or a gap for it, after this store's last link.
+	linked *backuppb.Position
 }
 
 // tracker buffers the changes of every local replica until they are known to be in the log. It performs no I/O.
 //
-// Only leaders write, and they tell the other voters what they have written. A new leader therefore still has
-// the changes that its predecessor did not write. If it has lost some, because it restarted, installed a snapshot or
-// ran out of memory, it records a gap, and a checkpoint closes that. A lost message causes at worst a repeated
-// batch or an unnecessary checkpoint, so none of this needs consensus, and an idle group stays idle.
+// Only leaders write, and they tell the other voters what they have written. The buffer is stored with the rows and
+// travels with snapshots, so a new leader has the changes that its predecessor did not write. If its buffer has
+// overflowed, it records a gap, and a checkpoint closes that. A lost message causes at worst a repeated batch or
+// an unnecessary checkpoint, so none of this needs consensus.
 type tracker struct {
 	maxBufferedBytes int
 	readClusterTime  func() time.Time
 
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	trackerState
+}
+
+// trackerState belongs to one run of one store.
+type trackerState struct {
+	storeID uint64
+	// isDurable reports that the cluster is known to support release.Release040.
+	isDurable     bool
 	groups        map[uint64]*group
 	bufferedBytes int
+	lastRecordID  uint64
+	// writes has what the store lacks, apart from the notes of the groups.
+	writes replication.ObserverRows
 }
 
 func newTracker(maxBufferedBytes int, readClusterTime func() time.Time) *tracker {
-	return &tracker{maxBufferedBytes: maxBufferedBytes, readClusterTime: readClusterTime, groups: map[uint64]*group{}}
+	return &tracker{maxBufferedBytes: maxBufferedBytes, readClusterTime: readClusterTime, trackerState: newTrackerState(0)}
+}
+
+func newTrackerState(storeID uint64) trackerState {
+	return trackerState{storeID: storeID, groups: map[uint64]*group{}, writes: replication.NewObserverRows()}
 }
 
 func makePosition(descriptor *replication.Descriptor, index uint64) *backuppb.Position {
 	return &backuppb.Position{Generation: descriptor.Generation, Index: index}
 }
 
+func isSameIncarnation(generation, otherGeneration uint64) bool {
+	return replication.GetIncarnation(generation) == replication.GetIncarnation(otherGeneration)
+}
+
 // findGroupLocked returns the group of descriptor. An unknown one may have changed at index.
 func (t *tracker) findGroupLocked(descriptor *replication.Descriptor, index uint64) *group {
 	g := t.groups[descriptor.GroupId]
-	if g == nil {
-		g = &group{coverage: &backuppb.Coverage{GroupId: descriptor.GroupId}, lastChange: makePosition(descriptor, index)}
-		t.groups[descriptor.GroupId] = g
-	}
-	if descriptor.Generation > g.coverage.Generation {
+	switch {
+	case g != nil && descriptor.Generation <= g.coverage.Generation:
+	case g != nil && isSameIncarnation(descriptor.Generation, g.coverage.Generation):
 		g.coverage = g.coverage.CloneVT()
 		g.coverage.Generation = descriptor.Generation
+		g.span = GetKeySpan(descriptor)
+	default:
+		g = t.resetGroupLocked(descriptor, index)
 	}
-	g.wasAbsent = false
 	return g
 }
 
-func (t *tracker) dropBatchesLocked(g *group, count int) {
-	for _, batch := range g.pending[:count] {
-		t.bufferedBytes -= batch.chargedBytes
+// resetGroupLocked replaces the group of descriptor by one that lacks the changes up to index.
+func (t *tracker) resetGroupLocked(descriptor *replication.Descriptor, index uint64) *group {
+	t.removeGroupLocked(descriptor.GroupId)
+	g := &group{
+		coverage:    &backuppb.Coverage{GroupId: descriptor.GroupId, Generation: descriptor.Generation},
+		span:        GetKeySpan(descriptor),
+		bufferStart: makePosition(descriptor, index),
 	}
-	g.pending = slices.Clone(g.pending[count:])
+	t.groups[descriptor.GroupId] = g
+	return g
 }
 
-// ObserveReset implements replication.ChangeObserver.
-func (t *tracker) ObserveReset(descriptor *replication.Descriptor, appliedIndex uint64) {
+func (t *tracker) removeGroupLocked(groupID uint64) {
+	if g := t.groups[groupID]; g != nil {
+		t.dropBatchesLocked(g, len(g.pending))
+		delete(t.groups, groupID)
+		t.writes.Notes[groupID] = nil
+	}
+}
+
+// ObserveCreation implements replication.ChangeObserver.
+func (t *tracker) ObserveCreation(descriptor *replication.Descriptor, appliedIndex uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.groups[descriptor.GroupId]
-	delete(t.groups, descriptor.GroupId)
-	g := t.findGroupLocked(descriptor, appliedIndex)
-	if previous != nil {
-		t.dropBatchesLocked(previous, len(previous.pending))
-		t.mergeLocked(g, previous.coverage)
-	}
+	t.resetGroupLocked(descriptor, appliedIndex)
+}
+
+// ObserveDeletion implements replication.ChangeObserver.
+func (t *tracker) ObserveDeletion(groupID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeGroupLocked(groupID)
 }
 
 // ObserveSplit implements replication.ChangeObserver. What holds for the parent's keys holds for the child's.
@@ -107,51 +141,15 @@ func (t *tracker) ObserveSplit(parentID uint64, child *replication.Descriptor) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	parent := t.groups[parentID]
-	if parent == nil {
+	if parent == nil || !isSameIncarnation(parent.coverage.Generation, child.Generation) {
 		return
 	}
-	coverage := parent.coverage.CloneVT()
-	coverage.GroupId = child.GroupId
-	coverage.Generation = child.Generation
-	g := &group{coverage: coverage, lastChange: parent.lastChange, changedBytes: parent.changedBytes}
+	g := t.resetGroupLocked(child, 0)
+	t.applyNoteLocked(g, t.makeNoteLocked(parent))
+	g.bufferStart = parent.bufferStart
+	g.changedBytes = parent.changedBytes
 	for _, batch := range parent.pending {
-		batch.chargedBytes = 0
-		g.pending = append(g.pending, batch)
-	}
-	t.groups[child.GroupId] = g
-}
-
-// addBatch buffers the encoded changes of the entries up to index. A full buffer loses the group's earlier batches.
-func (t *tracker) addBatch(descriptor *replication.Descriptor, index uint64, changes []byte, timeMs int64) {
-	batch := pendingBatch{
-		ChangeBatch:  &backuppb.ChangeBatch{Span: GetKeySpan(descriptor), Position: makePosition(descriptor, index), TimeMs: timeMs, Changes: changes},
-		chargedBytes: len(changes) + batchOverheadBytes,
-		observedTime: time.Now(),
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	g := t.findGroupLocked(descriptor, index)
-	batch.previous = g.lastChange
-	g.lastChange = batch.Position
-	g.changedBytes += len(changes)
-	if !batch.Position.IsAfter(g.coverage.Complete) {
-		return
-	}
-	if t.bufferedBytes+batch.chargedBytes > t.maxBufferedBytes {
-		t.evictBatchesLocked()
-	}
-	g.pending = append(g.pending, batch)
-	t.bufferedBytes += batch.chargedBytes
-}
-
-// evictBatchesLocked frees half of the buffer. It begins with the followers, whose batches are only a reserve.
-func (t *tracker) evictBatchesLocked() {
-	for _, evictsLeaders := range []bool{false, true} {
-		for _, g := range t.groups {
-			if t.bufferedBytes > t.maxBufferedBytes/2 && (evictsLeaders || g.ledDescriptor == nil) {
-				t.dropBatchesLocked(g, len(g.pending))
-			}
-		}
+		t.appendBatchLocked(g, batch)
 	}
 }
 
@@ -172,12 +170,17 @@ func (t *tracker) mergeLocked(g *group, other *backuppb.Coverage) {
 		merged.Checkpoint = other.Checkpoint
 		merged.CheckpointMs = other.CheckpointMs
 		g.changedBytes = 0
+		g.gapTime = time.Time{}
+		g.lacksChangeDigest = false
 	}
-	if merged.EqualVT(g.coverage) {
-		return
+	merged.GapMs = 0
+	for _, statement := range []*backuppb.Coverage{g.coverage, other} {
+		if statement.GapMs != 0 && statement.Gap.IsAfter(merged.Checkpoint) {
+			merged.GapMs = min(cmp.Or(merged.GapMs, statement.GapMs), statement.GapMs)
+		}
 	}
 	g.coverage = merged
-	t.dropBatchesLocked(g, sort.Search(len(g.pending), func(index int) bool { return g.pending[index].Position.IsAfter(merged.Complete) }))
+	t.dropArchivedBatchesLocked(g)
 }
 
 // mergeCoverage adds statements about groups, and returns the resulting coverage of those that are known.
@@ -193,65 +196,73 @@ func (t *tracker) mergeCoverage(statements ...*backuppb.Coverage) (results []*ba
 	return results
 }
 
-// updateReplicas records which replicas exist and lead. It returns the notes that the store should change.
-func (t *tracker) updateReplicas(statuses []replication.ReplicaStatus) (notes map[uint64][]byte) {
+// updateReplicas records which replicas lead, and what they have applied.
+func (t *tracker) updateReplicas(statuses []replication.ReplicaStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	notes = map[uint64][]byte{}
-	for groupID, g := range t.groups {
-		// One absence proves nothing: the child of a split is observed before it is listed.
-		if g.wasAbsent {
-			t.dropBatchesLocked(g, len(g.pending))
-			delete(t.groups, groupID)
-			notes[groupID] = nil
-		}
-		g.wasAbsent = true
-		g.ledDescriptor = nil
+	for _, g := range t.groups {
+		g.descriptor = nil
+		g.isLeader = false
 	}
 	for _, status := range statuses {
-		g := t.findGroupLocked(status.Descriptor, status.AppliedIndex)
-		if status.IsLeader && status.IsVerified {
-			g.ledDescriptor = status.Descriptor
+		if t.groups[status.Descriptor.GroupId] == nil { // It was deleted after the listing.
+			continue
 		}
-		// Entries without changes extend the coverage, so that a restart or a snapshot is no gap.
-		applied := makePosition(status.Descriptor, status.AppliedIndex)
-		if !g.lastChange.IsAfter(g.coverage.Complete) && applied.IsAfter(g.coverage.Complete) {
-			t.mergeLocked(g, &backuppb.Coverage{Complete: applied})
+		g := t.findGroupLocked(status.Descriptor, status.AppliedIndex)
+		g.descriptor = status.Descriptor
+		g.isLeader = status.IsLeader && status.IsVerified
+		g.applied = makePosition(status.Descriptor, status.AppliedIndex)
+		t.dropArchivedBatchesLocked(g)
+		if !t.isDurable { // Replicas of 0.3.0 compare no changes.
+			g.agreed = candidate{position: g.applied}
+			t.coverEntriesWithoutChangesLocked(g)
 		}
 		switch {
-		case g.ledDescriptor == nil || !g.hasGap() && !g.lacksChanges():
+		case !g.isLeader || !g.hasGap() && !g.lacksChanges():
 			g.gapTime = time.Time{}
 		case g.gapTime.IsZero():
 			g.gapTime = time.Now()
 		}
-		if g.coverage != g.storedCoverage {
-			g.storedCoverage = g.coverage
-			notes[g.coverage.GroupId], _ = g.coverage.MarshalVT() // It has no field that can fail.
-		}
 	}
-	return notes
+}
+
+// coverEntriesWithoutChangesLocked extends the coverage of a group whose changes are all in the log, so that a replica
+// without a stored buffer lacks nothing. A follower can also have applied an entry without changes in the batch of the
+// last change, and waits for its coverage. The absence of changes needs agreement too.
+func (t *tracker) coverEntriesWithoutChangesLocked(g *group) {
+	if !g.getLastChange().IsAfter(g.coverage.Complete) && g.agreed.position.IsAfter(g.coverage.Complete) {
+		t.mergeLocked(g, &backuppb.Coverage{Complete: g.agreed.position})
+	}
 }
 
 // hasGap reports whether the log lacks changes that follow the checkpoint.
 func (g *group) hasGap() bool { return g.coverage.Gap.IsAfter(g.coverage.Checkpoint) }
 
-// getBufferStart returns the position after which pending has all changes.
-func (g *group) getBufferStart() *backuppb.Position {
-	if len(g.pending) == 0 {
-		return g.lastChange
-	}
-	return g.pending[0].previous
-}
+// hasUnlinkedGap reports whether the log may have no link after a gap. Only such a link shows the gap to a reader.
+func (g *group) hasUnlinkedGap() bool { return g.hasGap() && g.coverage.Gap.IsAfter(g.linked) }
 
 // lacksChanges reports whether a change may be neither in the log nor in pending.
-func (g *group) lacksChanges() bool { return g.getBufferStart().IsAfter(g.coverage.Complete) }
+func (g *group) lacksChanges() bool { return g.bufferStart.IsAfter(g.coverage.Complete) }
 
-// selectLedGroups returns the IDs of the led groups that match. The oldest checkpoint, which retains the most extents, is first.
-func (t *tracker) selectLedGroups(matches func(*group) bool) (groupIDs []uint64) {
+// isFollowerOutdated reports whether a follower may have missed a statement, or may know of a gap that its leader does not.
+func (g *group) isFollowerOutdated() bool {
+	if g.isLeader {
+		return false
+	}
+	return g.hasGap() || len(g.pending) > 0 && time.Since(g.pending[0].observedTime) > 2*LogInterval
+}
+
+// needsLink reports whether the next change set has a link of g.
+func (t *tracker) needsLink(g *group) bool {
+	return g.isLeader && (len(g.pending) > 0 || t.isDurable && (g.lacksChanges() || g.hasUnlinkedGap() || time.Since(g.linkTime) >= IdleLinkInterval))
+}
+
+// selectGroups returns the IDs of the groups that match. The oldest checkpoint, which retains the most extents, is first.
+func (t *tracker) selectGroups(matches func(*group) bool) (groupIDs []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for groupID, g := range t.groups {
-		if g.ledDescriptor != nil && matches(g) {
+		if matches(g) {
 			groupIDs = append(groupIDs, groupID)
 		}
 	}
@@ -261,14 +272,18 @@ func (t *tracker) selectLedGroups(matches func(*group) bool) (groupIDs []uint64)
 	return groupIDs
 }
 
-// listCoverageByVoter returns, by node ID, the coverage of those of groupIDs that this store leads.
+func (t *tracker) selectLedGroups(matches func(*group) bool) []uint64 {
+	return t.selectGroups(func(g *group) bool { return g.isLeader && matches(g) })
+}
+
+// listCoverageByVoter returns the coverage of groupIDs, by the node IDs of their voters.
 func (t *tracker) listCoverageByVoter(groupIDs []uint64) map[uint32][]*backuppb.Coverage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	lists := map[uint32][]*backuppb.Coverage{}
 	for _, groupID := range groupIDs {
 		if g := t.groups[groupID]; g != nil {
-			for _, member := range g.ledDescriptor.GetReplicas() {
+			for _, member := range g.descriptor.GetReplicas() {
 				lists[member.NodeId] = append(lists[member.NodeId], g.coverage)
 			}
 		}
@@ -276,50 +291,73 @@ func (t *tracker) listCoverageByVoter(groupIDs []uint64) map[uint32][]*backuppb.
 	return lists
 }
 
-// planChangeSet records the gaps of the led groups. It returns their pending batches, and the statements that are
-// true once those are in the log.
-func (t *tracker) planChangeSet() (set *backuppb.ChangeSet, statements []*backuppb.Coverage) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	set = &backuppb.ChangeSet{}
-	isIncluded := map[*backuppb.ChangeBatch]bool{}
-	for groupID, g := range t.groups {
-		if g.ledDescriptor == nil {
-			continue
-		}
-		if start := g.getBufferStart(); g.lacksChanges() {
-			t.mergeLocked(g, &backuppb.Coverage{Gap: start, Complete: start, LastLink: start})
-		}
-		if len(g.pending) == 0 {
-			continue
-		}
-		for _, batch := range g.pending {
-			if !isIncluded[batch.ChangeBatch] {
-				isIncluded[batch.ChangeBatch] = true
-				set.Batches = append(set.Batches, batch.ChangeBatch)
-			}
-		}
-		last := g.pending[len(g.pending)-1].Position
-		set.Links = append(set.Links, &backuppb.Link{Span: GetKeySpan(g.ledDescriptor), Previous: g.coverage.LastLink, Last: last})
-		statements = append(statements, &backuppb.Coverage{GroupId: groupID, Generation: g.coverage.Generation, Gap: g.coverage.Gap, Complete: last, LastLink: last})
-	}
-	return set, statements
+// logWrite is a change set, and what is true once it is in the log.
+type logWrite struct {
+	set        *backuppb.ChangeSet
+	statements []*backuppb.Coverage
+	// confirmedGroups have a link with a complete_ms.
+	confirmedGroups []*group
 }
 
-// MeasureLag returns the longest time for which a change of a led group has been outside a verified recovery point.
-func (t *tracker) MeasureLag() (lag time.Duration) {
+// planLogWrite records the gaps of the led groups, and collects their agreed batches.
+func (t *tracker) planLogWrite() logWrite {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	write := logWrite{set: &backuppb.ChangeSet{}}
+	if t.isDurable {
+		write.set.StoreId = t.storeID
+	}
+	isIncluded := map[*pendingBatch]bool{}
 	for _, g := range t.groups {
-		if g.ledDescriptor == nil {
+		if !g.isLeader {
 			continue
 		}
-		if len(g.pending) > 0 {
-			lag = max(lag, time.Since(g.pending[0].observedTime))
+		needsLink := t.needsLink(g)
+		if g.lacksChanges() {
+			t.mergeLocked(g, &backuppb.Coverage{Gap: g.bufferStart, GapMs: g.evictedMs, Complete: g.bufferStart, LastLink: g.bufferStart})
 		}
-		if !g.gapTime.IsZero() {
-			lag = max(lag, time.Since(g.gapTime))
+		t.coverEntriesWithoutChangesLocked(g)
+		if !needsLink {
+			continue
+		}
+		link := &backuppb.Link{Span: g.span, Previous: g.coverage.LastLink, Last: g.coverage.LastLink, CompleteMs: g.agreed.completeMs}
+		g.agreed.completeMs = 0
+		if g.hasGap() && link.CompleteMs < g.lastEvictedMs { // A reader would take that time for the end of the gap.
+			link.CompleteMs = 0
+		}
+		agreedCount := g.countBatchesUpTo(g.agreed.position)
+		for _, batch := range g.pending[:agreedCount] {
+			link.Last = batch.Position
+			if !isIncluded[batch] {
+				isIncluded[batch] = true
+				write.set.Batches = append(write.set.Batches, batch.ChangeBatch)
+			}
+		}
+		if link.CompleteMs != 0 {
+			write.confirmedGroups = append(write.confirmedGroups, g)
+		}
+		write.set.Links = append(write.set.Links, link)
+		statement := g.coverage.CloneVT()
+		statement.Complete = backuppb.SelectLater(statement.Complete, link.Last)
+		if agreedCount == len(g.pending) {
+			statement.Complete = backuppb.SelectLater(statement.Complete, g.agreed.position)
+		}
+		statement.LastLink = link.Last
+		write.statements = append(write.statements, statement)
+	}
+	return write
+}
+
+// finishLogWrite records that the change set of write is in the log. The caller publishes its statements.
+func (t *tracker) finishLogWrite(write logWrite) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, g := range write.confirmedGroups {
+		g.linkTime = time.Now()
+	}
+	for _, statement := range write.statements {
+		if g := t.groups[statement.GroupId]; g != nil {
+			g.linked = statement.Complete
 		}
 	}
-	return lag
 }

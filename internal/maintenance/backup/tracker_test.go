@@ -16,7 +16,7 @@ func makeDescriptor(groupID, generation uint64, start, end string) *replication.
 // newCheckpointedTracker returns a tracker whose replica of descriptor has a checkpoint at entry 1.
 func newCheckpointedTracker(descriptor *replication.Descriptor, maxBufferedBytes int) *tracker {
 	t := newTracker(maxBufferedBytes, time.Now)
-	t.ObserveReset(descriptor, 1)
+	t.ObserveCreation(descriptor, 1)
 	position := makePosition(descriptor, 1)
 	t.mergeCoverage(&backuppb.Coverage{GroupId: descriptor.GroupId, Checkpoint: position, Complete: position})
 	return t
@@ -29,8 +29,13 @@ func (t *tracker) writeAsLeader(appliedIndex uint64, descriptors ...*replication
 		statuses = append(statuses, replication.ReplicaStatus{Descriptor: descriptor, AppliedIndex: appliedIndex, IsLeader: true, IsVerified: true})
 	}
 	t.updateReplicas(statuses)
-	set, statements := t.planChangeSet()
-	return set, t.mergeCoverage(statements...)
+	for _, descriptor := range descriptors {
+		t.addCandidate(descriptor, replication.ChangeDigest{Index: appliedIndex, Value: 1}, 0)
+		t.recordAgreement(descriptor.GroupId, makePosition(descriptor, appliedIndex))
+	}
+	write := t.planLogWrite()
+	t.finishLogWrite(write)
+	return write.set, t.mergeCoverage(write.statements...)
 }
 
 func (t *tracker) countGaps() int { return len(t.selectLedGroups((*group).hasGap)) }
@@ -56,7 +61,7 @@ func TestNewLeaderWritesWhatItsPredecessorDidNot(t *testing.T) {
 func TestLostChangesRequireACheckpoint(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	for name, loseChanges := range map[string]func(*tracker){
-		"restart":     func(t *tracker) { t.ObserveReset(descriptor, 3) },
+		"new group":   func(t *tracker) { t.ObserveCreation(descriptor, 3) },
 		"full buffer": func(t *tracker) { t.addBatch(descriptor, 3, make([]byte, 1000), 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -115,4 +120,84 @@ func TestHorizonNeedsAnIntactCheckpointOfEveryKey(t *testing.T) {
 	requireHorizon(10_000)
 	delete(rows, 10_000)
 	requireHorizon(0)
+}
+
+func TestFollowerReleasesABatchThatEndsWithEntriesWithoutChanges(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	leader := newCheckpointedTracker(descriptor, 1<<20)
+	follower := newCheckpointedTracker(descriptor, 1<<20)
+	leader.enableDurability()
+	follower.enableDurability()
+	leader.addBatch(descriptor, 2, []byte("change"), 0)
+	follower.addBatch(descriptor, 3, []byte("change"), 0)
+	leader.writeAsLeader(3, descriptor)
+	leader.writeAsLeader(3, descriptor)
+	follower.mergeCoverage(leader.mergeCoverage(follower.groups[1].coverage)...)
+	if follower.bufferedBytes != 0 {
+		t.Errorf("the follower buffers %d bytes of an archived change, expected 0", follower.bufferedBytes)
+	}
+}
+
+func TestGapWithoutATimeBeginsAtTheCheckpoint(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	leader := newCheckpointedTracker(descriptor, 1<<20)
+	leader.enableDurability()
+	leader.mergeCoverage(&backuppb.Coverage{GroupId: 1, Checkpoint: makePosition(descriptor, 2), CheckpointMs: time.Now().Add(-time.Hour).UnixMilli()})
+	if err := leader.importState(descriptor, 5, nil); err != nil { // The snapshot has no buffer.
+		t.Fatal(err)
+	}
+	for _, step := range []string{"before", "after"} {
+		if lag := leader.measureGroupLags()[1]; lag < time.Hour {
+			t.Errorf("%s the link that records the gap, the lag is %v, expected the age of the checkpoint, 1h", step, lag)
+		}
+		leader.writeAsLeader(5, descriptor)
+	}
+}
+
+// The buffer overflows again before each checkpoint is finished, so the log always has a gap.
+func TestCheckpointsAdvanceTheRecoveryPointDuringAnOverflow(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	leader := newCheckpointedTracker(descriptor, 1000)
+	leader.addBatch(descriptor, 2, make([]byte, 1000), time.Now().Add(-2*time.Hour).UnixMilli())
+	leader.addBatch(descriptor, 3, make([]byte, 1000), time.Now().UnixMilli())
+	leader.writeAsLeader(3, descriptor)
+	leader.mergeCoverage(&backuppb.Coverage{GroupId: 1, Checkpoint: makePosition(descriptor, 2), CheckpointMs: time.Now().Add(-time.Hour).UnixMilli()})
+	if lag := leader.measureGroupLags()[1]; lag < time.Hour || lag >= 2*time.Hour {
+		t.Errorf("the lag is %v, expected the age of the checkpoint, 1h", lag)
+	}
+}
+
+func TestCheckpointWaitsForTheLinkThatShowsAGap(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	leader := newCheckpointedTracker(descriptor, 1000)
+	leader.enableDurability()
+	leader.writeAsLeader(1, descriptor)
+	requireLogged := func(step string, expected bool) {
+		t.Helper()
+		if actual, err := leader.isLogged(descriptor, 2); actual != expected || err != nil {
+			t.Fatalf("after %s, isLogged is %v with error %v, expected %v", step, actual, err, expected)
+		}
+	}
+	leader.addBatch(descriptor, 2, make([]byte, 1000), 0)
+	requireLogged("an overflow", false)
+	leader.planLogWrite()
+	requireLogged("a failed write", false)
+	leader.writeAsLeader(2, descriptor)
+	requireLogged("a write", true)
+	leader.addBatch(descriptor, 3, make([]byte, 1000), 0)
+	requireLogged("a later overflow", true)
+}
+
+// The buffer overflows while the leader waits for the agreement.
+func TestLinkAfterAGapHasNoTimeBeforeTheLostChanges(t *testing.T) {
+	descriptor := makeDescriptor(1, 1, "", "")
+	leader := newCheckpointedTracker(descriptor, 1000)
+	leader.enableDurability()
+	leader.writeAsLeader(1, descriptor)
+	leader.addCandidate(descriptor, replication.ChangeDigest{Index: 1, Value: 1}, 1000)
+	leader.addBatch(descriptor, 2, make([]byte, 1000), 1500)
+	leader.recordAgreement(1, makePosition(descriptor, 1))
+	if link := leader.planLogWrite().set.Links[0]; link.Previous.Index != 2 || link.CompleteMs != 0 {
+		t.Errorf("the link is {%v}, expected one after entry 2 without complete_ms", link)
+	}
 }

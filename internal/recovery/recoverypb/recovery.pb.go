@@ -440,8 +440,9 @@ type RestoreResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	GroupCount         uint64                 `protobuf:"varint,1,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	RowCount           uint64                 `protobuf:"varint,2,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	PointMs            int64                  `protobuf:"varint,3,opt,name=point_ms,json=pointMs,proto3" json:"point_ms,omitempty"`                                      // The cluster time of the newest checkpoint or change that was used.
+	PointMs            int64                  `protobuf:"varint,3,opt,name=point_ms,json=pointMs,proto3" json:"point_ms,omitempty"`                                      // Every change before this cluster time was recovered. Zero if unknown.
 	Gaps               []*backuppb.KeySpan    `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                            // The keys of which the log lacks changes that precede recovered ones.
+	GapIntervals       []*backuppb.Gap        `protobuf:"bytes,12,rep,name=gap_intervals,json=gapIntervals,proto3" json:"gap_intervals,omitempty"`                       // The same keys, with their times.
 	LostAccessKeyCount uint64                 `protobuf:"varint,5,opt,name=lost_access_key_count,json=lostAccessKeyCount,proto3" json:"lost_access_key_count,omitempty"` // Those that another root key had encrypted.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -501,6 +502,13 @@ func (x *RestoreResponse) GetPointMs() int64 {
 func (x *RestoreResponse) GetGaps() []*backuppb.KeySpan {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *RestoreResponse) GetGapIntervals() []*backuppb.Gap {
+	if x != nil {
+		return x.GapIntervals
 	}
 	return nil
 }
@@ -826,13 +834,14 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x05 \x01(\x04R\n" +
 	"epochFloor\x12;\n" +
 	"\rstorage_nodes\x18\x06 \x03(\v2\x16.tristore.cluster.NodeR\fstorageNodes\x12B\n" +
-	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroupsJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
+	"\x10placement_groups\x18\a \x03(\v2\x17.tristore.cluster.GroupR\x0fplacementGroupsJ\x04\b\x04\x10\x05\"\x86\x02\n" +
 	"\x0fRestoreResponse\x12\x1f\n" +
 	"\vgroup_count\x18\x01 \x01(\x04R\n" +
 	"groupCount\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x19\n" +
 	"\bpoint_ms\x18\x03 \x01(\x03R\apointMs\x12,\n" +
-	"\x04gaps\x18\x04 \x03(\v2\x18.tristore.backup.KeySpanR\x04gaps\x121\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x18.tristore.backup.KeySpanR\x04gaps\x129\n" +
+	"\rgap_intervals\x18\f \x03(\v2\x14.tristore.backup.GapR\fgapIntervals\x121\n" +
 	"\x15lost_access_key_count\x18\x05 \x01(\x04R\x12lostAccessKeyCount\"\xaf\x01\n" +
 	"\x0fSurvivorRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
@@ -891,6 +900,7 @@ var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*backuppb.Manifest)(nil),        // 14: tristore.backup.Manifest
 	(*clusterpb.Node)(nil),           // 15: tristore.cluster.Node
 	(*clusterpb.Group)(nil),          // 16: tristore.cluster.Group
+	(*backuppb.Gap)(nil),             // 17: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
@@ -904,12 +914,13 @@ var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	15, // 8: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
 	16, // 9: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
 	13, // 10: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	12, // 11: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 11: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	12, // 12: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }

@@ -235,6 +235,17 @@ func (m *RestoreResponse) CloneVT() *RestoreResponse {
 		}
 		r.Gaps = tmpContainer
 	}
+	if rhs := m.GapIntervals; rhs != nil {
+		tmpContainer := make([]*backuppb.Gap, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *backuppb.Gap }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*backuppb.Gap)
+			}
+		}
+		r.GapIntervals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -654,6 +665,27 @@ func (this *RestoreResponse) EqualVT(that *RestoreResponse) bool {
 	}
 	if this.LostAccessKeyCount != that.LostAccessKeyCount {
 		return false
+	}
+	if len(this.GapIntervals) != len(that.GapIntervals) {
+		return false
+	}
+	for i, vx := range this.GapIntervals {
+		vy := that.GapIntervals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &backuppb.Gap{}
+			}
+			if q == nil {
+				q = &backuppb.Gap{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*backuppb.Gap) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1299,6 +1331,30 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GapIntervals) > 0 {
+		for iNdEx := len(m.GapIntervals) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.GapIntervals[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.GapIntervals[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.LostAccessKeyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAccessKeyCount))
 		i--
@@ -1850,6 +1906,18 @@ func (m *RestoreResponse) SizeVT() (n int) {
 	}
 	if m.LostAccessKeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAccessKeyCount))
+	}
+	if len(m.GapIntervals) > 0 {
+		for _, e := range m.GapIntervals {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3118,6 +3186,48 @@ func (m *RestoreResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapIntervals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GapIntervals = append(m.GapIntervals, &backuppb.Gap{})
+			if unmarshal, ok := interface{}(m.GapIntervals[len(m.GapIntervals)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.GapIntervals[len(m.GapIntervals)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

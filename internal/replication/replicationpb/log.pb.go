@@ -164,6 +164,8 @@ type LogPosition struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// A hash chain over the group's entries up to this one, or 0 if the chain has not started.
 	HistoryDigest uint64 `protobuf:"fixed64,3,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	// Only in an applied position: a hash chain over the changes of those entries, or 0 if it has not started.
+	ChangeDigest  uint64 `protobuf:"fixed64,4,opt,name=change_digest,json=changeDigest,proto3" json:"change_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *LogPosition) GetTerm() uint64 {
 func (x *LogPosition) GetHistoryDigest() uint64 {
 	if x != nil {
 		return x.HistoryDigest
+	}
+	return 0
+}
+
+func (x *LogPosition) GetChangeDigest() uint64 {
+	if x != nil {
+		return x.ChangeDigest
 	}
 	return 0
 }
@@ -346,6 +355,7 @@ type HostCommand struct {
 	//	*HostCommand_Reconfiguration
 	//	*HostCommand_Confirmation
 	//	*HostCommand_ChecksumRequest
+	//	*HostCommand_Marker
 	Operation     isHostCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -440,6 +450,15 @@ func (x *HostCommand) GetChecksumRequest() *ChecksumRequest {
 	return nil
 }
 
+func (x *HostCommand) GetMarker() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*HostCommand_Marker); ok {
+			return x.Marker
+		}
+	}
+	return nil
+}
+
 type isHostCommand_Operation interface {
 	isHostCommand_Operation()
 }
@@ -464,6 +483,11 @@ type HostCommand_ChecksumRequest struct {
 	ChecksumRequest *ChecksumRequest `protobuf:"bytes,6,opt,name=checksum_request,json=checksumRequest,proto3,oneof"`
 }
 
+type HostCommand_Marker struct {
+	// Changes nothing. Each replica passes the payload to its observer. It needs cluster version 5.
+	Marker []byte `protobuf:"bytes,7,opt,name=marker,proto3,oneof"`
+}
+
 func (*HostCommand_Split) isHostCommand_Operation() {}
 
 func (*HostCommand_SetCellId) isHostCommand_Operation() {}
@@ -473,6 +497,8 @@ func (*HostCommand_Reconfiguration) isHostCommand_Operation() {}
 func (*HostCommand_Confirmation) isHostCommand_Operation() {}
 
 func (*HostCommand_ChecksumRequest) isHostCommand_Operation() {}
+
+func (*HostCommand_Marker) isHostCommand_Operation() {}
 
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -752,25 +778,27 @@ const file_internal_replication_replicationpb_log_proto_rawDesc = "" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x04R\x06commit\"^\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commit\"\x83\x01\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
-	"\x0ehistory_digest\x18\x03 \x01(\x06R\rhistoryDigest\"N\n" +
+	"\x0ehistory_digest\x18\x03 \x01(\x06R\rhistoryDigest\x12#\n" +
+	"\rchange_digest\x18\x04 \x01(\x06R\fchangeDigest\"N\n" +
 	"\vTermHistory\x12?\n" +
 	"\tpositions\x18\x01 \x03(\v2!.tristore.replication.LogPositionR\tpositions\"Y\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x93\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xad\x03\n" +
 	"\vHostCommand\x12/\n" +
 	"\x13expected_generation\x18\x01 \x01(\x04R\x12expectedGeneration\x123\n" +
 	"\x05split\x18\x02 \x01(\v2\x1b.tristore.replication.SplitH\x00R\x05split\x12 \n" +
 	"\vset_cell_id\x18\x03 \x01(\rH\x00R\tsetCellId\x12Q\n" +
 	"\x0freconfiguration\x18\x04 \x01(\v2%.tristore.replication.ReconfigurationH\x00R\x0freconfiguration\x12H\n" +
 	"\fconfirmation\x18\x05 \x01(\v2\".tristore.replication.ConfirmationH\x00R\fconfirmation\x12R\n" +
-	"\x10checksum_request\x18\x06 \x01(\v2%.tristore.replication.ChecksumRequestH\x00R\x0fchecksumRequestB\v\n" +
+	"\x10checksum_request\x18\x06 \x01(\v2%.tristore.replication.ChecksumRequestH\x00R\x0fchecksumRequest\x12\x18\n" +
+	"\x06marker\x18\a \x01(\fH\x00R\x06markerB\v\n" +
 	"\toperation\"\xb3\x01\n" +
 	"\x05Split\x12=\n" +
 	"\bchildren\x18\x01 \x03(\v2!.tristore.replication.Split.ChildR\bchildren\x1ak\n" +
@@ -842,6 +870,7 @@ func file_internal_replication_replicationpb_log_proto_init() {
 		(*HostCommand_Reconfiguration)(nil),
 		(*HostCommand_Confirmation)(nil),
 		(*HostCommand_ChecksumRequest)(nil),
+		(*HostCommand_Marker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -68,6 +68,7 @@ func (m *LogPosition) CloneVT() *LogPosition {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.HistoryDigest = m.HistoryDigest
+	r.ChangeDigest = m.ChangeDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -190,6 +191,19 @@ func (m *HostCommand_ChecksumRequest) CloneVT() isHostCommand_Operation {
 	}
 	r := new(HostCommand_ChecksumRequest)
 	r.ChecksumRequest = m.ChecksumRequest.CloneVT()
+	return r
+}
+
+func (m *HostCommand_Marker) CloneVT() isHostCommand_Operation {
+	if m == nil {
+		return (*HostCommand_Marker)(nil)
+	}
+	r := new(HostCommand_Marker)
+	if rhs := m.Marker; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Marker = tmpBytes
+	}
 	return r
 }
 
@@ -372,6 +386,9 @@ func (this *LogPosition) EqualVT(that *LogPosition) bool {
 		return false
 	}
 	if this.HistoryDigest != that.HistoryDigest {
+		return false
+	}
+	if this.ChangeDigest != that.ChangeDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -589,6 +606,23 @@ func (this *HostCommand_ChecksumRequest) EqualVT(thatIface isHostCommand_Operati
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *HostCommand_Marker) EqualVT(thatIface isHostCommand_Operation) bool {
+	that, ok := thatIface.(*HostCommand_Marker)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.Marker) != string(that.Marker) {
+		return false
 	}
 	return true
 }
@@ -877,6 +911,12 @@ func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeDigest))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.HistoryDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryDigest))
@@ -1129,6 +1169,20 @@ func (m *HostCommand_ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0x32
 	}
+	return len(dAtA) - i, nil
+}
+func (m *HostCommand_Marker) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HostCommand_Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Marker)
+	copy(dAtA[i:], m.Marker)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Marker)))
+	i--
+	dAtA[i] = 0x3a
 	return len(dAtA) - i, nil
 }
 func (m *Split_Child) MarshalVT() (dAtA []byte, err error) {
@@ -1432,6 +1486,9 @@ func (m *LogPosition) SizeVT() (n int) {
 	if m.HistoryDigest != 0 {
 		n += 9
 	}
+	if m.ChangeDigest != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1546,6 +1603,16 @@ func (m *HostCommand_ChecksumRequest) SizeVT() (n int) {
 		l = m.ChecksumRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *HostCommand_Marker) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Marker)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Split_Child) SizeVT() (n int) {
@@ -1960,6 +2027,16 @@ func (m *LogPosition) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HistoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeDigest", wireType)
+			}
+			m.ChangeDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2441,6 +2518,39 @@ func (m *HostCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Operation = &HostCommand_ChecksumRequest{ChecksumRequest: v}
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marker", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &HostCommand_Marker{Marker: v}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -132,6 +132,7 @@ type ChangeSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batches       []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"` // The writer. It is zero below cluster version 5, whose links have no times.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *ChangeSet) GetLinks() []*Link {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *ChangeSet) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 // ChangeBatch is the changes of consecutive committed entries of one group.
@@ -255,6 +263,7 @@ type Link struct {
 	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Previous      *Position              `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	Last          *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	CompleteMs    int64                  `protobuf:"varint,4,opt,name=complete_ms,json=completeMs,proto3" json:"complete_ms,omitempty"` // No change after last was committed before this cluster time. Zero if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,22 +319,92 @@ func (x *Link) GetLast() *Position {
 	return nil
 }
 
-// Manifest describes a complete checkpoint, which was read back.
-type Manifest struct {
+func (x *Link) GetCompleteMs() int64 {
+	if x != nil {
+		return x.CompleteMs
+	}
+	return 0
+}
+
+// Gap is an interval of cluster time in which the log may lack changes of span.
+type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"` // "index" or "control".
-	Span          *KeySpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	Position      *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	StartMs       int64                  `protobuf:"varint,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"` // It has every change that was committed before this cluster time.
-	Chunks        []*Chunk               `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`                   // In key order.
-	CellId        uint32                 `protobuf:"varint,6,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	StartMs       int64                  `protobuf:"varint,2,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"` // Zero if unknown.
+	EndMs         int64                  `protobuf:"varint,3,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`       // Zero if the log does not continue.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Gap) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Gap) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *Gap) GetEndMs() int64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
+// Manifest describes a complete checkpoint, which was read back. From cluster version 5, a replica in another
+// site has computed the same digest of its rows.
+type Manifest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Store             string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"` // "index" or "control".
+	Span              *KeySpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Position          *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	StartMs           int64                  `protobuf:"varint,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"` // It has every change that was committed before this cluster time.
+	Chunks            []*Chunk               `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`                   // In key order.
+	CellId            uint32                 `protobuf:"varint,6,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	HasDurableChanges bool                   `protobuf:"varint,7,opt,name=has_durable_changes,json=hasDurableChanges,proto3" json:"has_durable_changes,omitempty"` // It was written at cluster version 5 or later.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +416,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +429,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Manifest) GetStore() string {
@@ -395,7 +474,14 @@ func (x *Manifest) GetCellId() uint32 {
 	return 0
 }
 
-// Chunk addresses one message with rows of a checkpoint.
+func (x *Manifest) GetHasDurableChanges() bool {
+	if x != nil {
+		return x.HasDurableChanges
+	}
+	return false
+}
+
+// Chunk addresses one message of rows.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
@@ -408,7 +494,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +506,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +519,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -475,13 +561,15 @@ type Coverage struct {
 	Gap           *Position              `protobuf:"bytes,5,opt,name=gap,proto3" json:"gap,omitempty"`
 	Complete      *Position              `protobuf:"bytes,6,opt,name=complete,proto3" json:"complete,omitempty"`
 	LastLink      *Position              `protobuf:"bytes,7,opt,name=last_link,json=lastLink,proto3" json:"last_link,omitempty"` // The previous of the next Link.
+	GapMs         int64                  `protobuf:"varint,8,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`         // While gap follows checkpoint: the cluster time of the first change that the log lacks.
+	Buffer        *Buffer                `protobuf:"bytes,9,opt,name=buffer,proto3" json:"buffer,omitempty"`                     // Only in a store's notes and in snapshots, from cluster version 5. It is not merged.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +581,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +594,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -558,6 +646,195 @@ func (x *Coverage) GetLastLink() *Position {
 	return nil
 }
 
+func (x *Coverage) GetGapMs() int64 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
+func (x *Coverage) GetBuffer() *Buffer {
+	if x != nil {
+		return x.Buffer
+	}
+	return nil
+}
+
+// Buffer states that the accompanying batches have every change of span after start.
+type Buffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Start         *Position              `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	EvictedMs     int64                  `protobuf:"varint,3,opt,name=evicted_ms,json=evictedMs,proto3" json:"evicted_ms,omitempty"` // While start follows the coverage: the time of the first batch that was discarded.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Buffer) Reset() {
+	*x = Buffer{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Buffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Buffer) ProtoMessage() {}
+
+func (x *Buffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
+func (*Buffer) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Buffer) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Buffer) GetStart() *Position {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Buffer) GetEvictedMs() int64 {
+	if x != nil {
+		return x.EvictedMs
+	}
+	return 0
+}
+
+// DigestRequest is the payload of the log entry at which a checkpoint is taken.
+type DigestRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	WriterNodeId    uint32                 `protobuf:"varint,2,opt,name=writer_node_id,json=writerNodeId,proto3" json:"writer_node_id,omitempty"`
+	VerifierNodeIds []uint32               `protobuf:"varint,3,rep,packed,name=verifier_node_ids,json=verifierNodeIds,proto3" json:"verifier_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DigestRequest) Reset() {
+	*x = DigestRequest{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestRequest) ProtoMessage() {}
+
+func (x *DigestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
+func (*DigestRequest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DigestRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetWriterNodeId() uint32 {
+	if x != nil {
+		return x.WriterNodeId
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetVerifierNodeIds() []uint32 {
+	if x != nil {
+		return x.VerifierNodeIds
+	}
+	return nil
+}
+
+// DigestReport is a verifier's response to a DigestRequest.
+type DigestReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestReport) Reset() {
+	*x = DigestReport{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestReport) ProtoMessage() {}
+
+func (x *DigestReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
+func (*DigestReport) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DigestReport) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DigestReport) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type CoverageList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []*Coverage            `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -567,7 +844,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +856,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,12 +869,118 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+// AppliedDigest is the change digest of a replica of group_id after the entry at index.
+type AppliedDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,3,opt,name=value,proto3" json:"value,omitempty"` // Zero in a request.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedDigest) Reset() {
+	*x = AppliedDigest{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedDigest) ProtoMessage() {}
+
+func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
+func (*AppliedDigest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AppliedDigest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *AppliedDigest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AppliedDigest) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+// AppliedDigestList ascends by index within each group.
+type AppliedDigestList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []*AppliedDigest       `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedDigestList) Reset() {
+	*x = AppliedDigestList{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedDigestList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedDigestList) ProtoMessage() {}
+
+func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
+func (*AppliedDigestList) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -614,31 +997,39 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"p\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x8b\x01\n" +
 	"\tChangeSet\x126\n" +
 	"\abatches\x18\x01 \x03(\v2\x1c.tristore.backup.ChangeBatchR\abatches\x12+\n" +
-	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\"\xa5\x01\n" +
+	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xa5\x01\n" +
 	"\vChangeBatch\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\achanges\x18\x04 \x01(\fR\achanges\"\x9a\x01\n" +
+	"\achanges\x18\x04 \x01(\fR\achanges\"\xbb\x01\n" +
 	"\x04Link\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bprevious\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bprevious\x12-\n" +
-	"\x04last\x18\x03 \x01(\v2\x19.tristore.backup.PositionR\x04last\"\xe9\x01\n" +
+	"\x04last\x18\x03 \x01(\v2\x19.tristore.backup.PositionR\x04last\x12\x1f\n" +
+	"\vcomplete_ms\x18\x04 \x01(\x03R\n" +
+	"completeMs\"e\n" +
+	"\x03Gap\x12,\n" +
+	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12\x19\n" +
+	"\bstart_ms\x18\x02 \x01(\x03R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x03 \x01(\x03R\x05endMs\"\x99\x02\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12,\n" +
 	"\x04span\x18\x02 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x03 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x19\n" +
 	"\bstart_ms\x18\x04 \x01(\x03R\astartMs\x12.\n" +
 	"\x06chunks\x18\x05 \x03(\v2\x16.tristore.backup.ChunkR\x06chunks\x12\x17\n" +
-	"\acell_id\x18\x06 \x01(\rR\x06cellId\"r\n" +
+	"\acell_id\x18\x06 \x01(\rR\x06cellId\x12.\n" +
+	"\x13has_durable_changes\x18\a \x01(\bR\x11hasDurableChanges\"r\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\rR\x05block\x12\x1b\n" +
 	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\x04 \x01(\fR\alastKey\"\xc1\x02\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x89\x03\n" +
 	"\bCoverage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1e\n" +
 	"\n" +
@@ -650,9 +1041,30 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\rcheckpoint_ms\x18\x04 \x01(\x03R\fcheckpointMs\x12+\n" +
 	"\x03gap\x18\x05 \x01(\v2\x19.tristore.backup.PositionR\x03gap\x125\n" +
 	"\bcomplete\x18\x06 \x01(\v2\x19.tristore.backup.PositionR\bcomplete\x126\n" +
-	"\tlast_link\x18\a \x01(\v2\x19.tristore.backup.PositionR\blastLink\"A\n" +
+	"\tlast_link\x18\a \x01(\v2\x19.tristore.backup.PositionR\blastLink\x12\x15\n" +
+	"\x06gap_ms\x18\b \x01(\x03R\x05gapMs\x12/\n" +
+	"\x06buffer\x18\t \x01(\v2\x17.tristore.backup.BufferR\x06buffer\"\x86\x01\n" +
+	"\x06Buffer\x12,\n" +
+	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x12/\n" +
+	"\x05start\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\x05start\x12\x1d\n" +
+	"\n" +
+	"evicted_ms\x18\x03 \x01(\x03R\tevictedMs\"q\n" +
+	"\rDigestRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
+	"\x0ewriter_node_id\x18\x02 \x01(\rR\fwriterNodeId\x12*\n" +
+	"\x11verifier_node_ids\x18\x03 \x03(\rR\x0fverifierNodeIds\"E\n" +
+	"\fDigestReport\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"A\n" +
 	"\fCoverageList\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.tristore.backup.CoverageR\x06groupsBCZAgithub.com/tristore/tristore/internal/maintenance/backup/backuppbb\x06proto3"
+	"\x06groups\x18\x01 \x03(\v2\x19.tristore.backup.CoverageR\x06groups\"V\n" +
+	"\rAppliedDigest\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\x06R\x05value\"M\n" +
+	"\x11AppliedDigestList\x128\n" +
+	"\adigests\x18\x01 \x03(\v2\x1e.tristore.backup.AppliedDigestR\adigestsBCZAgithub.com/tristore/tristore/internal/maintenance/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_maintenance_backup_backuppb_backup_proto_rawDescOnce sync.Once
@@ -666,17 +1078,23 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
-	(*Position)(nil),     // 0: tristore.backup.Position
-	(*KeySpan)(nil),      // 1: tristore.backup.KeySpan
-	(*ChangeSet)(nil),    // 2: tristore.backup.ChangeSet
-	(*ChangeBatch)(nil),  // 3: tristore.backup.ChangeBatch
-	(*Link)(nil),         // 4: tristore.backup.Link
-	(*Manifest)(nil),     // 5: tristore.backup.Manifest
-	(*Chunk)(nil),        // 6: tristore.backup.Chunk
-	(*Coverage)(nil),     // 7: tristore.backup.Coverage
-	(*CoverageList)(nil), // 8: tristore.backup.CoverageList
+	(*Position)(nil),          // 0: tristore.backup.Position
+	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
+	(*ChangeSet)(nil),         // 2: tristore.backup.ChangeSet
+	(*ChangeBatch)(nil),       // 3: tristore.backup.ChangeBatch
+	(*Link)(nil),              // 4: tristore.backup.Link
+	(*Gap)(nil),               // 5: tristore.backup.Gap
+	(*Manifest)(nil),          // 6: tristore.backup.Manifest
+	(*Chunk)(nil),             // 7: tristore.backup.Chunk
+	(*Coverage)(nil),          // 8: tristore.backup.Coverage
+	(*Buffer)(nil),            // 9: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 10: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 11: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 12: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 13: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 14: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
@@ -686,19 +1104,24 @@ var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	1,  // 4: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
 	0,  // 5: tristore.backup.Link.previous:type_name -> tristore.backup.Position
 	0,  // 6: tristore.backup.Link.last:type_name -> tristore.backup.Position
-	1,  // 7: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
-	0,  // 8: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	6,  // 9: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
-	0,  // 10: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 11: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 12: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 13: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	7,  // 14: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 7: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
+	1,  // 8: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
+	0,  // 9: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
+	7,  // 10: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	0,  // 11: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 12: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 13: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 14: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	9,  // 15: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 16: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 17: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	8,  // 18: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	13, // 19: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -712,7 +1135,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+)
+
+// MeasureLag returns the longest time for which a change of a led group has been outside a verified recovery point.
+func (s *Service) MeasureLag() (lag time.Duration) {
+	host := s.runningHost.Load()
+	if host == nil {
+		return 0
+	}
+	for groupID, groupLag := range s.measureGroupLags() {
+		// The leaders of the tracker are as old as the last write of the log.
+		if status, _ := host.Status(groupID); status.IsLeader {
+			lag = max(lag, groupLag)
+		}
+	}
+	return lag
+}
+
+// measureGroupLags returns the lags that are not zero, by group ID. Cluster times survive a restart and a change of
+// the leader, and monotonic times survive a wrong clock.
+func (t *tracker) measureGroupLags() map[uint64]time.Duration {
+	now := t.readClusterTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lags := map[uint64]time.Duration{}
+	for groupID, g := range t.groups {
+		addAge := func(monotonicTime time.Time, clusterMs int64) {
+			if !monotonicTime.IsZero() {
+				lags[groupID] = max(lags[groupID], time.Since(monotonicTime))
+			}
+			if clusterMs != 0 {
+				lags[groupID] = max(lags[groupID], now.Sub(time.UnixMilli(clusterMs)))
+			}
+		}
+		// A gap begins at the checkpoint at the earliest. Without stored buffers, every restart causes one without a time.
+		addGap := func(startMs int64) {
+			if startMs != 0 || t.isDurable {
+				startMs = max(startMs, cluster.DiscardFutureTime(g.coverage.CheckpointMs, now.UnixMilli()))
+			}
+			addAge(g.gapTime, startMs)
+		}
+		if len(g.pending) > 0 {
+			addAge(g.pending[0].observedTime, g.pending[0].TimeMs)
+		}
+		if g.lacksChanges() {
+			addGap(g.evictedMs)
+		}
+		if g.hasGap() {
+			addGap(g.coverage.GapMs)
+		}
+	}
+	return lags
+}

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/timing"
+)
+
+// Open implements replication.ChangeObserver.
+func (s *Service) Open(host *replication.Host) error {
+	rows, err := host.ReadObserverRows()
+	if err != nil {
+		return err
+	}
+	return s.loadRows(host.StoreID(), host.ListReplicas(), rows)
+}
+
+// storeBuffer brings the store's copy of the buffer up to date, without a sync.
+func (s *Service) storeBuffer(host *replication.Host) error {
+	s.storeSemaphore <- struct{}{}
+	defer func() { <-s.storeSemaphore }()
+	if s.config.Source.Map().Supports(release.Release040) {
+		s.enableDurability()
+	}
+	return host.WriteObserverRows(s.takeWrites())
+}
+
+// ObserveChanges implements replication.ChangeObserver.
+func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint64, changes iter.Seq[replication.Change]) replication.Record {
+	encoded := s.encodingBuffers.Get().(*[]byte)
+	defer s.encodingBuffers.Put(encoded)
+	*encoded = (*encoded)[:0]
+	for change := range changes {
+		*encoded = s.AppendRow(*encoded, change)
+	}
+	if len(*encoded) == 0 {
+		return replication.Record{}
+	}
+	return s.addBatch(descriptor, index, bytes.Clone(*encoded), s.config.Clock.Now().UnixMilli())
+}
+
+// ObserveCreation implements replication.ChangeObserver. The first snapshots of the group carry its buffer.
+func (s *Service) ObserveCreation(descriptor *replication.Descriptor, appliedIndex uint64) {
+	if s.config.Source.Map().Supports(release.Release040) {
+		s.enableDurability()
+	}
+	s.tracker.ObserveCreation(descriptor, appliedIndex)
+}
+
+// ImportState implements replication.ChangeObserver.
+func (s *Service) ImportState(host *replication.Host, descriptor *replication.Descriptor, appliedIndex uint64, parts [][]byte) error {
+	if err := s.importState(descriptor, appliedIndex, parts); err != nil {
+		return err
+	}
+	return s.storeBuffer(host)
+}
+
+// IsOmitted implements replication.ChangeObserver.
+func (s *Service) IsOmitted(key []byte) bool { return s.config.Schema.isOmitted(key) }
+
+// DrainRecords implements replication.ChangeObserver.
+func (s *Service) DrainRecords(ctx context.Context, host *replication.Host) error {
+	rows, err := host.ReadObserverRows()
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(cluster.MaxRecoveryPointAge)
+	for {
+		switch pendingCount := s.releaseRecords(rows.Records); {
+		case pendingCount == 0:
+			return s.storeBuffer(host)
+		case time.Now().After(deadline):
+			return fmt.Errorf("%d batches of changes are not yet in the change log", pendingCount)
+		case !timing.Sleep(ctx, LogInterval/4):
+			return ctx.Err()
+		}
+	}
+}

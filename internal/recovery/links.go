@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+)
+
+// linkSet holds the links of one base. Of those that differ only in their time, it keeps the latest.
+type linkSet map[linkID]*backuppb.Link
+
+type linkID struct{ start, end, positions string }
+
+func (h *history) addLinks(set *backuppb.ChangeSet) {
+	var legacyMs int64
+	if set.StoreId == 0 { // Its links have no times.
+		for _, batch := range set.Batches {
+			legacyMs = max(legacyMs, batch.TimeMs)
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, link := range set.Links {
+		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
+		for _, base := range h.findBases(link.Span) {
+			kept := link
+			if !link.Last.IsAfter(base.Position) { // The base has its changes, so only its time matters.
+				kept = &backuppb.Link{Span: link.Span, CompleteMs: link.CompleteMs}
+			}
+			id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last))}
+			if kept.CompleteMs >= h.links[base][id].GetCompleteMs() {
+				h.links[base][id] = kept
+			}
+		}
+	}
+}
+
+// listGroupSpans divides the keys of base where the log shows later splits, so that no two groups merge.
+func (h *history) listGroupSpans(base *recoverypb.Base) (spans []*backuppb.KeySpan) {
+	starts := map[string]bool{string(base.Span.GetStart()): true}
+	for id := range h.links[base] {
+		for _, key := range []string{id.start, id.end} {
+			if base.Span.Contains([]byte(key)) {
+				starts[key] = true
+			}
+		}
+	}
+	for index, start := range slices.Sorted(maps.Keys(starts)) {
+		if index > 0 {
+			spans[index-1].End = []byte(start)
+		}
+		spans = append(spans, &backuppb.KeySpan{Start: []byte(start), End: base.Span.GetEnd()})
+	}
+	return spans
+}
+
+// logPoint states that every change committed before timeMs is at or before position.
+type logPoint struct {
+	position *backuppb.Position
+	timeMs   int64
+}
+
+// followLinks returns the end of the unbroken chain of links from base, and the gaps after it. keys is a result of
+// listGroupSpans.
+func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (complete logPoint, gaps []*backuppb.Gap) {
+	links := slices.DeleteFunc(slices.Collect(maps.Values(h.links[base])), func(link *backuppb.Link) bool { return !link.Span.Overlaps(keys) })
+	slices.SortFunc(links, func(a, b *backuppb.Link) int { return cmp.Or(a.Previous.Compare(b.Previous), a.Last.Compare(b.Last)) })
+	reached := logPoint{base.Position, cluster.DiscardFutureTime(base.Checkpoint.GetStartMs(), time.Now().UnixMilli())}
+	complete = reached
+	for _, link := range links {
+		if link.Previous.IsAfter(reached.position) {
+			gaps = append(gaps, &backuppb.Gap{Span: keys, StartMs: reached.timeMs})
+		}
+		for index := len(gaps) - 1; index >= 0 && gaps[index].EndMs == 0 && link.CompleteMs != 0; index-- {
+			gaps[index].EndMs = link.CompleteMs
+		}
+		reached = logPoint{backuppb.SelectLater(reached.position, link.Last), max(reached.timeMs, link.CompleteMs)}
+		if len(gaps) == 0 {
+			complete = reached
+		}
+	}
+	return complete, gaps
+}
+
+// assessLog returns the cluster time before which the history has every change of every key, and the gaps after it.
+// It ignores a surviving replica for which the log has no time, and pointMs is zero if there are only such bases.
+func (h *history) assessLog() (pointMs int64, gaps []*backuppb.Gap) {
+	for _, base := range h.bases {
+		for _, keys := range h.listGroupSpans(base) {
+			complete, spanGaps := h.followLinks(base, keys)
+			gaps = append(gaps, spanGaps...)
+			if complete.timeMs != 0 {
+				pointMs = min(cmp.Or(pointMs, complete.timeMs), complete.timeMs)
+			}
+		}
+	}
+	return pointMs, gaps
+}
+
+// endAtFirstGap ignores the changes that follow a gap, so that the rows are a state that the group once had.
+// It requires a history with one base, and without splits or group-local rows.
+func (h *history) endAtFirstGap() {
+	complete, _ := h.followLinks(h.bases[0], h.bases[0].Span)
+	h.lastPosition = appendPosition(nil, complete.position)
+}
+
+// formatGap describes the keys and the interval of gap, rounded outward to seconds.
+func formatGap(gap *backuppb.Gap) string {
+	formatTime := func(timeMs, roundingMs int64) string {
+		if timeMs == 0 {
+			return "an unknown time"
+		}
+		return time.UnixMilli(timeMs + roundingMs).UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("%s, between %s and %s", FormatSpan(gap.Span), formatTime(gap.StartMs, 0), formatTime(gap.EndMs, time.Second.Milliseconds()-1))
+}

@@ -1,0 +1,101 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	pb "github.com/tristore/tristore/internal/replication/replicationpb"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// ChangeKind is the operation of a Change.
+type ChangeKind byte
+
+// The kinds of changes. Their values are stored.
+const (
+	ChangeSet ChangeKind = iota + 1
+	ChangeDelete
+	// ChangeDeleteSpan has the end of its span as the value.
+	ChangeDeleteSpan
+)
+
+// Change is one write of a state machine. Its key is portable: that of a group-local row is in
+// GetLocalRowSpan, and lacks the group ID.
+type Change struct {
+	Kind       ChangeKind
+	Key, Value []byte
+}
+
+// GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
+func GetLocalRowSpan() Span { return makePrefixSpan([]byte{prefixLocalRow}) }
+
+// IsLocalRow reports whether a portable key is that of a group-local row.
+func IsLocalRow(key []byte) bool { return key[0] == prefixLocalRow }
+
+func makePortableKey(storeKey []byte) []byte {
+	if !IsLocalRow(storeKey) {
+		return storeKey
+	}
+	return append([]byte{prefixLocalRow}, storeKey[groupPrefixLength:]...)
+}
+
+func makeStoreKey(groupID uint64, portableKey []byte) []byte {
+	if !IsLocalRow(portableKey) {
+		return portableKey
+	}
+	return makeLocalRowKey(groupID, portableKey[1:])
+}
+
+// iterateChanges yields the writes of the batch in order. An error fails its commit.
+func (b *Batch) iterateChanges(yield func(Change) bool) { b.readChanges(b.writes.Reader(), yield) }
+
+// iterateEntryChanges is iterateChanges for the writes of the current entry.
+func (b *Batch) iterateEntryChanges(yield func(Change) bool) {
+	b.readChanges(b.writes.Repr()[b.entryOffset:], yield)
+}
+
+func (b *Batch) readChanges(reader batchrepr.Reader, yield func(Change) bool) {
+	for {
+		kind, key, value, found, err := reader.Next()
+		if !found {
+			b.recordError(err)
+			return
+		}
+		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value}
+		switch kind {
+		case pebble.InternalKeyKindDelete:
+			change.Kind = ChangeDelete
+		case pebble.InternalKeyKindRangeDelete:
+			change.Kind = ChangeDeleteSpan
+		}
+		if !yield(change) {
+			return
+		}
+	}
+}
+
+// ReadPosition returns the descriptor and the applied index that were stored with the rows of the view.
+func (v *View) ReadPosition() (descriptor *Descriptor, appliedIndex uint64, err error) {
+	readState := func(suffix byte, message rpc.Message) error {
+		value, found, err := v.Get(makeStateKey(v.descriptor.GroupId, suffix))
+		if !found {
+			return cmp.Or(err, ErrGroupNotFound)
+		}
+		return message.UnmarshalVT(value)
+	}
+	descriptor = &Descriptor{}
+	applied := &pb.LogPosition{}
+	err = errors.Join(readState(suffixDescriptor, descriptor), readState(suffixApplied, applied))
+	return descriptor, applied.Index, err
+}
+
+// ScanPortable is Scan with the keys of a Change. A span of group-local rows extends to the last of them.
+func (v *View) ScanPortable(span Span, visit func(key, value []byte) error) error {
+	if groupID := v.descriptor.GroupId; IsLocalRow(span.Start) {
+		span = Span{Start: makeStoreKey(groupID, span.Start), End: makeGroupSpan(prefixLocalRow, groupID).End}
+	}
+	return v.Scan(span, func(key, value []byte) error { return visit(makePortableKey(key), value) })
+}
