@@ -167,7 +167,7 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) er
 		key = appendPosition(key, batch.Position)
 		// Ordinals count from the end, because two replicas can end a batch at one entry and begin it at different ones.
 		key = binary.BigEndian.AppendUint32(key, uint32(index-len(changes)))
-		value = backup.AppendChange(binary.BigEndian.AppendUint64(value[:0], uint64(batch.TimeMs)), change)
+		value = backup.AppendChange(binary.BigEndian.AppendUint64(value[:0], uint64(batch.FindChangeTimeMs(index))), change)
 		err = cmp.Or(err, writes.Set(key, value, nil))
 	}
 	return err

@@ -111,9 +111,10 @@ func (h *Host) applyEntries(ctx context.Context, task *applyTask) (results []any
 	task.applied.ChangeDigest = task.replica.changeDigests.getLatest().Value
 	var digests []ChangeDigest
 	for i, entry := range task.entries {
-		batch.entryOffset = batch.writes.Len()
 		batch.index, batch.isProposer = entry.GetIndex(), task.proposals != nil && task.proposals[i] != nil
-		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
+		timeMs, body := splitEntryData(entry.Data)
+		batch.entryStarts = append(batch.entryStarts, entryStart{offset: batch.writes.Len(), timeMs: timeMs})
+		for len(body) > 0 {
 			var command []byte
 			if command, body, err = cutField(body); err != nil {
 				return nil, fmt.Errorf("decode entry %d: %w", batch.index, err)

@@ -17,8 +17,8 @@ type Batch struct {
 	descriptor *Descriptor
 	index      uint64
 	isProposer bool
-	// entryOffset is the length of writes before the current entry.
-	entryOffset int
+	// entryStarts has one element for each entry up to the current one.
+	entryStarts []entryStart
 	// committedRows serves PeekCommitted, and is nil until then.
 	committedRows *Iterator
 	// currentRows serves Get, and is nil until then.

@@ -27,6 +27,14 @@ const (
 type Change struct {
 	Kind       ChangeKind
 	Key, Value []byte
+	// TimeMs is what ChangeObserver.ReadProposalTimeMs has returned for its entry, and so is equal on all replicas.
+	TimeMs int64
+}
+
+// entryStart has the length of a batch's writes before an entry, and the Change.TimeMs of that entry.
+type entryStart struct {
+	offset int
+	timeMs int64
 }
 
 // GetLocalRowSpan returns the portable keys of the group-local rows. Each is one byte and then the row's key.
@@ -50,21 +58,25 @@ func makeStoreKey(groupID uint64, portableKey []byte) []byte {
 }
 
 // iterateChanges yields the writes of the batch in order. An error fails its commit.
-func (b *Batch) iterateChanges(yield func(Change) bool) { b.readChanges(b.writes.Reader(), yield) }
+func (b *Batch) iterateChanges(yield func(Change) bool) { b.readChanges(b.entryStarts, yield) }
 
 // iterateEntryChanges is iterateChanges for the writes of the current entry.
 func (b *Batch) iterateEntryChanges(yield func(Change) bool) {
-	b.readChanges(b.writes.Repr()[b.entryOffset:], yield)
+	b.readChanges(b.entryStarts[len(b.entryStarts)-1:], yield)
 }
 
-func (b *Batch) readChanges(reader batchrepr.Reader, yield func(Change) bool) {
+func (b *Batch) readChanges(starts []entryStart, yield func(Change) bool) {
+	reader := batchrepr.Reader(b.writes.Repr()[starts[0].offset:])
 	for {
+		for len(starts) > 1 && starts[1].offset <= b.writes.Len()-len(reader) {
+			starts = starts[1:]
+		}
 		kind, key, value, found, err := reader.Next()
 		if !found {
 			b.recordError(err)
 			return
 		}
-		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value}
+		change := Change{Kind: ChangeSet, Key: makePortableKey(key), Value: value, TimeMs: starts[0].timeMs}
 		switch kind {
 		case pebble.InternalKeyKindDelete:
 			change.Kind = ChangeDelete

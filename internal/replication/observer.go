@@ -24,6 +24,8 @@ type ChangeObserver interface {
 	ObserveCreation(descriptor *Descriptor, appliedIndex uint64)
 	// ObserveSplit reports a new child of the group parentID.
 	ObserveSplit(parentID uint64, child *Descriptor)
+	// ReadProposalTimeMs returns the time for an entry that this store proposes now. It is zero without release.Release040.
+	ReadProposalTimeMs() int64
 	// ObserveChanges reports the changes of the entries up to index. They are valid during the call only.
 	// The returned record is committed atomically with them.
 	ObserveChanges(descriptor *Descriptor, index uint64, changes iter.Seq[Change]) Record
@@ -56,6 +58,7 @@ type nullObserver struct{}
 func (nullObserver) Open(*Host) error                                            { return nil }
 func (nullObserver) ObserveCreation(*Descriptor, uint64)                         {}
 func (nullObserver) ObserveSplit(uint64, *Descriptor)                            {}
+func (nullObserver) ReadProposalTimeMs() int64                                   { return 0 }
 func (nullObserver) ObserveChanges(*Descriptor, uint64, iter.Seq[Change]) Record { return Record{} }
 func (nullObserver) IsOmitted([]byte) bool                                       { return false }
 func (nullObserver) ObserveDeletion(uint64)                                      {}

@@ -59,7 +59,7 @@ func (r *replica) proposeCommands() {
 	r.queuedRequests = requests[count:]
 	p := r.newProposal()
 	p.callbacks = make([]func(any, error), count)
-	data := makeEntryHeader(entryKindCommands, p.id, bodyLength)
+	data := makeCommandsHeader(p.id, r.host.config.Observer.ReadProposalTimeMs(), bodyLength)
 	for i, request := range requests[:count] {
 		data = appendField(data, request.command)
 		p.callbacks[i] = request.onResult

@@ -235,7 +235,7 @@ type unappliedCommand struct {
 func (r *replica) listAffectingCommands(readSet ReadSet) (commands []unappliedCommand) {
 	for index := r.applied.index + 1; index <= r.log.lastIndex(); index++ {
 		entry := r.log.getRecord(index).entry
-		for body := entry.Data[min(len(entry.Data), entryHeaderLength):]; len(body) > 0; {
+		for _, body := splitEntryData(entry.Data); len(body) > 0; {
 			data, remainder, err := cutField(body)
 			if err != nil {
 				commands = append(commands, unappliedCommand{position: getPosition(entry), isMalformed: true})

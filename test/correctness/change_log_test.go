@@ -190,7 +190,7 @@ func TestUndeleteFindsTheDeletionsThatADivergedLeaderMissed(t *testing.T) {
 		f := &deletionFixture{fixture: newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})}
 		keys := f.putObjects(0, "deleted", 2)
 		time.Sleep(2 * maxLostWrites)
-		since := time.Now()
+		since := time.Now().Add(-time.Second)
 		f.deleteKeysThatTheLeaderLacks(keys)
 		time.Sleep(maxLostWrites)
 		outcomes, gaps, err := f.undeleteSince(since)

@@ -101,7 +101,7 @@ func (t *tracker) evictBatchesLocked(g *group) {
 	if !g.lacksChanges() {
 		g.evictedMs = g.pending[0].TimeMs
 	}
-	g.lastEvictedMs = g.pending[len(g.pending)-1].TimeMs
+	g.lastEvictedMs = g.pending[len(g.pending)-1].FindNewestTimeMs()
 	t.dropBatchesLocked(g, len(g.pending))
 }
 
@@ -121,13 +121,16 @@ func (t *tracker) enforceLimitLocked() {
 	}
 }
 
-// addBatch buffers the encoded changes of the entries up to index, and returns the record to store with them.
-func (t *tracker) addBatch(descriptor *replication.Descriptor, index uint64, changes []byte, timeMs int64) replication.Record {
+// addBatch sets the span and the position of the changes of the entries up to index, and buffers them. It returns the
+// record to store with them.
+func (t *tracker) addBatch(descriptor *replication.Descriptor, index uint64, changes *backuppb.ChangeBatch) replication.Record {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	g := t.findGroupLocked(descriptor, index)
-	g.changedBytes += len(changes)
-	batch := t.newBatchLocked(&backuppb.ChangeBatch{Span: g.span, Position: makePosition(descriptor, index), TimeMs: timeMs, Changes: changes})
+	g.changedBytes += len(changes.Changes)
+	changes.Span = g.span
+	changes.Position = makePosition(descriptor, index)
+	batch := t.newBatchLocked(changes)
 	isBuffered := t.appendBatchLocked(g, batch)
 	t.enforceLimitLocked()
 	if !isBuffered || !t.isDurable {

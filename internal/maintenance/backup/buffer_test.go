@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/replication"
 )
 
@@ -15,7 +16,7 @@ func TestChildOfASplitKeepsTheStoredBatchesOfItsParent(t *testing.T) {
 	original := newCheckpointedTracker(parent, 1<<20)
 	original.enableDurability()
 	rows := original.takeWrites()
-	record := original.addBatch(parent, 2, []byte("unlogged"), time.Now().Add(-time.Hour).UnixMilli())
+	record := original.addBatch(parent, 2, makeBatch([]byte("unlogged"), time.Now().Add(-time.Hour).UnixMilli()))
 	rows.Records[record.ID] = encodeMessage(original.groups[1].pending[0])
 
 	restarted := newTracker(1<<20, time.Now)
@@ -35,4 +36,8 @@ func TestChildOfASplitKeepsTheStoredBatchesOfItsParent(t *testing.T) {
 			t.Errorf("after the write of group %d, the record is deleted: %t", descriptor.GroupId, isDeleted)
 		}
 	}
+}
+
+func makeBatch(changes []byte, timeMs int64) *backuppb.ChangeBatch {
+	return &backuppb.ChangeBatch{Changes: changes, TimeMs: timeMs}
 }

@@ -44,8 +44,8 @@ func TestLeaderWritesAndCoversOnlyAgreedEntries(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1<<20)
 	leader.enableDurability()
-	leader.addBatch(descriptor, 2, []byte("first"), 0)
-	leader.addBatch(descriptor, 4, []byte("second"), 0)
+	leader.addBatch(descriptor, 2, makeBatch([]byte("first"), 0))
+	leader.addBatch(descriptor, 4, makeBatch([]byte("second"), 0))
 	leader.updateReplicas([]replication.ReplicaStatus{{Descriptor: descriptor, AppliedIndex: 6, IsLeader: true, IsVerified: true}})
 	for _, index := range []uint64{3, 5, 6} {
 		leader.addCandidate(descriptor, replication.ChangeDigest{Index: index, Value: 1}, int64(index)*1000)

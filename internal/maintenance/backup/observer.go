@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/timing"
@@ -32,18 +34,34 @@ func (s *Service) storeBuffer(host *replication.Host) error {
 	return host.WriteObserverRows(s.takeWrites())
 }
 
+// ReadProposalTimeMs implements replication.ChangeObserver.
+func (s *Service) ReadProposalTimeMs() int64 {
+	if !s.config.Source.Map().Supports(release.Release040) {
+		return 0
+	}
+	return s.config.Clock.Now().UnixMilli()
+}
+
 // ObserveChanges implements replication.ChangeObserver.
 func (s *Service) ObserveChanges(descriptor *replication.Descriptor, index uint64, changes iter.Seq[replication.Change]) replication.Record {
 	encoded := s.encodingBuffers.Get().(*[]byte)
 	defer s.encodingBuffers.Put(encoded)
 	*encoded = (*encoded)[:0]
+	batch := &backuppb.ChangeBatch{}
+	nowMs := s.config.Clock.Now().UnixMilli()
+	changeCount := 0
 	for change := range changes {
-		*encoded = s.AppendRow(*encoded, change)
+		if !s.IsOmitted(change.Key) {
+			*encoded = s.AppendRow(*encoded, change)
+			batch.SetChangeTime(changeCount, cmp.Or(change.TimeMs, nowMs))
+			changeCount++
+		}
 	}
-	if len(*encoded) == 0 {
+	if changeCount == 0 {
 		return replication.Record{}
 	}
-	return s.addBatch(descriptor, index, bytes.Clone(*encoded), s.config.Clock.Now().UnixMilli())
+	batch.Changes = bytes.Clone(*encoded)
+	return s.addBatch(descriptor, index, batch)
 }
 
 // ObserveCreation implements replication.ChangeObserver. The first snapshots of the group carry its buffer.

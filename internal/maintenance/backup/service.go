@@ -167,8 +167,7 @@ func (s *Service) writeLog(ctx context.Context, host *replication.Host) error {
 		return err
 	}
 	s.exchangeCoverage(s.selectGroups((*group).isFollowerOutdated))
-	// Another voter may know that the changes are in the log.
-	s.exchangeCoverage(s.selectLedGroups((*group).lacksChanges)).Wait()
+	s.exchangeCoverage(s.selectLedGroups((*group).isLeaderOutdated)).Wait()
 	// The seal comes first, so that an extent that has just lost a drive stays complete.
 	sealErr := s.logWriter.SealDueExtents(ctx, s.computeMaxExtentAge())
 	return errors.Join(sealErr, s.appendChanges(ctx, host))

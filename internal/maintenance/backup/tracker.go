@@ -34,6 +34,8 @@ type group struct {
 	// descriptor and isLeader are from the last call of updateReplicas. Only a verified replica counts as a leader.
 	descriptor *replication.Descriptor
 	isLeader   bool
+	// wasLeader is isLeader before that call.
+	wasLeader bool
 	// applied is the replica's position at that call.
 	applied *backuppb.Position
 	changeAgreement
@@ -202,6 +204,7 @@ func (t *tracker) updateReplicas(statuses []replication.ReplicaStatus) {
 	defer t.mutex.Unlock()
 	for _, g := range t.groups {
 		g.descriptor = nil
+		g.wasLeader = g.isLeader
 		g.isLeader = false
 	}
 	for _, status := range statuses {
@@ -243,6 +246,12 @@ func (g *group) hasUnlinkedGap() bool { return g.hasGap() && g.coverage.Gap.IsAf
 
 // lacksChanges reports whether a change may be neither in the log nor in pending.
 func (g *group) lacksChanges() bool { return g.bufferStart.IsAfter(g.coverage.Complete) }
+
+// isLeaderOutdated reports whether a leader may have missed the statement that changes which it lacks, or has buffered
+// as a follower, are in the log.
+func (g *group) isLeaderOutdated() bool {
+	return g.lacksChanges() || !g.wasLeader && len(g.pending) > 0
+}
 
 // isFollowerOutdated reports whether a follower may have missed a statement, or may know of a gap that its leader does not.
 func (g *group) isFollowerOutdated() bool {

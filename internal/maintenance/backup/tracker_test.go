@@ -44,9 +44,9 @@ func TestNewLeaderWritesWhatItsPredecessorDidNot(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	first := newCheckpointedTracker(descriptor, 1<<20)
 	second := newCheckpointedTracker(descriptor, 1<<20)
-	first.addBatch(descriptor, 2, []byte("logged"), 0)
-	second.addBatch(descriptor, 2, []byte("logged"), 0)
-	second.addBatch(descriptor, 3, []byte("unlogged"), 0)
+	first.addBatch(descriptor, 2, makeBatch([]byte("logged"), 0))
+	second.addBatch(descriptor, 2, makeBatch([]byte("logged"), 0))
+	second.addBatch(descriptor, 3, makeBatch([]byte("unlogged"), 0))
 	_, coverage := first.writeAsLeader(2, descriptor)
 	second.mergeCoverage(coverage...)
 	set, _ := second.writeAsLeader(4, descriptor)
@@ -62,11 +62,11 @@ func TestLostChangesRequireACheckpoint(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	for name, loseChanges := range map[string]func(*tracker){
 		"new group":   func(t *tracker) { t.ObserveCreation(descriptor, 3) },
-		"full buffer": func(t *tracker) { t.addBatch(descriptor, 3, make([]byte, 1000), 0) },
+		"full buffer": func(t *tracker) { t.addBatch(descriptor, 3, makeBatch(make([]byte, 1000), 0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			leader := newCheckpointedTracker(descriptor, 1000)
-			leader.addBatch(descriptor, 2, make([]byte, 400), 0)
+			leader.addBatch(descriptor, 2, makeBatch(make([]byte, 400), 0))
 			loseChanges(leader)
 			leader.writeAsLeader(3, descriptor)
 			if leader.countGaps() != 1 {
@@ -85,12 +85,12 @@ func TestChildrenOfASplitShareThePendingBatchesOfTheirParent(t *testing.T) {
 	left := makeDescriptor(1, 2, "", "g")
 	children := []*replication.Descriptor{makeDescriptor(2, 2, "g", "p"), makeDescriptor(3, 2, "p", "")}
 	follower := newCheckpointedTracker(parent, 1<<20)
-	follower.addBatch(parent, 2, []byte("parent"), 0)
+	follower.addBatch(parent, 2, makeBatch([]byte("parent"), 0))
 	// This statement follows the split, so it says nothing about the keys of the children.
 	follower.mergeCoverage(&backuppb.Coverage{GroupId: 1, Generation: 2, Complete: makePosition(left, 100)})
 	for _, child := range children {
 		follower.ObserveSplit(1, child)
-		follower.addBatch(child, 2, []byte("child"), 0)
+		follower.addBatch(child, 2, makeBatch([]byte("child"), 0))
 	}
 	if set, _ := follower.writeAsLeader(2, children...); len(set.Batches) != 3 || len(set.Links) != 2 || follower.countGaps() > 0 {
 		t.Errorf("the children wrote {%v} with %d gaps, expected 3 batches and 2 links", set, follower.countGaps())
@@ -128,8 +128,8 @@ func TestFollowerReleasesABatchThatEndsWithEntriesWithoutChanges(t *testing.T) {
 	follower := newCheckpointedTracker(descriptor, 1<<20)
 	leader.enableDurability()
 	follower.enableDurability()
-	leader.addBatch(descriptor, 2, []byte("change"), 0)
-	follower.addBatch(descriptor, 3, []byte("change"), 0)
+	leader.addBatch(descriptor, 2, makeBatch([]byte("change"), 0))
+	follower.addBatch(descriptor, 3, makeBatch([]byte("change"), 0))
 	leader.writeAsLeader(3, descriptor)
 	leader.writeAsLeader(3, descriptor)
 	follower.mergeCoverage(leader.mergeCoverage(follower.groups[1].coverage)...)
@@ -158,8 +158,8 @@ func TestGapWithoutATimeBeginsAtTheCheckpoint(t *testing.T) {
 func TestCheckpointsAdvanceTheRecoveryPointDuringAnOverflow(t *testing.T) {
 	descriptor := makeDescriptor(1, 1, "", "")
 	leader := newCheckpointedTracker(descriptor, 1000)
-	leader.addBatch(descriptor, 2, make([]byte, 1000), time.Now().Add(-2*time.Hour).UnixMilli())
-	leader.addBatch(descriptor, 3, make([]byte, 1000), time.Now().UnixMilli())
+	leader.addBatch(descriptor, 2, makeBatch(make([]byte, 1000), time.Now().Add(-2*time.Hour).UnixMilli()))
+	leader.addBatch(descriptor, 3, makeBatch(make([]byte, 1000), time.Now().UnixMilli()))
 	leader.writeAsLeader(3, descriptor)
 	leader.mergeCoverage(&backuppb.Coverage{GroupId: 1, Checkpoint: makePosition(descriptor, 2), CheckpointMs: time.Now().Add(-time.Hour).UnixMilli()})
 	if lag := leader.measureGroupLags()[1]; lag < time.Hour || lag >= 2*time.Hour {
@@ -178,13 +178,13 @@ func TestCheckpointWaitsForTheLinkThatShowsAGap(t *testing.T) {
 			t.Fatalf("after %s, isLogged is %v with error %v, expected %v", step, actual, err, expected)
 		}
 	}
-	leader.addBatch(descriptor, 2, make([]byte, 1000), 0)
+	leader.addBatch(descriptor, 2, makeBatch(make([]byte, 1000), 0))
 	requireLogged("an overflow", false)
 	leader.planLogWrite()
 	requireLogged("a failed write", false)
 	leader.writeAsLeader(2, descriptor)
 	requireLogged("a write", true)
-	leader.addBatch(descriptor, 3, make([]byte, 1000), 0)
+	leader.addBatch(descriptor, 3, makeBatch(make([]byte, 1000), 0))
 	requireLogged("a later overflow", true)
 }
 
@@ -195,7 +195,7 @@ func TestLinkAfterAGapHasNoTimeBeforeTheLostChanges(t *testing.T) {
 	leader.enableDurability()
 	leader.writeAsLeader(1, descriptor)
 	leader.addCandidate(descriptor, replication.ChangeDigest{Index: 1, Value: 1}, 1000)
-	leader.addBatch(descriptor, 2, make([]byte, 1000), 1500)
+	leader.addBatch(descriptor, 2, makeBatch(make([]byte, 1000), 1500))
 	leader.recordAgreement(1, makePosition(descriptor, 1))
 	if link := leader.planLogWrite().set.Links[0]; link.Previous.Index != 2 || link.CompleteMs != 0 {
 		t.Errorf("the link is {%v}, expected one after entry 2 without complete_ms", link)

@@ -193,8 +193,9 @@ type ChangeBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`            // Of the last entry.
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // The cluster time at which the writer applied it.
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // The cluster time of its first change.
 	Changes       []byte                 `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	LaterTimes    []*ChangeTime          `protobuf:"bytes,5,rep,name=later_times,json=laterTimes,proto3" json:"later_times,omitempty"` // In the order of the changes. They need cluster version 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +258,67 @@ func (x *ChangeBatch) GetChanges() []byte {
 	return nil
 }
 
+func (x *ChangeBatch) GetLaterTimes() []*ChangeTime {
+	if x != nil {
+		return x.LaterTimes
+	}
+	return nil
+}
+
+// ChangeTime dates the changes of a batch from change_index on. The time of a change is that at which the leader
+// proposed its entry or, below cluster version 5, at which the writer applied it.
+type ChangeTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangeIndex   uint32                 `protobuf:"varint,1,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeTime) Reset() {
+	*x = ChangeTime{}
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeTime) ProtoMessage() {}
+
+func (x *ChangeTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeTime.ProtoReflect.Descriptor instead.
+func (*ChangeTime) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeTime) GetChangeIndex() uint32 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *ChangeTime) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Link states that its ChangeSet has every change of span after previous, up to last.
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +332,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +344,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +357,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetSpan() *KeySpan {
@@ -338,7 +400,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +412,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +425,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetSpan() *KeySpan {
@@ -404,7 +466,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +478,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[6]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +491,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Manifest) GetStore() string {
@@ -494,7 +556,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +568,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[7]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +581,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetExtentId() uint64 {
@@ -569,7 +631,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +643,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[8]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +656,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Coverage) GetGroupId() uint64 {
@@ -672,7 +734,7 @@ type Buffer struct {
 
 func (x *Buffer) Reset() {
 	*x = Buffer{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +746,7 @@ func (x *Buffer) String() string {
 func (*Buffer) ProtoMessage() {}
 
 func (x *Buffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[9]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +759,7 @@ func (x *Buffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Buffer.ProtoReflect.Descriptor instead.
 func (*Buffer) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Buffer) GetSpan() *KeySpan {
@@ -733,7 +795,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +807,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[10]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +820,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DigestRequest) GetId() uint64 {
@@ -793,7 +855,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +867,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[11]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +880,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestReport) GetRequestId() uint64 {
@@ -844,7 +906,7 @@ type CoverageList struct {
 
 func (x *CoverageList) Reset() {
 	*x = CoverageList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +918,7 @@ func (x *CoverageList) String() string {
 func (*CoverageList) ProtoMessage() {}
 
 func (x *CoverageList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[12]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +931,7 @@ func (x *CoverageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverageList.ProtoReflect.Descriptor instead.
 func (*CoverageList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CoverageList) GetGroups() []*Coverage {
@@ -891,7 +953,7 @@ type AppliedDigest struct {
 
 func (x *AppliedDigest) Reset() {
 	*x = AppliedDigest{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +965,7 @@ func (x *AppliedDigest) String() string {
 func (*AppliedDigest) ProtoMessage() {}
 
 func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[13]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +978,7 @@ func (x *AppliedDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigest.ProtoReflect.Descriptor instead.
 func (*AppliedDigest) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppliedDigest) GetGroupId() uint64 {
@@ -950,7 +1012,7 @@ type AppliedDigestList struct {
 
 func (x *AppliedDigestList) Reset() {
 	*x = AppliedDigestList{}
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1024,7 @@ func (x *AppliedDigestList) String() string {
 func (*AppliedDigestList) ProtoMessage() {}
 
 func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[14]
+	mi := &file_internal_maintenance_backup_backuppb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1037,7 @@ func (x *AppliedDigestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedDigestList.ProtoReflect.Descriptor instead.
 func (*AppliedDigestList) Descriptor() ([]byte, []int) {
-	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppliedDigestList) GetDigests() []*AppliedDigest {
@@ -1001,12 +1063,18 @@ const file_internal_maintenance_backup_backuppb_backup_proto_rawDesc = "" +
 	"\tChangeSet\x126\n" +
 	"\abatches\x18\x01 \x03(\v2\x1c.tristore.backup.ChangeBatchR\abatches\x12+\n" +
 	"\x05links\x18\x02 \x03(\v2\x15.tristore.backup.LinkR\x05links\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xa5\x01\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xe3\x01\n" +
 	"\vChangeBatch\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\achanges\x18\x04 \x01(\fR\achanges\"\xbb\x01\n" +
+	"\achanges\x18\x04 \x01(\fR\achanges\x12<\n" +
+	"\vlater_times\x18\x05 \x03(\v2\x1b.tristore.backup.ChangeTimeR\n" +
+	"laterTimes\"H\n" +
+	"\n" +
+	"ChangeTime\x12!\n" +
+	"\fchange_index\x18\x01 \x01(\rR\vchangeIndex\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xbb\x01\n" +
 	"\x04Link\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bprevious\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bprevious\x12-\n" +
@@ -1078,50 +1146,52 @@ func file_internal_maintenance_backup_backuppb_backup_proto_rawDescGZIP() []byte
 	return file_internal_maintenance_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_maintenance_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_maintenance_backup_backuppb_backup_proto_goTypes = []any{
 	(*Position)(nil),          // 0: tristore.backup.Position
 	(*KeySpan)(nil),           // 1: tristore.backup.KeySpan
 	(*ChangeSet)(nil),         // 2: tristore.backup.ChangeSet
 	(*ChangeBatch)(nil),       // 3: tristore.backup.ChangeBatch
-	(*Link)(nil),              // 4: tristore.backup.Link
-	(*Gap)(nil),               // 5: tristore.backup.Gap
-	(*Manifest)(nil),          // 6: tristore.backup.Manifest
-	(*Chunk)(nil),             // 7: tristore.backup.Chunk
-	(*Coverage)(nil),          // 8: tristore.backup.Coverage
-	(*Buffer)(nil),            // 9: tristore.backup.Buffer
-	(*DigestRequest)(nil),     // 10: tristore.backup.DigestRequest
-	(*DigestReport)(nil),      // 11: tristore.backup.DigestReport
-	(*CoverageList)(nil),      // 12: tristore.backup.CoverageList
-	(*AppliedDigest)(nil),     // 13: tristore.backup.AppliedDigest
-	(*AppliedDigestList)(nil), // 14: tristore.backup.AppliedDigestList
+	(*ChangeTime)(nil),        // 4: tristore.backup.ChangeTime
+	(*Link)(nil),              // 5: tristore.backup.Link
+	(*Gap)(nil),               // 6: tristore.backup.Gap
+	(*Manifest)(nil),          // 7: tristore.backup.Manifest
+	(*Chunk)(nil),             // 8: tristore.backup.Chunk
+	(*Coverage)(nil),          // 9: tristore.backup.Coverage
+	(*Buffer)(nil),            // 10: tristore.backup.Buffer
+	(*DigestRequest)(nil),     // 11: tristore.backup.DigestRequest
+	(*DigestReport)(nil),      // 12: tristore.backup.DigestReport
+	(*CoverageList)(nil),      // 13: tristore.backup.CoverageList
+	(*AppliedDigest)(nil),     // 14: tristore.backup.AppliedDigest
+	(*AppliedDigestList)(nil), // 15: tristore.backup.AppliedDigestList
 }
 var file_internal_maintenance_backup_backuppb_backup_proto_depIdxs = []int32{
 	3,  // 0: tristore.backup.ChangeSet.batches:type_name -> tristore.backup.ChangeBatch
-	4,  // 1: tristore.backup.ChangeSet.links:type_name -> tristore.backup.Link
+	5,  // 1: tristore.backup.ChangeSet.links:type_name -> tristore.backup.Link
 	1,  // 2: tristore.backup.ChangeBatch.span:type_name -> tristore.backup.KeySpan
 	0,  // 3: tristore.backup.ChangeBatch.position:type_name -> tristore.backup.Position
-	1,  // 4: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
-	0,  // 5: tristore.backup.Link.previous:type_name -> tristore.backup.Position
-	0,  // 6: tristore.backup.Link.last:type_name -> tristore.backup.Position
-	1,  // 7: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
-	1,  // 8: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
-	0,  // 9: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
-	7,  // 10: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
-	0,  // 11: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
-	0,  // 12: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
-	0,  // 13: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
-	0,  // 14: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
-	9,  // 15: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
-	1,  // 16: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
-	0,  // 17: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
-	8,  // 18: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
-	13, // 19: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 4: tristore.backup.ChangeBatch.later_times:type_name -> tristore.backup.ChangeTime
+	1,  // 5: tristore.backup.Link.span:type_name -> tristore.backup.KeySpan
+	0,  // 6: tristore.backup.Link.previous:type_name -> tristore.backup.Position
+	0,  // 7: tristore.backup.Link.last:type_name -> tristore.backup.Position
+	1,  // 8: tristore.backup.Gap.span:type_name -> tristore.backup.KeySpan
+	1,  // 9: tristore.backup.Manifest.span:type_name -> tristore.backup.KeySpan
+	0,  // 10: tristore.backup.Manifest.position:type_name -> tristore.backup.Position
+	8,  // 11: tristore.backup.Manifest.chunks:type_name -> tristore.backup.Chunk
+	0,  // 12: tristore.backup.Coverage.checkpoint:type_name -> tristore.backup.Position
+	0,  // 13: tristore.backup.Coverage.gap:type_name -> tristore.backup.Position
+	0,  // 14: tristore.backup.Coverage.complete:type_name -> tristore.backup.Position
+	0,  // 15: tristore.backup.Coverage.last_link:type_name -> tristore.backup.Position
+	10, // 16: tristore.backup.Coverage.buffer:type_name -> tristore.backup.Buffer
+	1,  // 17: tristore.backup.Buffer.span:type_name -> tristore.backup.KeySpan
+	0,  // 18: tristore.backup.Buffer.start:type_name -> tristore.backup.Position
+	9,  // 19: tristore.backup.CoverageList.groups:type_name -> tristore.backup.Coverage
+	14, // 20: tristore.backup.AppliedDigestList.digests:type_name -> tristore.backup.AppliedDigest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_backup_backuppb_backup_proto_init() }
@@ -1135,7 +1205,7 @@ func file_internal_maintenance_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc), len(file_internal_maintenance_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
