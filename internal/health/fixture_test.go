@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/placement"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -41,6 +42,7 @@ func newModel() *model {
 	}
 	m.Header.Sites = []*clusterpb.Site{{Name: "site1"}, {Name: "site2"}, {Name: "site3"}}
 	m.Header.IndexBootstrapped = true
+	m.Header.ClusterVersion = uint32(release.MetadataRecovery)
 	m.Nodes = map[uint32]*clusterpb.Node{}
 	m.Drives = map[uint64]*clusterpb.Drive{}
 	m.WorkingDrives = map[uint64]bool{}

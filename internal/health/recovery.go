@@ -27,6 +27,7 @@ func (s *Snapshot) describeRecovery() adminapi.RecoveryStatus {
 }
 
 func (s *Snapshot) addRecoveryFindings(findings *findingList) {
+	findings.addIf(!s.Supports(release.MetadataRecovery), recoveryPointOld, "cluster version %d writes no recovery point", s.ClusterVersion())
 	for _, node := range s.listSortedNodes() {
 		lag := s.getRecoveryLag(node)
 		findings.addIf(lag > cluster.MaxRecoveryPointAge, recoveryPointOld, "%s: %v", node.Name, lag.Round(time.Second))

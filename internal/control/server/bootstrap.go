@@ -58,9 +58,8 @@ func (s *Server) buildInitialMap(voters []placement.Node, cells [][]placement.No
 		Nodes:      s.config.Client.Config().Seeds,
 		AccessKeys: s.config.AccessKeys,
 	}
-	if !initial.Header.Settings.HoldClusterVersion { // Otherwise a node that never starts would keep the baseline.
-		initial.Header.ClusterVersion = s.config.Client.Config().Node.Binary.GetNewestVersion()
-	}
+	// Otherwise a node that never starts, or hold_cluster_version, would keep the baseline.
+	initial.Header.ClusterVersion = s.config.Client.Config().Node.Binary.GetNewestVersion()
 	for _, name := range s.config.SiteNames {
 		initial.Header.Sites = append(initial.Header.Sites, &clusterpb.Site{Name: name})
 	}
