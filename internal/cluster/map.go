@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -116,15 +117,21 @@ func (m *Map) IsDriveOnline(driveID uint64) bool {
 }
 
 // GroupMaintainer returns the node that runs the group's background work, or zero if no drive of
-// the group is online. Nodes with different map versions can disagree.
+// the group is online. It is a partitioned node only if all candidates are. Nodes with different map versions can disagree.
 func (m *Map) GroupMaintainer(group *clusterpb.Group) uint32 {
+	var firstNodeID uint32
 	for i := range group.DriveIds {
 		driveID := group.DriveIds[(int(group.Id)+i)%len(group.DriveIds)]
-		if m.IsDriveOnline(driveID) {
-			return m.Drives[driveID].NodeId
+		if !m.IsDriveOnline(driveID) {
+			continue
 		}
+		nodeID := m.Drives[driveID].NodeId
+		if !m.Nodes[nodeID].GetPartitioned() {
+			return nodeID
+		}
+		firstNodeID = cmp.Or(firstNodeID, nodeID)
 	}
-	return 0
+	return firstNodeID
 }
 
 // ListMaintainedGroups returns the IDs of the groups whose maintainer is nodeID, in ascending order.

@@ -81,6 +81,7 @@ type Client struct {
 	currentMap     atomic.Pointer[cluster.Map]
 	report         atomic.Pointer[func() Report]
 	isRepairIdle   atomic.Bool
+	partitions     partitionDetector // Used only by runHeartbeats.
 	refusal        atomic.Pointer[error]
 	readReplicaMap atomic.Pointer[func() *cluster.Map] // nil without a local control replica
 	updates        control.UpdateCache

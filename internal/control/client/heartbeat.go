@@ -9,6 +9,7 @@ import (
 	"github.com/tristore/tristore/internal/control"
 	"github.com/tristore/tristore/internal/control/controlpb"
 	"github.com/tristore/tristore/internal/control/schedule"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/timing"
 )
 
@@ -93,6 +94,9 @@ func (c *Client) sendHeartbeat() error {
 		ClusterId: c.config.Identity.ClusterID(), MapVersion: m.Version, WriterId: c.config.WriterID, MinimumEpoch: m.Header.Epoch,
 	}
 	request.IndexMountPoint = c.config.Identity.IndexMountPoint()
+	if c.config.Node.Roles.GetStorage() && m.Supports(release.Release040) {
+		request.Partitioned = c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())
+	}
 	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node
 		request.SiteNames = c.config.SiteNames

@@ -8,7 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/release"
 )
 
-// PlanNodes registers new and reconfigured nodes, and marks nodes down and up.
+// PlanNodes registers new and reconfigured nodes, and marks nodes as down, up or partitioned.
 func PlanNodes(o *Observation) []*clusterpb.Node {
 	timeout := cluster.Duration(o.Map.Settings().NodeDownTimeoutMs)
 	var changed []*clusterpb.Node
@@ -25,6 +25,10 @@ func PlanNodes(o *Observation) []*clusterpb.Node {
 		if issuedMs := observed.Heartbeat.GetCertificateIssuedMs(); next != nil && issuedMs > next.CertificateFloorMs && o.Map.Supports(release.Release040) {
 			next = next.CloneVT()
 			next.CertificateFloorMs = issuedMs
+		}
+		if heartbeat := o.getCurrentHeartbeat(nodeID); next != nil && heartbeat != nil && heartbeat.Partitioned != next.Partitioned {
+			next = next.CloneVT()
+			next.Partitioned = heartbeat.Partitioned
 		}
 		switch {
 		case next == nil:
@@ -49,6 +53,7 @@ func MergeConfiguration(current, configured *clusterpb.Node) *clusterpb.Node {
 	merged.ModifiedVersion = current.GetModifiedVersion()
 	merged.State = current.GetState()
 	merged.Down, merged.DownSinceMs = current.GetDown(), current.GetDownSinceMs()
+	merged.Partitioned = current.GetPartitioned()
 	merged.MaintenanceUntilMs = current.GetMaintenanceUntilMs()
 	merged.IndexMountPoint = current.GetIndexMountPoint()
 	merged.CertificateFloorMs = current.GetCertificateFloorMs()

@@ -25,7 +25,7 @@ func logChange(logger *slog.Logger, previous *cluster.Map, change *clusterpb.Map
 		logger.Info("index cell changed", "cell", cell.Id, "nodes", listNames(cell.NodeIds))
 	}
 	for _, node := range change.Nodes {
-		logger.Info("node changed", "name", node.Name, "down", node.Down, "address", node.Address)
+		logger.Info("node changed", "name", node.Name, "down", node.Down, "partitioned", node.Partitioned, "address", node.Address)
 	}
 	for _, drive := range change.Drives {
 		logger.Info("drive changed", "drive", formatDriveID(drive.Id), "name", previous.Nodes[drive.NodeId].GetName(),

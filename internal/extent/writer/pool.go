@@ -20,6 +20,8 @@ const (
 	// preferredGroupCount groups receive a Writer's extents in turn: few connections, but an alternative.
 	// Control moves the Writer to other groups as these fill.
 	preferredGroupCount = 2
+	// replacementEpochCount is how many epochs an old spare waits for its replacement.
+	replacementEpochCount = 2
 
 	allocationRetryInterval = 250 * time.Millisecond
 	// groupSearchInterval limits how often the whole map is searched for a healthier group. While a spare is
@@ -44,6 +46,13 @@ func (a allocation) groupID() uint32 { return cluster.ExtentGroupID(a.row.Id) }
 // isObsolete reports that drives or index ranges will reject the extent's writes or commits.
 func (a allocation) isObsolete(clusterMap *cluster.Map) bool {
 	return clusterMap.Groups[a.groupID()].GetGeneration() != a.row.GroupGeneration || a.row.Epoch <= clusterMap.Header.CollectableEpoch
+}
+
+// isReplacementOverdue reports that a spare has outlived refreshAge by replacementEpochCount epochs. It would hold back
+// collection in the whole cluster, whatever prevents its replacement. Epochs do not advance while control is down.
+func (a allocation) isReplacementOverdue(clusterMap *cluster.Map, refreshAge time.Duration) bool {
+	refreshEpochCount := uint64(refreshAge.Milliseconds() / max(clusterMap.Settings().EpochIntervalMs, 1))
+	return clusterMap.Header.Epoch > a.row.Epoch+refreshEpochCount+replacementEpochCount
 }
 
 // extentPool keeps allocated, unwritten extents, so that no write waits for control.
@@ -202,7 +211,9 @@ func (p *extentPool) planAllocation(clusterMap *cluster.Map) (*cluster.Allocatio
 	isOld := func(spare allocation) bool {
 		return !slices.ContainsFunc(useful, func(other allocation) bool { return other.row == spare.row })
 	}
-	p.discard(func(spare allocation) bool { return isOld(spare) && (isFilled || spare.isObsolete(clusterMap)) })
+	p.discard(func(spare allocation) bool {
+		return isOld(spare) && (isFilled || spare.isObsolete(clusterMap) || spare.isReplacementOverdue(clusterMap, refreshAge))
+	})
 	searchInterval := groupSearchInterval
 	if bestPenalty < extent.UnwritablePenalty {
 		searchInterval = max(searchInterval, time.Duration(len(clusterMap.Nodes))*groupSearchIntervalPerNode)

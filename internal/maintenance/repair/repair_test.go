@@ -142,6 +142,7 @@ func TestRebuildResumesAfterPowerLossOfDestination(t *testing.T) {
 		f.Network.Isolate(destination.ID)
 		resume()
 		f.services[destination.ID].Close()
+		f.Network.ResetConnections(destination.ID) // Heal must not deliver a response from after the power loss.
 		destination.Stop()
 		f.Network.Heal()
 		destination.Start(crashed)
