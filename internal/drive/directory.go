@@ -22,7 +22,7 @@ const (
 //   - A valid superblock of this cluster and node is opened.
 //   - An empty directory is formatted as a new drive, unless it was a mount point and no longer is.
 //   - Anything else is reported as a failure, is not modified, and is examined again at every check.
-//   - A drive that failed by an I/O error is not opened again by this process.
+//   - A drive that failed by an I/O error is not opened again by this process. One that stalled is, once its I/O has ended.
 type directory struct {
 	service    *Service
 	filesystem drivefs.FS
@@ -54,8 +54,14 @@ func (c *directory) startCheck() <-chan struct{} {
 		if c.slowCount++; !isSlow && c.runningCheck == nil {
 			c.slowCount = 0
 		}
+		modificationStallCount := current.countModificationStall()
+		if modificationStallCount >= slowCheckCount {
+			c.slowCount = max(c.slowCount, slowCheckCount)
+		}
 		if c.stallCount >= failedStallCount {
-			_ = current.fail(fmt.Errorf("no I/O has completed for %v", failedStallCount*CheckInterval))
+			_ = current.fail(fmt.Errorf("%w: no I/O has completed for %v", errStalled, failedStallCount*CheckInterval))
+		} else if modificationStallCount > failedStallCount {
+			_ = current.fail(fmt.Errorf("%w: a write has not completed for %v", errStalled, failedStallCount*CheckInterval))
 		}
 	}
 	if current == nil && c.failure == nil && c.runningCheck != nil {
@@ -96,6 +102,9 @@ func (c *directory) finishCheck(current *drive, failure error) {
 	if failure != nil && c.failure == nil && current == nil && !errors.Is(failure, errServiceClosed) {
 		c.service.config.Logger.Error("drive directory is unusable", "path", c.filesystem.Path(), "error", failure)
 	}
+	if current != c.drive {
+		c.stallCount = 0
+	}
 	close(c.runningCheck)
 	c.drive, c.failure, c.runningCheck = current, failure, nil
 }
@@ -132,7 +141,7 @@ func (c *directory) open(previous *drive) (*drive, error) {
 		return nil, fmt.Errorf("directory %s holds a drive of cluster %016x, and this is cluster %016x", c.filesystem.Path(), loaded.clusterID, clusterMap.Header.ClusterId)
 	case loaded.nodeID != nodeID:
 		return nil, fmt.Errorf("directory %s holds a drive of node %q (ID %d)", c.filesystem.Path(), clusterMap.Nodes[loaded.nodeID].GetName(), loaded.nodeID)
-	case previous != nil && previous.driveID == loaded.driveID && !errors.Is(previous.getFailure(), errDirectoryChanged):
+	case previous != nil && previous.driveID == loaded.driveID && !previous.canReopen():
 		return nil, previous.getFailure()
 	}
 	opened, err := openDrive(&c.service.environment, c.filesystem, volume, loaded, staleCopy)

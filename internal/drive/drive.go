@@ -32,6 +32,9 @@ type drive struct {
 	logger    *slog.Logger
 	scheduler *scheduler
 
+	superblockStall stallCounter
+	hasWriteError   atomic.Bool
+
 	// superblockToken is held while the superblock is written. It guards the next three fields.
 	superblockToken    chan struct{}
 	nextSuperblockCopy int
@@ -154,6 +157,7 @@ func (d *drive) classifyWriteError(err error) error {
 	case errors.Is(err, fs.ErrNotExist):
 		return d.classifyPathError(err)
 	default:
+		d.hasWriteError.Store(true)
 		return d.fail(err)
 	}
 }

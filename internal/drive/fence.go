@@ -141,7 +141,8 @@ func (d *drive) persistFences() error {
 	}
 	for range superblockCopyCount {
 		// After a failure, the next write starts with the same copy, and leaves the intact one alone.
-		if err := writeSuperblockCopy(d.filesystem, d.nextSuperblockCopy, encoded); err != nil {
+		err := d.superblockStall.runModification(func() error { return writeSuperblockCopy(d.filesystem, d.nextSuperblockCopy, encoded) })
+		if err != nil {
 			return d.classifyWriteError(err)
 		}
 		d.nextSuperblockCopy = (d.nextSuperblockCopy + 1) % superblockCopyCount

@@ -36,6 +36,7 @@ type operation struct {
 type fileWriter struct {
 	drive *drive
 	key   fileKey
+	stall stallCounter
 
 	// Guarded by drive.mutex.
 	queue      []operation
@@ -78,7 +79,7 @@ func (w *fileWriter) run() {
 	for batch := w.takeBatch(); batch != nil; batch = w.takeBatch() {
 		var err error
 		if batch[0].run != nil {
-			err = batch[0].run()
+			err = w.stall.runModification(batch[0].run)
 		} else {
 			batch, err = w.executeWrites(batch)
 		}
@@ -143,7 +144,7 @@ func (w *fileWriter) executeWrites(batch []operation) ([]operation, error) {
 		}
 	}
 	start := time.Now()
-	if err := w.writeAndSync(valid); err != nil {
+	if err := w.stall.runModification(func() error { return w.writeAndSync(valid) }); err != nil {
 		return valid, d.classifyWriteError(err)
 	}
 	d.metrics.writeSeconds.Observe(time.Since(start).Seconds())

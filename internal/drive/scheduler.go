@@ -41,13 +41,19 @@ type scheduler struct {
 
 	mutex   sync.Mutex
 	classes [classCount]classState
-	// The times before which the byte rates forbid the next operation. Repair and repacking share one.
-	repairRateTime, scrubRateTime time.Time
-	timer                         *time.Timer
-	failure                       error
+	// The last operations under each byte rate. Repair and repacking share one.
+	lastRepair, lastScrub ratedOperation
+	timer                 *time.Timer
+	failure               error
 	// The operations that finished since the last checkProgress, and their total duration.
 	finishedCount    int
 	finishedDuration time.Duration
+}
+
+// ratedOperation delays the next operation by its duration at the byte rate that is current then.
+type ratedOperation struct {
+	startTime time.Time
+	byteCount int
 }
 
 type classState struct {
@@ -154,10 +160,11 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		return higher.runningCount > 0 || len(higher.waiters) > 0 || now.Sub(higher.finishTime) < activityWindow
 	})
 	settings := s.source.Map().Settings()
-	rateTime, bytesPerSecond := &s.repairRateTime, settings.RepairBytesPerSecond
+	last, bytesPerSecond := &s.lastRepair, settings.RepairBytesPerSecond
 	if class == ClassScrub {
-		rateTime, bytesPerSecond = &s.scrubRateTime, settings.ScrubBytesPerSecond
+		last, bytesPerSecond = &s.lastScrub, settings.ScrubBytesPerSecond
 	}
+	rateTime := last.startTime.Add(time.Duration(uint64(last.byteCount) * uint64(time.Second) / max(bytesPerSecond, 1)))
 	runningCount, maxRunningCount := state.runningCount, maxBackgroundOperations
 	hasRecentClient := s.hasRecentClientLocked(now)
 	if isContended || hasRecentClient {
@@ -171,11 +178,11 @@ func (s *scheduler) tryStartLocked(class Class, byteCount int, now time.Time) ti
 		return untilRelease
 	case isContended && now.Before(state.pauseEnd):
 		return min(state.pauseEnd.Sub(now), activityWindow)
-	case bytesPerSecond > 0 && now.Before(*rateTime):
+	case bytesPerSecond > 0 && now.Before(rateTime):
 		return min(rateTime.Sub(now), time.Second) // The setting may change.
 	}
 	if bytesPerSecond > 0 {
-		*rateTime = now.Add(time.Duration(uint64(byteCount) * uint64(time.Second) / bytesPerSecond))
+		*last = ratedOperation{now, byteCount}
 	}
 	state.runningCount++
 	return 0
@@ -210,10 +217,20 @@ func (s *scheduler) dispatchLocked(now time.Time) {
 func (s *scheduler) checkProgress() (isStalled, isSlow bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isStalled = s.finishedCount == 0 && slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+	isStalled = s.finishedCount == 0 && s.isBusyLocked()
 	isSlow = isStalled || s.finishedDuration > time.Duration(s.finishedCount)*slowOperationDuration
 	s.finishedCount, s.finishedDuration = 0, 0
 	return isStalled, isSlow
+}
+
+func (s *scheduler) isBusyLocked() bool {
+	return slices.ContainsFunc(s.classes[:], func(state classState) bool { return state.runningCount > 0 })
+}
+
+func (s *scheduler) isBusy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isBusyLocked()
 }
 
 // close fails the waiting and all later operations with failure.

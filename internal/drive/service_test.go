@@ -460,3 +460,16 @@ func TestDeletingOpenFileThatHasVanishedDoesNotFailDrive(t *testing.T) {
 		f.requireError(<-f.startAppend(f.selectExtent(1, 2), 1, 0, 1), nil)
 	})
 }
+
+func TestRaisedRepairRateAppliesAtOnce(t *testing.T) {
+	runWithFixture(t, 1, func(f *fixture) {
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = 1000 })
+		f.requireError(f.repairBlocks(0, 100), nil)
+		f.Source.UpdateSettings(func(settings *clusterpb.Settings) { settings.RepairBytesPerSecond = 100 * drive.BlockSize })
+		start := time.Now()
+		f.requireError(f.repairBlocks(100, 1), nil)
+		if elapsed := time.Since(start); elapsed > 2*time.Second {
+			f.Errorf("the write took %v of virtual time, expected 1s", elapsed)
+		}
+	})
+}

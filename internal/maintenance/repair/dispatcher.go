@@ -30,11 +30,16 @@ type dispatcher struct {
 	rows map[uint64]*clusterpb.Extent
 	// queue has the next task of each row that is neither running nor waiting for a retry, in order.
 	queue        []*task
-	isRunning    map[uint64]bool
+	running      map[uint64]runningTask // By extent ID.
 	driveTasks   map[uint64]int
 	failures     map[uint64]failure
 	results      chan taskResult
 	nextPollTime time.Time
+}
+
+type runningTask struct {
+	destinationDriveID uint64
+	cancel             context.CancelFunc
 }
 
 type failure struct {
@@ -51,7 +56,7 @@ type taskResult struct {
 
 func newDispatcher(service *Service) *dispatcher {
 	return &dispatcher{
-		service: service, isRunning: map[uint64]bool{}, driveTasks: map[uint64]int{}, failures: map[uint64]failure{},
+		service: service, running: map[uint64]runningTask{}, driveTasks: map[uint64]int{}, failures: map[uint64]failure{},
 		results: make(chan taskResult, maxRunningTasks),
 	}
 }
@@ -70,6 +75,7 @@ func (d *dispatcher) run(ctx context.Context) {
 				d.service.logFailure(ctx, "degraded extents could not be listed", d.poll(ctx))
 				d.nextPollTime = now.Add(time.Duration(len(d.rows)) * pollDelayPerRow)
 			}
+			d.cancelOfflineTasks()
 			d.planQueue()
 		}
 		d.startTasks(ctx)
@@ -100,6 +106,17 @@ func compareTasks(first, second *task) int {
 	return cmp.Or(cmp.Compare(first.priority, second.priority), cmp.Compare(first.row.Id, second.row.Id))
 }
 
+// cancelOfflineTasks ends the tasks whose destination is offline. A write to it may never return, and the other
+// slots of the extent wait for the task.
+func (d *dispatcher) cancelOfflineTasks() {
+	clusterMap := d.service.config.Source.Map()
+	for _, running := range d.running {
+		if !clusterMap.IsDriveOnline(running.destinationDriveID) {
+			running.cancel()
+		}
+	}
+}
+
 // planQueue computes every margin again, from the current map.
 func (d *dispatcher) planQueue() {
 	clusterMap, now := d.service.config.Source.Map(), time.Now()
@@ -107,7 +124,7 @@ func (d *dispatcher) planQueue() {
 	for extentID, row := range d.rows {
 		failed := d.failures[extentID]
 		next := planTask(clusterMap, row, failed.count)
-		if next != nil && !d.isRunning[extentID] && (!now.Before(failed.retryTime) || next.online != failed.online) {
+		if _, isRunning := d.running[extentID]; next != nil && !isRunning && (!now.Before(failed.retryTime) || next.online != failed.online) {
 			d.queue = append(d.queue, next)
 		}
 	}
@@ -116,23 +133,25 @@ func (d *dispatcher) planQueue() {
 
 func (d *dispatcher) startTasks(ctx context.Context) {
 	d.queue = slices.DeleteFunc(d.queue, func(next *task) bool {
-		if len(d.isRunning) >= maxRunningTasks || d.driveTasks[next.destination.DriveID] >= maxTasksPerDrive {
+		if len(d.running) >= maxRunningTasks || d.driveTasks[next.destination.DriveID] >= maxTasksPerDrive {
 			return false
 		}
-		d.isRunning[next.row.Id] = true
+		ctx, cancel := context.WithCancel(ctx)
+		d.running[next.row.Id] = runningTask{next.destination.DriveID, cancel}
 		d.driveTasks[next.destination.DriveID]++
 		d.service.workers.Go(func(context.Context) {
+			defer cancel()
 			row, err := d.service.runTask(ctx, next)
 			d.results <- taskResult{next, row, err}
 		})
 		return true
 	})
-	d.service.metrics.queuedExtents.Set(float64(len(d.queue) + len(d.isRunning)))
+	d.service.metrics.queuedExtents.Set(float64(len(d.queue) + len(d.running)))
 }
 
 func (d *dispatcher) finishTask(ctx context.Context, result taskResult) {
 	finished, extentID := result.task, result.task.row.Id
-	delete(d.isRunning, extentID)
+	delete(d.running, extentID)
 	if d.driveTasks[finished.destination.DriveID]--; d.driveTasks[finished.destination.DriveID] == 0 {
 		delete(d.driveTasks, finished.destination.DriveID)
 	}

@@ -40,7 +40,7 @@ func (s *Service) handlePartialSum(ctx context.Context, request *repairpb.Partia
 		}
 	}
 	if !failed.IsEmpty() {
-		response := &repairpb.PartialSumResponse{}
+		response := &repairpb.PartialSumResponse{ReadLatenciesMs: latenciesMs}
 		response.SetFailedSlots(failed)
 		return response, rpc.Payload{}, nil
 	}
@@ -88,12 +88,12 @@ func selectSources(geometry erasure.Geometry, slot int, candidates erasure.SlotS
 	return geometry.SelectSources(erasure.SlotSet{}, slices.Values(slots), 0)
 }
 
-// decodeWindow fills blocks from partial sums. It avoids the slots that are marked missing if it can,
+// decodeWindow fills blocks from partial sums. It avoids the slots that are missing or stalled if it can,
 // and replaces the sources that fail.
 func (r *rebuild) decodeWindow(ctx context.Context, firstBlock uint32, blocks []byte) (drive.BlockStates, error) {
 	for ctx.Err() == nil {
 		candidates := r.findReachableSlots().Without(r.slot).Subtract(r.failedSources)
-		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources} {
+		for _, avoided := range []erasure.SlotSet{r.missing, r.suspectedSources, r.service.latencies.findStalledSlots(r.DriveIds)} {
 			if r.geometry.CanDecode(r.slot, candidates.Subtract(avoided)) {
 				candidates = candidates.Subtract(avoided)
 			}

@@ -63,7 +63,11 @@ func (s *Service) handleRebuild(ctx context.Context, request *repairpb.RebuildRe
 		return nil, err
 	}
 	r.existing = r.newFileReader(r.destination, min(existingBlockCount, r.blockCount))
-	if source := t.locateShard(t.slot); t.online.Contains(t.slot) && source != r.destination {
+	responsive := t.online.Subtract(s.latencies.findStalledSlots(t.DriveIds))
+	if !t.geometry.CanDecode(t.slot, responsive.Subtract(r.missing).Without(t.slot)) {
+		responsive = t.online
+	}
+	if source := t.locateShard(t.slot); responsive.Contains(t.slot) && source != r.destination {
 		r.copied = r.newFileReader(source, r.blockCount)
 	}
 	r.decoded = unitReader{extentID: t.ExtentId, slot: t.slot, endBlock: r.blockCount, fetch: r.decodeWindow}
@@ -103,7 +107,11 @@ func (r *rebuild) newFileReader(shard drive.Shard, endBlock uint32) unitReader {
 				r.service.drives.WaitForPacer(ctx, r.class, blockCount)
 			}
 			var read *buffer.Buffer
+			startTime := time.Now()
 			read, states, failure = r.readShard(ctx, shard, firstBlock, blockCount)
+			if shard != r.destination {
+				r.service.latencies.recordLatency(shard.DriveID, time.Since(startTime))
+			}
 			if failure == nil {
 				copy(blocks, read.Bytes)
 				read.Release()
