@@ -37,6 +37,8 @@ type followerState struct {
 	isRegressed       bool
 	mayGetEmptyAppend bool
 	hasFailedTransfer bool
+	// confirmedRunID is the run of the follower's store in which it last answered a position request.
+	confirmedRunID uint64
 	// isSecondary is set if a quorum of other followers answers sooner.
 	isSecondary bool
 	// readingEndTick is when the follower no longer counts as serving quorum reads.

@@ -41,7 +41,10 @@ func (r *replica) reconcileMembership() {
 	switch {
 	case !isJoint(r.descriptor):
 		next = planReconfiguration(r.descriptor, r.findDesiredVoters(), r.host.findLiveStoreID,
-			func(learner *pb.Replica) bool { return l.getFollower(learner.ReplicaId).isCaughtUp })
+			func(learner *pb.Replica) bool {
+				return l.getFollower(learner.ReplicaId).isCaughtUp && r.isKnownConfirmed(learner)
+			})
+		r.pollUnconfirmedLearners()
 	case election.IsIncomingVoter(r.descriptor.FindReplica(r.id)):
 		next = planJointExit(r.descriptor)
 	default:
@@ -52,6 +55,32 @@ func (r *replica) reconcileMembership() {
 		l.isReconfiguring = true
 		command := &pb.HostCommand{ExpectedGeneration: r.descriptor.Generation, Operation: &pb.HostCommand_Reconfiguration{Reconfiguration: next}}
 		r.proposeHostCommand(command, func(any, error) { l.isReconfiguring = false })
+	}
+}
+
+// isKnownConfirmed reports whether the live member has shown the leader that its present run is confirmed. With a
+// site and one more voter down, an election needs five confirmed voters, and only a leader can confirm one.
+func (r *replica) isKnownConfirmed(member *pb.Replica) bool {
+	return r.leader.getFollower(member.ReplicaId).confirmedRunID == r.host.peers[member.NodeId].runID
+}
+
+// pollUnconfirmedLearners sends the request of a quorum read, which only a confirmed replica answers.
+func (r *replica) pollUnconfirmedLearners() {
+	for _, member := range r.descriptor.Replicas {
+		if member.Role == pb.Role_ROLE_LEARNER && r.host.isMemberLive(member) && !r.isKnownConfirmed(member) {
+			r.send(member.ReplicaId, &pb.Message{Kind: pb.MessageKind_KIND_POSITION_REQUEST})
+			r.wake()
+		}
+	}
+}
+
+// recordConfirmedRun takes the sender of a position response.
+func (r *replica) recordConfirmedRun(replicaID uint64) {
+	if r.leader == nil {
+		return
+	}
+	if p := r.host.peers[r.findNodeID(replicaID)]; p != nil {
+		r.leader.getFollower(replicaID).confirmedRunID = p.runID
 	}
 }
 
@@ -99,7 +128,7 @@ func hasSameSiteCounts(first, second []Member) bool {
 // planReconfiguration returns the next configuration of a group that is not joint, or nil.
 // findLiveStoreID returns 0 for a node that is not live.
 func planReconfiguration(
-	descriptor *Descriptor, desired []Member, findLiveStoreID func(nodeID uint32) uint64, isCaughtUp func(learner *pb.Replica) bool,
+	descriptor *Descriptor, desired []Member, findLiveStoreID func(nodeID uint32) uint64, canPromote func(learner *pb.Replica) bool,
 ) *pb.Reconfiguration {
 	isDesired := func(member *pb.Replica) bool {
 		storeID := findLiveStoreID(member.NodeId)
@@ -131,7 +160,7 @@ func planReconfiguration(
 	var learners []*pb.Replica
 	for _, member := range next.Replicas {
 		if member.Role == pb.Role_ROLE_LEARNER && isLive(member) {
-			if !isCaughtUp(member) {
+			if !canPromote(member) {
 				return nil
 			}
 			learners = append(learners, member)

@@ -166,6 +166,7 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_POSITION_REQUEST:
 		r.handlePositionRequest(message)
 	case pb.MessageKind_KIND_POSITION_RESPONSE:
+		r.recordConfirmedRun(message.FromReplicaId)
 		r.handlePositionResponse(message)
 	case pb.MessageKind_KIND_TERM_REQUEST:
 		r.handleTermRequest(message)
