@@ -155,13 +155,16 @@ func planReconfiguration(
 	}
 
 	// All live learners are swapped together, so that a group that moves is never split over cells.
+	// Only the replacement of a dead voter does not wait, because another learner may never catch up.
 	next = next.CloneVT()
 	isLive := func(member *pb.Replica) bool { return findLiveStoreID(member.NodeId) == member.StoreId }
 	var learners []*pb.Replica
+	isWaiting := false
 	for _, member := range next.Replicas {
 		if member.Role == pb.Role_ROLE_LEARNER && isLive(member) {
 			if !canPromote(member) {
-				return nil
+				isWaiting = true
+				continue
 			}
 			learners = append(learners, member)
 		}
@@ -172,7 +175,7 @@ func planReconfiguration(
 	for _, isReplaceable := range []func(learner, voter *pb.Replica) bool{
 		func(learner, voter *pb.Replica) bool { return voter.NodeId == learner.NodeId },
 		func(_, voter *pb.Replica) bool { return !isDesired(voter) && !isLive(voter) },
-		func(_, voter *pb.Replica) bool { return !isDesired(voter) },
+		func(_, voter *pb.Replica) bool { return !isDesired(voter) && !isWaiting },
 	} {
 		for _, learner := range learners {
 			for _, voter := range next.Replicas {
