@@ -183,7 +183,10 @@ func (r *replica) handleMessage(message *pb.Message) {
 	case pb.MessageKind_KIND_COMMIT_MISSING:
 		r.handleMissingCommit(message)
 	case pb.MessageKind_KIND_SNAPSHOT_REQUEST:
-		r.recordHistory(message.FromReplicaId, nil)
+		// A node's new store answers in the name of its former replica, and is no witness of that replica's history.
+		if member := r.descriptor.FindReplica(message.FromReplicaId); member != nil && r.host.isMemberLive(member) {
+			r.recordHistory(message.FromReplicaId, nil)
+		}
 		r.handleSnapshotRequest(message.FromReplicaId)
 	case pb.MessageKind_KIND_DESCRIPTOR_NOTICE:
 		r.learnDescriptor(message.GroupDescriptor)

@@ -17,8 +17,9 @@ func (r *replica) pollTerms() {
 	r.finishPollIfSafe()
 }
 
+// pollMember also asks a node that now has another store. That store may know that r was removed.
 func (r *replica) pollMember(member *pb.Replica) {
-	if request := r.election.MakeTermRequest(member.ReplicaId, r.getLocalState()); request != nil && r.host.isMemberLive(member) {
+	if request := r.election.MakeTermRequest(member.ReplicaId, r.getLocalState()); request != nil && r.host.findLiveStoreID(member.NodeId) != 0 {
 		r.send(member.ReplicaId, request)
 	}
 }
