@@ -46,10 +46,14 @@ type history struct {
 	scratch  *pebble.DB
 	// visitDeletion, if not nil, receives each deletion of a single row that scanRows applies.
 	visitDeletion deletionVisitor
+	// manifests is the argument of listDeletionGaps, and is not set in a recovery.
+	manifests []*backuppb.Manifest
 
 	mutex     sync.Mutex // Guards the following fields while the log is read.
 	links     map[*recoverypb.Base]linkSet
 	localRows map[localRowID]localChange
+	// lastLegacyChangeMs is the time of the newest change that was logged without release.Release040.
+	lastLegacyChangeMs int64
 	// lastPosition is nil, or the encoded position after which changes are ignored.
 	lastPosition []byte
 }
@@ -128,6 +132,11 @@ func (h *history) findBases(keys *backuppb.KeySpan) []*recoverypb.Base {
 	return h.bases[first:end]
 }
 
+// isBatchReplayed reports whether the batch that ends at position and newestMs follows base, or is too recent to be skipped.
+func isBatchReplayed(base *recoverypb.Base, position *backuppb.Position, newestMs int64) bool {
+	return position.IsAfter(base.Position) || base.ReplayFromMs != 0 && newestMs >= base.ReplayFromMs
+}
+
 func (h *history) addChangeSet(message []byte) error {
 	set := &backuppb.ChangeSet{}
 	if err := set.UnmarshalVT(message); err != nil {
@@ -137,7 +146,8 @@ func (h *history) addChangeSet(message []byte) error {
 	writes := h.scratch.NewBatch()
 	defer writes.Close()
 	for _, batch := range set.Batches {
-		if !slices.ContainsFunc(h.findBases(batch.Span), func(base *recoverypb.Base) bool { return batch.Position.IsAfter(base.Position) }) {
+		newestMs := batch.FindNewestTimeMs()
+		if !slices.ContainsFunc(h.findBases(batch.Span), func(base *recoverypb.Base) bool { return isBatchReplayed(base, batch.Position, newestMs) }) {
 			continue
 		}
 		if err := h.addBatch(writes, batch); err != nil {
@@ -153,6 +163,7 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) er
 		changes = append(changes, change)
 		return nil
 	})
+	newestMs := batch.FindNewestTimeMs()
 	var key, value []byte
 	for index, change := range changes {
 		if replication.IsLocalRow(change.Key) {
@@ -160,7 +171,7 @@ func (h *history) addBatch(writes *pebble.Batch, batch *backuppb.ChangeBatch) er
 			continue
 		}
 		spanIndex := sort.Search(len(h.rowSpans), func(index int) bool { return bytes.Compare(change.Key, h.rowSpans[index].End) < 0 })
-		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !batch.Position.IsAfter(h.rowSpans[spanIndex].base.Position) {
+		if spanIndex == len(h.rowSpans) || !containsRow(h.rowSpans[spanIndex].Span, change.Key) || !isBatchReplayed(h.rowSpans[spanIndex].base, batch.Position, newestMs) {
 			continue
 		}
 		key = append(appendEscapedKey(key[:0], change.Key), 0, 1)

@@ -8,14 +8,20 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // linkSet holds the links of one base. Of those that differ only in their time, it keeps the latest.
 type linkSet map[linkID]*backuppb.Link
 
-type linkID struct{ start, end, positions string }
+type linkID struct {
+	start, end, positions string
+	// isDurable reports that the link was written with release.Release040.
+	isDurable bool
+}
 
 func (h *history) addLinks(set *backuppb.ChangeSet) {
 	var legacyMs int64
@@ -26,6 +32,7 @@ func (h *history) addLinks(set *backuppb.ChangeSet) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.lastLegacyChangeMs = max(h.lastLegacyChangeMs, legacyMs)
 	for _, link := range set.Links {
 		link.CompleteMs = cluster.DiscardFutureTime(cmp.Or(link.CompleteMs, legacyMs), time.Now().UnixMilli())
 		for _, base := range h.findBases(link.Span) {
@@ -33,7 +40,7 @@ func (h *history) addLinks(set *backuppb.ChangeSet) {
 			if !link.Last.IsAfter(base.Position) { // The base has its changes, so only its time matters.
 				kept = &backuppb.Link{Span: link.Span, CompleteMs: link.CompleteMs}
 			}
-			id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last))}
+			id := linkID{string(kept.Span.GetStart()), string(kept.Span.GetEnd()), string(appendPosition(appendPosition(nil, kept.Previous), kept.Last)), set.StoreId != 0}
 			if kept.CompleteMs >= h.links[base][id].GetCompleteMs() {
 				h.links[base][id] = kept
 			}
@@ -72,9 +79,12 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 	links := slices.DeleteFunc(slices.Collect(maps.Values(h.links[base])), func(link *backuppb.Link) bool { return !link.Span.Overlaps(keys) })
 	slices.SortFunc(links, func(a, b *backuppb.Link) int { return cmp.Or(a.Previous.Compare(b.Previous), a.Last.Compare(b.Last)) })
 	reached := logPoint{base.Position, cluster.DiscardFutureTime(base.Checkpoint.GetStartMs(), time.Now().UnixMilli())}
+	if base.Position == nil {
+		reached.timeMs = 0
+	}
 	complete = reached
 	for _, link := range links {
-		if link.Previous.IsAfter(reached.position) {
+		if link.Previous.IsAfter(reached.position) && !h.isContinuation(base, keys, reached.position, link.Previous) {
 			gaps = append(gaps, &backuppb.Gap{Span: keys, StartMs: reached.timeMs})
 		}
 		for index := len(gaps) - 1; index >= 0 && gaps[index].EndMs == 0 && link.CompleteMs != 0; index-- {
@@ -85,7 +95,64 @@ func (h *history) followLinks(base *recoverypb.Base, keys *backuppb.KeySpan) (co
 			complete = reached
 		}
 	}
+	if base.Position == nil && len(links) == 0 {
+		gaps = append(gaps, &backuppb.Gap{Span: keys})
+	} else if endMs := h.findTailGapEndMs(base, keys, reached.position); endMs != 0 {
+		gaps = append(gaps, &backuppb.Gap{Span: keys, StartMs: reached.timeMs, EndMs: endMs})
+	}
 	return complete, gaps
+}
+
+// isContinuation reports whether a replay for undelete misses no deletion between reached and next. With
+// release.Release040, a recovery archives the changes of its survivors first, or sets Header.UnarchivedBeforeMs.
+// No checkpoint is newer than the log.
+func (h *history) isContinuation(base *recoverypb.Base, keys *backuppb.KeySpan, reached, next *backuppb.Position) bool {
+	if base.ReplayFromMs == 0 || !replication.IsInitialPosition(next.Generation, next.Index) {
+		return false
+	}
+	if replication.GetIncarnation(next.Generation) == 0 {
+		return true
+	}
+	isControl := h.schema.Store == backup.ControlStore
+	return reached != nil && (isControl || h.hasDurableChanges(base, keys, next))
+}
+
+// hasDurableChanges reports whether a link or a checkpoint of keys before next was written with release.Release040.
+// All links of an idle group can have expired.
+func (h *history) hasDurableChanges(base *recoverypb.Base, keys *backuppb.KeySpan, next *backuppb.Position) bool {
+	for id, link := range h.links[base] {
+		if id.isDurable && link.Span.Overlaps(keys) && next.IsAfter(link.Last) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.manifests, func(manifest *backuppb.Manifest) bool {
+		return manifest.HasDurableChanges && manifest.Span.Overlaps(keys) && next.IsAfter(manifest.Position)
+	})
+}
+
+// findTailGapEndMs returns the end of a gap that follows the last link, and that only a checkpoint shows, or zero.
+func (h *history) findTailGapEndMs(base *recoverypb.Base, keys *backuppb.KeySpan, reached *backuppb.Position) (endMs int64) {
+	for _, manifest := range h.manifests { // Without release.Release040, an incarnation has no link until its first change.
+		isRecovered := replication.GetIncarnation(manifest.Position.GetGeneration()) > replication.GetIncarnation(reached.GetGeneration())
+		if isRecovered && manifest.Span.Overlaps(keys) && !h.hasDurableChanges(base, keys, manifest.Position) {
+			endMs = min(cmp.Or(endMs, manifest.StartMs), manifest.StartMs)
+		}
+	}
+	return endMs
+}
+
+// listDeletionGaps returns the intervals in which the log may lack deletions from the bases' ReplayFromMs on.
+func (h *history) listDeletionGaps(manifests []*backuppb.Manifest) []*backuppb.Gap {
+	h.manifests = manifests
+	sinceMs := h.bases[0].ReplayFromMs
+	_, gaps := h.assessLog()
+	for _, gap := range gaps {
+		gap.StartMs = max(gap.StartMs, sinceMs)
+		if gap.EndMs != 0 { // Release 0.3.0 logs a deletion without the row's value, whose write can be in the gap.
+			gap.EndMs = max(gap.EndMs, h.lastLegacyChangeMs)
+		}
+	}
+	return slices.DeleteFunc(gaps, func(gap *backuppb.Gap) bool { return gap.EndMs != 0 && gap.EndMs < sinceMs })
 }
 
 // assessLog returns the cluster time before which the history has every change of every key, and the gaps after it.

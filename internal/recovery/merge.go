@@ -32,6 +32,8 @@ type rowMerger struct {
 	changes *pebble.Iterator
 	// lastPosition is that of the history.
 	lastPosition []byte
+	// checkpointPosition is nil, or the encoded position of the base's rows. Replayed changes can precede it.
+	checkpointPosition []byte
 	// next is the change at the iterator. Its kind is zero after the last.
 	next      replication.Change
 	deletions []spanDeletion
@@ -48,6 +50,9 @@ func (h *history) scanRows(ctx context.Context, base *recoverypb.Base, span repl
 		return err
 	}
 	m := &rowMerger{changes: changes, lastPosition: h.lastPosition, visit: visit, visitDeletion: h.visitDeletion}
+	if base.ReplayFromMs != 0 {
+		m.checkpointPosition = appendPosition(nil, base.Checkpoint.GetPosition())
+	}
 	err = m.decodeNext(changes.First())
 	if err == nil {
 		err = h.scanBase(ctx, base, span, m.addBaseRow)
@@ -95,8 +100,30 @@ func (m *rowMerger) mergeRowsBefore(endKey []byte) error {
 // mergeRow applies the changes of key to its state in the base, and visits the result.
 func (m *rowMerger) mergeRow(key, value []byte, exists bool) error {
 	row := &m.row
-	*row = rowState{key: append(row.key[:0], key...), value: append(row.value[:0], value...), exists: exists, order: row.order[:0]}
-	for m.next.Kind != 0 && bytes.Equal(m.next.Key, row.key) {
+	*row = rowState{key: append(row.key[:0], key...), value: row.value[:0], order: row.order[:0]}
+	if m.checkpointPosition != nil {
+		if err := m.applyChanges(m.checkpointPosition); err != nil {
+			return err
+		}
+	}
+	row.exists = exists
+	if exists {
+		row.value = append(row.value[:0], value...)
+	}
+	if err := m.applyChanges(nil); err != nil {
+		return err
+	}
+	m.deletions = slices.DeleteFunc(m.deletions, func(deletion spanDeletion) bool { return bytes.Compare(deletion.end, row.key) <= 0 })
+	if slices.ContainsFunc(m.deletions, func(deletion spanDeletion) bool { return bytes.Compare(deletion.order, row.order) > 0 }) {
+		row.exists = false
+	}
+	return m.visit(row)
+}
+
+// applyChanges applies the changes of the current row up to lastPosition, or all if that is nil.
+func (m *rowMerger) applyChanges(lastPosition []byte) error {
+	row := &m.row
+	for m.next.Kind != 0 && bytes.Equal(m.next.Key, row.key) && bytes.Compare(m.getOrder()[:len(lastPosition)], lastPosition) <= 0 {
 		order := m.getOrder()
 		switch {
 		case m.next.Kind == replication.ChangeSet:
@@ -115,11 +142,7 @@ func (m *rowMerger) mergeRow(key, value []byte, exists bool) error {
 			return err
 		}
 	}
-	m.deletions = slices.DeleteFunc(m.deletions, func(deletion spanDeletion) bool { return bytes.Compare(deletion.end, row.key) <= 0 })
-	if slices.ContainsFunc(m.deletions, func(deletion spanDeletion) bool { return bytes.Compare(deletion.order, row.order) > 0 }) {
-		row.exists = false
-	}
-	return m.visit(row)
+	return nil
 }
 
 // deletionVisitor receives a row that was deleted at timeMs. Its slices are valid until it returns.

@@ -19,6 +19,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup"
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 	"github.com/tristore/tristore/internal/timing"
@@ -321,6 +322,11 @@ func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, err
 	requests, err := job.surveyed.planRestorations(job.clusterMap, job.votersByCell, bases, job.incarnation)
 	if err != nil {
 		return nil, err
+	}
+	if job.store == backup.IndexStore && job.clusterMap.Supports(release.Release040) {
+		if err := c.archiveSurvivors(ctx, bases); err != nil {
+			return nil, err
+		}
 	}
 	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
 	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))

@@ -46,6 +46,7 @@ var (
 	restoreMethod      = rpc.NewMethod[recoverypb.RestoreRequest, recoverypb.RestoreResponse](712, "recovery.Restore", rpc.AdminOnly)
 	readSurvivorMethod = rpc.NewMethod[recoverypb.SurvivorRequest, recoverypb.SurvivorPage](713, "recovery.ReadSurvivor", rpc.IndexNodes|rpc.ControlNodes)
 	undeleteMethod     = rpc.NewMethod[recoverypb.UndeleteRequest, recoverypb.UndeleteResponse](714, "recovery.Undelete", rpc.AdminOnly)
+	archiveMethod      = rpc.NewMethod[recoverypb.ArchiveRequest, rpc.Empty](718, "recovery.ArchiveSurvivors", rpc.AdminOnly)
 )
 
 // scratchDirectoryName is the subdirectory of the index directory in which a restoration sorts the log.
@@ -92,6 +93,7 @@ func Serve(config Config) {
 	admitMethod.Handle(config.Transport, func(_ context.Context, request *recoverypb.AdmitRequest) (*rpc.Empty, error) {
 		return &rpc.Empty{}, config.Identity.AdmitForRecovery(request.ClusterId, request.IndexMountPoint)
 	})
+	archiveMethod.Handle(config.Transport, s.archiveSurvivors)
 	restoreMethod.Handle(config.Transport, s.restoreGroups)
 	readSurvivorMethod.Handle(config.Transport, s.readSurvivor)
 	if config.Objects != nil {
@@ -113,7 +115,7 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
 	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
-	_, host, err := s.findHost(request.Store)
+	store, host, err := s.findHost(request.Store)
 	if errors.Is(err, identity.ErrUndecided) {
 		_, statErr := s.config.FS.Stat(filepath.Join(s.config.Directory, request.Store))
 		survey.IsAbsent = errors.Is(statErr, os.ErrNotExist)
@@ -126,6 +128,8 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 	survey.StoreId = host.StoreID()
 	for _, status := range host.ListReplicas() {
 		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor}
+		survivor.IsLeader = status.IsLeader
+		survivor.UnarchivedSinceMs = store.Backup.FindUnarchivedSinceMs(status.Descriptor.GroupId)
 		if view, position, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {
 			view.Close()
 			survivor.Position = position

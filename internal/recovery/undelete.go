@@ -22,7 +22,6 @@ import (
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/rpc"
-	"github.com/tristore/tristore/internal/timing"
 )
 
 // copiesPerGateway is the number of objects that each gateway copies at once.
@@ -53,7 +52,7 @@ type UndeletedObject struct {
 }
 
 // Undelete restores the deleted objects and versions of the selected keys, as undeleteKey describes. It includes the
-// deleted buckets of the same name. It calls visit serially, and returns the keys of which the log lacks changes.
+// deleted buckets of the same name. It calls visit serially, and returns the gaps of the log.
 func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit func(UndeletedObject)) (gaps []string, err error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
@@ -63,15 +62,19 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	if bucket == nil {
 		return nil, fmt.Errorf("bucket %q does not exist; create it again if it was deleted", request.Bucket)
 	}
-	if err := c.checkUndeleteTime(ctx, request.Since); err != nil {
+	now, err := c.control.WaitForTime(ctx)
+	if err != nil {
 		return nil, err
 	}
-	timing.Sleep(ctx, 2*backup.LogInterval) // The latest deletions reach the log meanwhile.
+	if err := c.checkUndeleteTime(request.Since, now); err != nil {
+		return nil, err
+	}
+	unarchived := c.waitForLog(ctx, now.UnixMilli())
 	found, err := c.readCatalog(ctx, clusterMap.Header.ClusterId, backup.IndexStore)
 	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
 		return nil, err
 	}
-	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit}
+	u := &undeletion{Client: c, request: request, bucket: bucket, found: found, visit: visit, unarchived: unarchived}
 	for _, member := range clusterMap.ListNodesInService((*clusterpb.Roles).GetGateway) {
 		u.gatewayIDs = append(u.gatewayIDs, member.Id)
 	}
@@ -91,11 +94,7 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	return u.gaps, err
 }
 
-func (c *Client) checkUndeleteTime(ctx context.Context, since time.Time) error {
-	now, err := c.control.WaitForTime(ctx)
-	if err != nil {
-		return err
-	}
+func (c *Client) checkUndeleteTime(since, now time.Time) error {
 	earliest := now.Add(-cluster.Duration(c.control.Map().Settings().QuarantinePeriodMs))
 	if since.Before(earliest) || since.After(now) {
 		return fmt.Errorf("the time is %s, expected one within quarantine_period: from %s to %s",
@@ -112,31 +111,51 @@ type undeletion struct {
 	found      catalog
 	gatewayIDs []uint32
 	gaps       []string
+	// unarchived has the changes before the call that are not in the log yet.
+	unarchived []*backuppb.Gap
 
 	mutex sync.Mutex // Serializes visit.
 	visit func(UndeletedObject)
 }
 
-// listBases prefers the newest checkpoint that precedes the first deletion, and then the oldest of the others.
-func (u *undeletion) listBases() []*recoverypb.Base {
-	var earlier, later []*backuppb.Manifest
-	for _, manifest := range u.found.manifests {
-		// A checkpoint includes the commits between its start and the end of its read round.
-		if manifest.StartMs <= u.request.Since.Add(-backup.LogInterval).UnixMilli() {
-			earlier = append(earlier, manifest)
+// listBases prefers the newest checkpoint that precedes the first deletion, then the oldest of the others, and then none.
+//
+// The log has the value of each deleted row, so it is replayed from the first deletion whatever the base. A checkpoint
+// supplies the values that a log of release 0.3.0 lacks. An earlier one also starts the chain of links, which
+// otherwise starts at the creation of the cluster.
+func (u *undeletion) listBases(found catalog) []*recoverypb.Base {
+	var earlier, later []*recoverypb.Base
+	for _, base := range listCheckpointBases(found.manifests) {
+		// A checkpoint includes the commits between its start and its marker.
+		if base.Checkpoint.StartMs <= u.request.Since.Add(-backup.LogInterval).UnixMilli() {
+			earlier = append(earlier, base)
 		} else {
-			later = append(later, manifest)
+			base.Position = nil
+			later = append(later, base)
 		}
 	}
 	slices.Reverse(later)
-	return listCheckpointBases(append(earlier, later...))
+	bases := slices.Concat(earlier, later, []*recoverypb.Base{{Span: &backuppb.KeySpan{}, Checkpoint: &backuppb.Manifest{}}})
+	for _, base := range bases {
+		base.ReplayFromMs = u.request.Since.UnixMilli()
+	}
+	return bases
 }
 
 func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb.Bucket) error {
 	prefix := indexkey.Encode(sourceBucket.Id, u.request.Prefix)
-	bases, err := assignBases([]*backuppb.KeySpan{{Start: prefix, End: indexkey.PrefixEnd(prefix)}}, u.listBases())
+	keys := &backuppb.KeySpan{Start: prefix, End: indexkey.PrefixEnd(prefix)}
+	bases, err := assignBases([]*backuppb.KeySpan{keys}, u.listBases(u.found))
 	if err != nil {
 		return err
+	}
+	if sinceMs, endMs := u.request.Since.UnixMilli(), u.control.Map().Header.UnarchivedBeforeMs; sinceMs <= endMs {
+		u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: keys, StartMs: sinceMs, EndMs: endMs}))
+	}
+	for _, gap := range u.unarchived {
+		if gap.Span.Overlaps(keys) {
+			u.gaps = append(u.gaps, formatGap(&backuppb.Gap{Span: gap.Span, StartMs: max(gap.StartMs, u.request.Since.UnixMilli()), EndMs: gap.EndMs}))
+		}
 	}
 	var copies errgroup.Group
 	copies.SetLimit(copiesPerGateway * len(u.gatewayIDs))
@@ -153,8 +172,7 @@ func (u *undeletion) undeleteBucket(ctx context.Context, sourceBucket *clusterpb
 	}
 	source := baseReader{transport: u.transport, schema: backup.IndexSchema, inventory: u.found.inventory}
 	err = withHistory(ctx, source, bases, listVersionSpans, u.request.ScratchFS, u.request.ScratchDirectory, func(h *history) error {
-		_, gaps := h.assessLog()
-		for _, gap := range gaps {
+		for _, gap := range h.listDeletionGaps(u.found.manifests) {
 			u.gaps = append(u.gaps, formatGap(gap))
 		}
 		return h.visitDeletedRows(ctx, u.request.Since, startKey)

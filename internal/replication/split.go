@@ -21,6 +21,11 @@ const (
 	firstLeaderTerm = 2
 )
 
+// IsInitialPosition reports whether a bootstrapped or recovered group begins at that generation and log index.
+func IsInitialPosition(generation, index uint64) bool {
+	return index == initialIndex && generation == max(1, GetIncarnation(generation)<<incarnationGenerationShift)
+}
+
 // SplitChild is a group that a split creates. It owns the keys from StartKey to the next child's.
 type SplitChild struct {
 	// GroupID is random, so that it is unique.

@@ -602,6 +602,9 @@ type Header struct {
 	RecoveryIncarnation uint64           `protobuf:"varint,42,opt,name=recovery_incarnation,json=recoveryIncarnation,proto3" json:"recovery_incarnation,omitempty"`
 	RecoveredSpans      []*RecoveredSpan `protobuf:"bytes,43,rep,name=recovered_spans,json=recoveredSpans,proto3" json:"recovered_spans,omitempty"`       // Oldest first.
 	RecoveryPointMs     int64            `protobuf:"varint,44,opt,name=recovery_point_ms,json=recoveryPointMs,proto3" json:"recovery_point_ms,omitempty"` // Of the index, while recovery_hold is set.
+	// A recovery has continued from replicas whose changes before this cluster time may not be in the change log.
+	// It needs cluster version 5.
+	UnarchivedBeforeMs int64 `protobuf:"varint,48,opt,name=unarchived_before_ms,json=unarchivedBeforeMs,proto3" json:"unarchived_before_ms,omitempty"`
 	// Whatever was deleted before this time is erased, whatever the period.
 	ErasureRequestedMs int64 `protobuf:"varint,50,opt,name=erasure_requested_ms,json=erasureRequestedMs,proto3" json:"erasure_requested_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -774,6 +777,13 @@ func (x *Header) GetRecoveredSpans() []*RecoveredSpan {
 func (x *Header) GetRecoveryPointMs() int64 {
 	if x != nil {
 		return x.RecoveryPointMs
+	}
+	return 0
+}
+
+func (x *Header) GetUnarchivedBeforeMs() int64 {
+	if x != nil {
+		return x.UnarchivedBeforeMs
 	}
 	return 0
 }
@@ -3321,7 +3331,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"accessKeys\x12#\n" +
 	"\rlacks_secrets\x18\n" +
 	" \x01(\bR\flacksSecrets\x12(\n" +
-	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\xec\a\n" +
+	"\x10requester_key_id\x18\v \x01(\tR\x0erequesterKeyId\"\x9e\b\n" +
 	"\x06Header\x12)\n" +
 	"\x10modified_version\x18\x01 \x01(\x04R\x0fmodifiedVersion\x12\x1d\n" +
 	"\n" +
@@ -3345,6 +3355,7 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x14recovery_incarnation\x18* \x01(\x04R\x13recoveryIncarnation\x12H\n" +
 	"\x0frecovered_spans\x18+ \x03(\v2\x1f.tristore.cluster.RecoveredSpanR\x0erecoveredSpans\x12*\n" +
 	"\x11recovery_point_ms\x18, \x01(\x03R\x0frecoveryPointMs\x120\n" +
+	"\x14unarchived_before_ms\x180 \x01(\x03R\x12unarchivedBeforeMs\x120\n" +
 	"\x14erasure_requested_ms\x182 \x01(\x03R\x12erasureRequestedMs\"g\n" +
 	"\rRecoveredSpan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +

@@ -102,6 +102,7 @@ func (m *Header) CloneVT() *Header {
 	r.RecoveryHold = m.RecoveryHold
 	r.RecoveryIncarnation = m.RecoveryIncarnation
 	r.RecoveryPointMs = m.RecoveryPointMs
+	r.UnarchivedBeforeMs = m.UnarchivedBeforeMs
 	r.ErasureRequestedMs = m.ErasureRequestedMs
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*Site, len(rhs))
@@ -1106,6 +1107,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		}
 	}
 	if this.RecoveryPointMs != that.RecoveryPointMs {
+		return false
+	}
+	if this.UnarchivedBeforeMs != that.UnarchivedBeforeMs {
 		return false
 	}
 	if this.ErasureRequestedMs != that.ErasureRequestedMs {
@@ -2430,6 +2434,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.UnarchivedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedBeforeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RecoveryPointMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryPointMs))
@@ -4961,6 +4972,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.RecoveryPointMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryPointMs))
 	}
+	if m.UnarchivedBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnarchivedBeforeMs))
+	}
 	if m.ErasureRequestedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureRequestedMs))
 	}
@@ -6903,6 +6917,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryPointMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedBeforeMs", wireType)
+			}
+			m.UnarchivedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnarchivedBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

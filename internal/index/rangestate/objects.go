@@ -17,10 +17,11 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 		return c.putVersion()
 	}
 	rowKey := c.makeObjectKey()
-	if c.mutation.Arguments != nil || c.batch.IsProposer() {
-		// Without conditions, the previous row serves only the hint of released bytes.
+	isPut := c.mutation.Kind == indexpb.Mutation_PUT
+	if needsPrevious := c.mutation.Arguments != nil || !isPut; needsPrevious || c.batch.IsProposer() {
+		// For a PUT without conditions, the previous row serves only the hint of released bytes.
 		get := c.batch.PeekCommitted
-		if c.mutation.Arguments != nil {
+		if needsPrevious {
 			get = c.batch.Get
 		}
 		previous, err := loadObjectRow(get, rowKey)
@@ -31,12 +32,12 @@ func (c *change) putOrDeleteObject() (indexpb.Status, error) {
 			return status, nil
 		}
 		c.release(previous.GetLocators())
+		if !isPut {
+			c.deleteVersionRow(rowKey, previous)
+			return indexpb.Status_OK, nil
+		}
 	}
-	if c.mutation.Kind == indexpb.Mutation_PUT {
-		c.batch.Set(rowKey, c.mutation.Row)
-	} else {
-		c.batch.Delete(rowKey)
-	}
+	c.batch.Set(rowKey, c.mutation.Row)
 	return indexpb.Status_OK, nil
 }
 

@@ -71,8 +71,17 @@ func (c *change) setHistoryRow(version *indexpb.Object) {
 	}
 }
 
+// deleteVersionRow deletes the object row or history row that holds version, which is nil if the row is absent.
+// It first writes the row again, so that undelete finds the value in the change log and needs no earlier state.
+func (c *change) deleteVersionRow(rowKey []byte, version *indexpb.Object) {
+	if version != nil {
+		c.batch.Set(rowKey, indexpb.EncodeRow(version))
+	}
+	c.batch.Delete(rowKey)
+}
+
 func (c *change) deleteHistoryRow(version *indexpb.Object) {
-	c.batch.Delete(makeHistoryKey(c.mutation.Key, version.VersionNumber))
+	c.deleteVersionRow(makeHistoryKey(c.mutation.Key, version.VersionNumber), version)
 	c.deleteLookupRows(version)
 }
 

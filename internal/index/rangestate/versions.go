@@ -112,7 +112,7 @@ func (c *change) addVersion(row []byte, isDeleteMarker bool, previous *indexpb.O
 	}
 	// An overwrite does not delete the object row first, because undelete would take that for a deletion.
 	if previous != nil && isDeleteMarker {
-		c.batch.Delete(c.makeObjectKey())
+		c.deleteVersionRow(c.makeObjectKey(), previous)
 	}
 	if c.getConfiguration().Versioning == clusterpb.Versioning_VERSIONING_SUSPENDED {
 		status = indexpb.Status_CREATED_NULL_VERSION
@@ -157,7 +157,7 @@ func (c *change) deleteVersion() (indexpb.Status, error) {
 	if isInHistory {
 		c.deleteHistoryRow(version)
 	} else {
-		c.batch.Delete(c.makeObjectKey())
+		c.deleteVersionRow(c.makeObjectKey(), version)
 	}
 	if version.IsDeleteMarker {
 		return indexpb.Status_DELETED_MARKER, c.promoteNewestVersion()

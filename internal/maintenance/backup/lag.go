@@ -56,3 +56,20 @@ func (t *tracker) measureGroupLags() map[uint64]time.Duration {
 	}
 	return lags
 }
+
+// FindUnarchivedSinceMs returns the cluster time from which the log may have neither the changes of a group nor a gap
+// for them. It returns zero if there are no such changes, and 1 if their time is unknown.
+func (t *tracker) FindUnarchivedSinceMs(groupID uint64) int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch g := t.groups[groupID]; {
+	case g == nil:
+		return 0
+	case g.lacksChanges() || g.hasUnlinkedGap() && t.isDurable:
+		return 1
+	case len(g.pending) > 0:
+		return max(1, cluster.DiscardFutureTime(g.pending[0].TimeMs, t.readClusterTime().UnixMilli()))
+	default:
+		return 0
+	}
+}

@@ -39,6 +39,8 @@ type group struct {
 	// applied is the replica's position at that call.
 	applied *backuppb.Position
 	changeAgreement
+	// isSurvivor makes a replica of a group without a quorum write the log, because a recovery continues from its rows.
+	isSurvivor bool
 	// gapTime is when this leader first needed a checkpoint to close a gap, or zero. Each checkpoint resets it.
 	gapTime time.Time
 	// linkTime is when this store last wrote a link with a complete_ms, or zero.
@@ -263,7 +265,7 @@ func (g *group) isFollowerOutdated() bool {
 
 // needsLink reports whether the next change set has a link of g.
 func (t *tracker) needsLink(g *group) bool {
-	return g.isLeader && (len(g.pending) > 0 || t.isDurable && (g.lacksChanges() || g.hasUnlinkedGap() || time.Since(g.linkTime) >= IdleLinkInterval))
+	return g.isSurvivor && g.hasUnarchivedChanges() || g.isLeader && (len(g.pending) > 0 || t.isDurable && (g.lacksChanges() || g.hasUnlinkedGap() || time.Since(g.linkTime) >= IdleLinkInterval))
 }
 
 // selectGroups returns the IDs of the groups that match. The oldest checkpoint, which retains the most extents, is first.
@@ -318,7 +320,9 @@ func (t *tracker) planLogWrite() logWrite {
 	}
 	isIncluded := map[*pendingBatch]bool{}
 	for _, g := range t.groups {
-		if !g.isLeader {
+		if g.isSurvivor { // Its rows become the group's state, so its changes need no agreement.
+			g.agreed.position = backuppb.SelectLater(g.agreed.position, g.getLastChange())
+		} else if !g.isLeader {
 			continue
 		}
 		needsLink := t.needsLink(g)

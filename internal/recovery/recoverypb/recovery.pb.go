@@ -162,11 +162,13 @@ func (x *Survey) GetMapVersion() uint64 {
 }
 
 type Survivor struct {
-	state           protoimpl.MessageState    `protogen:"open.v1"`
-	GroupDescriptor *replicationpb.Descriptor `protobuf:"bytes,1,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
-	Position        *backuppb.Position        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"` // Absent if the replica has diverged or is contradicted.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState    `protogen:"open.v1"`
+	GroupDescriptor   *replicationpb.Descriptor `protobuf:"bytes,1,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
+	Position          *backuppb.Position        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"` // Absent if the replica has diverged or is contradicted.
+	IsLeader          bool                      `protobuf:"varint,10,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	UnarchivedSinceMs int64                     `protobuf:"varint,11,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"` // The cluster time from which the log may lack its changes without showing a gap, or zero.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Survivor) Reset() {
@@ -211,6 +213,20 @@ func (x *Survivor) GetPosition() *backuppb.Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Survivor) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *Survivor) GetUnarchivedSinceMs() int64 {
+	if x != nil {
+		return x.UnarchivedSinceMs
+	}
+	return 0
 }
 
 // AdmitRequest lets a node open its stores without a map.
@@ -275,6 +291,7 @@ type Base struct {
 	Checkpoint      *backuppb.Manifest     `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	SurvivorNodeId  uint32                 `protobuf:"varint,5,opt,name=survivor_node_id,json=survivorNodeId,proto3" json:"survivor_node_id,omitempty"`
 	SurvivorGroupId uint64                 `protobuf:"varint,6,opt,name=survivor_group_id,json=survivorGroupId,proto3" json:"survivor_group_id,omitempty"`
+	ReplayFromMs    int64                  `protobuf:"varint,12,opt,name=replay_from_ms,json=replayFromMs,proto3" json:"replay_from_ms,omitempty"` // If not zero, changes from this cluster time on are replayed even if the base has them.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -351,6 +368,58 @@ func (x *Base) GetSurvivorGroupId() uint64 {
 	return 0
 }
 
+func (x *Base) GetReplayFromMs() int64 {
+	if x != nil {
+		return x.ReplayFromMs
+	}
+	return 0
+}
+
+// ArchiveRequest makes surviving replicas write their buffered changes to the log.
+type ArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupIds      []uint64               `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"` // Of the index.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveRequest) Reset() {
+	*x = ArchiveRequest{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveRequest) ProtoMessage() {}
+
+func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ArchiveRequest) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -366,7 +435,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +447,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +460,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestoreRequest) GetStore() string {
@@ -450,7 +519,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +531,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +544,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreResponse) GetGroupCount() uint64 {
@@ -534,7 +603,7 @@ type SurvivorRequest struct {
 
 func (x *SurvivorRequest) Reset() {
 	*x = SurvivorRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +615,7 @@ func (x *SurvivorRequest) String() string {
 func (*SurvivorRequest) ProtoMessage() {}
 
 func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +628,7 @@ func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorRequest.ProtoReflect.Descriptor instead.
 func (*SurvivorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SurvivorRequest) GetStore() string {
@@ -607,7 +676,7 @@ type SurvivorPage struct {
 
 func (x *SurvivorPage) Reset() {
 	*x = SurvivorPage{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +688,7 @@ func (x *SurvivorPage) String() string {
 func (*SurvivorPage) ProtoMessage() {}
 
 func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +701,7 @@ func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorPage.ProtoReflect.Descriptor instead.
 func (*SurvivorPage) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurvivorPage) GetRows() []byte {
@@ -663,7 +732,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +744,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +757,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndeleteRequest) GetBucketId() uint64 {
@@ -745,7 +814,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +826,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +839,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndeleteResponse) GetIsSkipped() bool {
@@ -810,14 +879,17 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.tristore.recovery.SurvivorR\breplicas\x12,\n" +
 	"\x12restored_row_count\x18\x06 \x01(\x04R\x10restoredRowCount\x12\x1f\n" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
-	"mapVersion\"\x8e\x01\n" +
+	"mapVersion\"\xdb\x01\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
-	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\"Y\n" +
+	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
+	"\tis_leader\x18\n" +
+	" \x01(\bR\bisLeader\x12.\n" +
+	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\"Y\n" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\x95\x02\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xbb\x02\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -826,7 +898,10 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"checkpoint\x18\x04 \x01(\v2\x19.tristore.backup.ManifestR\n" +
 	"checkpoint\x12(\n" +
 	"\x10survivor_node_id\x18\x05 \x01(\rR\x0esurvivorNodeId\x12*\n" +
-	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\"\xbb\x02\n" +
+	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\x12$\n" +
+	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\"-\n" +
+	"\x0eArchiveRequest\x12\x1b\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xbb\x02\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12<\n" +
 	"\btemplate\x18\x02 \x01(\v2 .tristore.replication.DescriptorR\btemplate\x12-\n" +
@@ -881,41 +956,42 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
 	(*Survivor)(nil),                 // 2: tristore.recovery.Survivor
 	(*AdmitRequest)(nil),             // 3: tristore.recovery.AdmitRequest
 	(*Base)(nil),                     // 4: tristore.recovery.Base
-	(*RestoreRequest)(nil),           // 5: tristore.recovery.RestoreRequest
-	(*RestoreResponse)(nil),          // 6: tristore.recovery.RestoreResponse
-	(*SurvivorRequest)(nil),          // 7: tristore.recovery.SurvivorRequest
-	(*SurvivorPage)(nil),             // 8: tristore.recovery.SurvivorPage
-	(*UndeleteRequest)(nil),          // 9: tristore.recovery.UndeleteRequest
-	(*UndeleteResponse)(nil),         // 10: tristore.recovery.UndeleteResponse
-	(*replicationpb.Descriptor)(nil), // 11: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 12: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 13: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 14: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 15: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 16: tristore.cluster.Group
-	(*backuppb.Gap)(nil),             // 17: tristore.backup.Gap
+	(*ArchiveRequest)(nil),           // 5: tristore.recovery.ArchiveRequest
+	(*RestoreRequest)(nil),           // 6: tristore.recovery.RestoreRequest
+	(*RestoreResponse)(nil),          // 7: tristore.recovery.RestoreResponse
+	(*SurvivorRequest)(nil),          // 8: tristore.recovery.SurvivorRequest
+	(*SurvivorPage)(nil),             // 9: tristore.recovery.SurvivorPage
+	(*UndeleteRequest)(nil),          // 10: tristore.recovery.UndeleteRequest
+	(*UndeleteResponse)(nil),         // 11: tristore.recovery.UndeleteResponse
+	(*replicationpb.Descriptor)(nil), // 12: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 13: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 14: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 15: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 16: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 17: tristore.cluster.Group
+	(*backuppb.Gap)(nil),             // 18: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	11, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	12, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	13, // 3: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	12, // 4: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	14, // 5: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	11, // 6: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	12, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	13, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	14, // 3: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	13, // 4: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	15, // 5: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	12, // 6: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
 	4,  // 7: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	15, // 8: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	16, // 9: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	13, // 10: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	17, // 11: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	12, // 12: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	16, // 8: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	17, // 9: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	14, // 10: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	18, // 11: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	13, // 12: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -934,7 +1010,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,6 +74,8 @@ func (m *Survivor) CloneVT() *Survivor {
 		return (*Survivor)(nil)
 	}
 	r := new(Survivor)
+	r.IsLeader = m.IsLeader
+	r.UnarchivedSinceMs = m.UnarchivedSinceMs
 	if rhs := m.GroupDescriptor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *replicationpb.Descriptor
@@ -127,6 +129,7 @@ func (m *Base) CloneVT() *Base {
 	r.CellId = m.CellId
 	r.SurvivorNodeId = m.SurvivorNodeId
 	r.SurvivorGroupId = m.SurvivorGroupId
+	r.ReplayFromMs = m.ReplayFromMs
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.KeySpan }); ok {
 			r.Span = vtpb.CloneVT()
@@ -156,6 +159,27 @@ func (m *Base) CloneVT() *Base {
 }
 
 func (m *Base) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ArchiveRequest) CloneVT() *ArchiveRequest {
+	if m == nil {
+		return (*ArchiveRequest)(nil)
+	}
+	r := new(ArchiveRequest)
+	if rhs := m.GroupIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GroupIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ArchiveRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -459,6 +483,12 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	} else if !proto.Equal(this.Position, that.Position) {
 		return false
 	}
+	if this.IsLeader != that.IsLeader {
+		return false
+	}
+	if this.UnarchivedSinceMs != that.UnarchivedSinceMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -527,11 +557,39 @@ func (this *Base) EqualVT(that *Base) bool {
 	if this.SurvivorGroupId != that.SurvivorGroupId {
 		return false
 	}
+	if this.ReplayFromMs != that.ReplayFromMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Base) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Base)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ArchiveRequest) EqualVT(that *ArchiveRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.GroupIds) != len(that.GroupIds) {
+		return false
+	}
+	for i, vx := range this.GroupIds {
+		vy := that.GroupIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ArchiveRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ArchiveRequest)
 	if !ok {
 		return false
 	}
@@ -967,6 +1025,21 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnarchivedSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedSinceMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsLeader {
+		i--
+		if m.IsLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Position != nil {
 		if vtmsg, ok := interface{}(m.Position).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1090,6 +1163,11 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplayFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayFromMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SurvivorGroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurvivorGroupId))
 		i--
@@ -1168,6 +1246,59 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			copy(dAtA[i:], encoded)
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ArchiveRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ArchiveRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ArchiveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GroupIds) > 0 {
+		var pksize2 int
+		for _, num := range m.GroupIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.GroupIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1750,6 +1881,12 @@ func (m *Survivor) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsLeader {
+		n += 2
+	}
+	if m.UnarchivedSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnarchivedSinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1815,6 +1952,26 @@ func (m *Base) SizeVT() (n int) {
 	}
 	if m.SurvivorGroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurvivorGroupId))
+	}
+	if m.ReplayFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplayFromMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ArchiveRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.GroupIds) > 0 {
+		l = 0
+		for _, e := range m.GroupIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2420,6 +2577,45 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeader = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnarchivedSinceMs", wireType)
+			}
+			m.UnarchivedSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnarchivedSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2752,6 +2948,152 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplayFromMs", wireType)
+			}
+			m.ReplayFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplayFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ArchiveRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ArchiveRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ArchiveRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.GroupIds = append(m.GroupIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.GroupIds) == 0 {
+					m.GroupIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.GroupIds = append(m.GroupIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
