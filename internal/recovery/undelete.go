@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -52,7 +51,7 @@ type UndeletedObject struct {
 }
 
 // Undelete restores the deleted objects and versions of the selected keys, as undeleteKey describes. It includes the
-// deleted buckets of the same name. It calls visit serially, and returns the gaps of the log.
+// deleted buckets of the same name and owner. It calls visit serially, and returns the gaps of the log.
 func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit func(UndeletedObject)) (gaps []string, err error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
@@ -81,14 +80,14 @@ func (c *Client) Undelete(ctx context.Context, request UndeleteRequest, visit fu
 	if len(u.gatewayIDs) == 0 {
 		return nil, errors.New("no gateway is running")
 	}
+	sources, err := u.listSourceBuckets(ctx, clusterMap)
 	// If several of the buckets had a key, the newest one's object must be the result.
-	sourceIDs := slices.Sorted(maps.Keys(clusterMap.Buckets))
 	if !request.Overwrites {
-		slices.Reverse(sourceIDs)
+		slices.Reverse(sources)
 	}
-	for _, sourceID := range sourceIDs {
-		if clusterMap.Buckets[sourceID].Name == request.Bucket && err == nil {
-			err = u.undeleteBucket(ctx, clusterMap.Buckets[sourceID])
+	for _, source := range sources {
+		if err == nil {
+			err = u.undeleteBucket(ctx, source)
 		}
 	}
 	return u.gaps, err

@@ -22,6 +22,11 @@ func AllRows() replication.Span {
 	return replication.Span{Start: []byte{prefixCounters}, End: []byte{prefixWorkIndex + 1}}
 }
 
+// GetBucketSpan returns the rows that each hold a MapUpdate with one bucket.
+func GetBucketSpan() replication.Span {
+	return replication.Span{Start: buildMapEntityKey('b', nil), End: buildMapEntityKey('b'+1, nil)}
+}
+
 func buildPrefixSpan(prefix byte) replication.Span {
 	return replication.Span{Start: []byte{prefix}, End: []byte{prefix + 1}}
 }

@@ -214,11 +214,17 @@ func (m *Machine) storeMapChange(writer Writer, change *clusterpb.MapUpdate) err
 		return err
 	}
 	if next.Header.TombstoneFloor != m.workingMap.Header.TombstoneFloor {
+		// Undelete finds a dropped bucket in the change log, which can lack its changes from before a recovery.
+		for id, bucket := range m.workingMap.Buckets {
+			if next.Buckets[id] == nil {
+				store('b', encodeID(id), &clusterpb.MapUpdate{Buckets: []*clusterpb.Bucket{bucket}})
+			}
+		}
 		deleteDroppedRows(writer, 'b', m.workingMap.Buckets, next.Buckets, encodeID)
 		deleteDroppedRows(writer, 'k', m.workingMap.AccessKeys, next.AccessKeys, func(id string) []byte { return []byte(id) })
 	}
 	m.workingMap = next
-	return nil
+	return errors.Join(errs...)
 }
 
 // deleteDroppedRows deletes the rows of the entities that are in previous and not in next.
