@@ -65,10 +65,9 @@ func parseChecksumRequest(header http.Header, required checksum.Algorithm) (chec
 	return result, nil
 }
 
-// decodeChecksum decodes a base64 digest, and ignores the "-N" suffix of a composite checksum.
+// decodeChecksum decodes a base64 digest.
 func decodeChecksum(algorithm checksum.Algorithm, encoded string) (checksum.Value, error) {
-	encodedDigest, _, _ := strings.Cut(encoded, "-")
-	digest, err := base64.StdEncoding.DecodeString(encodedDigest)
+	digest, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(digest) != algorithm.Size() {
 		return checksum.Value{}, errBadDigest.withMessage("The %s checksum %.64q is not the base64 encoding of %d bytes.", algorithm, encoded, algorithm.Size())
 	}

@@ -47,12 +47,19 @@ func (c preconditions) evaluate(info *object.Info) int {
 	return http.StatusOK
 }
 
+// dateLayouts are the three of HTTP, and the variants of RFC 5322 with a one-digit day or a numeric zone.
+var dateLayouts = []string{"Mon, 2 Jan 2006 15:04:05 GMT", time.RFC850, time.ANSIC, "Mon, 2 Jan 2006 15:04:05 -0700"}
+
 func parseHTTPDate(text string) (time.Time, bool) {
 	if text == "" {
 		return time.Time{}, false
 	}
-	date, err := http.ParseTime(text)
-	return date, err == nil
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // matchesETag reports whether list, a comma-separated list of quoted or unquoted ETags or "*", has etag.

@@ -192,14 +192,14 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 }
 
 func parseCopySource(header string) (bucketName, key, versionID string, err error) {
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
 	// As in S3, "+" is a space here. s5cmd relies on that.
 	path, err := url.QueryUnescape(escapedPath)
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucketName == "" || key == "" {
 		return "", "", "", errInvalidArgument.withMessage("x-amz-copy-source is %.200q, expected a percent-encoded BUCKET/KEY.", header)
 	}
-	return bucketName, key, versionID, cmp.Or(validateKey(key), validateVersionID(versionID))
+	return bucketName, key, versionID, cmp.Or(validateKey(key), validateVersionID(versionID, hasVersionID))
 }
 
 // copyRange calls write with the selected bytes of source. A copy always writes new bytes (I5).

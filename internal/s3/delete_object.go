@@ -146,7 +146,7 @@ func estimateDeleteResponse(entries []deleteEntry) (size int) {
 }
 
 func (r *request) deleteEntry(entry *deleteEntry) (err error) {
-	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"))); err != nil {
+	if err := cmp.Or(validateKey(entry.key), validateVersionID(entry.fields.getText("VersionId"), entry.fields.hasChild("VersionId"))); err != nil {
 		return err
 	}
 	etag := unquoteETag(entry.fields.getText("ETag"))

@@ -89,7 +89,11 @@ func (p *ruleParser) parseFilter(element *xmlElement) {
 	if filter != nil && len(filter.Children) > 1 {
 		p.recordError(errMalformedXML.withMessage("Filter has %d conditions; more than one must be inside And.", len(filter.Children)))
 	}
-	conditions := cmp.Or(filter.findChild("And"), filter, element)
+	conjunction := filter.findChild("And")
+	if conjunction != nil && len(conjunction.Children) < 2 {
+		p.recordError(errMalformedXML.withMessage("And has %d conditions, expected at least 2.", len(conjunction.Children)))
+	}
+	conditions := cmp.Or(conjunction, filter, element)
 	rule.Prefix = conditions.getText("Prefix")
 	tags, err := parseTagElements(conditions, maxObjectTags)
 	p.recordError(err)

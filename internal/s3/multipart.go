@@ -103,8 +103,9 @@ func (r *request) completeUpload() (err error) {
 	}
 	// Here the checksum headers describe the object, and not the XML body.
 	declared, err := parseChecksumRequest(r.http.Header, checksum.None)
+	encodedDigest, partCountText, hasPartCount := strings.Cut(declared.encodedDigest, "-")
 	if err == nil && declared.encodedDigest != "" {
-		completion.Checksum, err = decodeChecksum(declared.algorithm, declared.encodedDigest)
+		completion.Checksum, err = decodeChecksum(declared.algorithm, encodedDigest)
 	}
 	if err != nil {
 		return err
@@ -114,6 +115,9 @@ func (r *request) completeUpload() (err error) {
 	err = r.readXML(maxXMLBytes, checksumRequest{}, func(body []byte) (err error) {
 		if completion.Parts, err = parseCompletedParts(body); err != nil {
 			return err
+		}
+		if hasPartCount && partCountText != strconv.Itoa(len(completion.Parts)) {
+			return errBadDigest.withMessage("The checksum's suffix is %.32q, expected the part count %d.", partCountText, len(completion.Parts))
 		}
 		return r.writeConditionally(func(conditions object.Conditions) (err error) {
 			completion.Conditions = conditions

@@ -47,6 +47,15 @@ var parameterRules = map[string]parameterRule{
 	"max-buckets":        {operations: []string{"ListBuckets"}},
 }
 
+// operationsWithoutSelector holds what a request becomes if its SDK omits an empty upload ID or copy source.
+// The key is the intended operation, which such an SDK sends as x-id.
+var operationsWithoutSelector = map[string][]string{
+	"AbortMultipartUpload": {"DeleteObject"},
+	"CopyObject":           {"PutObject"},
+	"UploadPart":           {"PutObject"},
+	"UploadPartCopy":       {"PutObject", "CopyObject", "UploadPart"},
+}
+
 // checkParameters refuses every known query parameter that the operation would not honor.
 func (r *request) checkParameters() error {
 	for _, parameter := range r.query {
@@ -64,7 +73,10 @@ func (r *request) checkParameters() error {
 			return errInvalidArgument.withMessage("The parameter %s is %.64q, expected one of %q.", name, value, rule.values)
 		}
 	}
-	return validateVersionID(r.query.Get("versionId"))
+	if declared := r.query.Get("x-id"); slices.Contains(operationsWithoutSelector[declared], r.operation.name) {
+		return errInvalidArgument.withMessage("x-id is %s, but without its uploadId or x-amz-copy-source the request is %s.", declared, r.operation.name)
+	}
+	return validateVersionID(r.query.Get("versionId"), r.query.Has("versionId"))
 }
 
 // moveQueryToHeaders turns the parameters of a verified query back into the headers that a presigner moved there.

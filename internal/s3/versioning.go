@@ -85,9 +85,9 @@ func (r *request) putBucketVersioning() error {
 	return errMalformedXML.withMessage("Status is %.64q, expected Enabled or Suspended.", root.getText("Status"))
 }
 
-// validateVersionID accepts "", which names the current version.
-func validateVersionID(versionID string) error {
-	if versionID != "" && !object.IsValidVersionID(versionID) {
+// validateVersionID refuses an empty ID too. Only an absent one names the current version.
+func validateVersionID(versionID string, isPresent bool) error {
+	if isPresent && !object.IsValidVersionID(versionID) {
 		return errInvalidArgument.withMessage("The version ID is %.64q, expected 16 hexadecimal digits or \"null\".", versionID)
 	}
 	return nil
