@@ -40,6 +40,20 @@ func (s *Store) DeleteWithMarker(ctx context.Context, address Address, condition
 	return markerID, err
 }
 
+// DeleteUnversioned removes the object of a bucket that was never versioned, and otherwise returns ErrBucketVersioned.
+func (s *Store) DeleteUnversioned(ctx context.Context, address Address, conditions Conditions) error {
+	if err := s.config.Index.AdmitWrite(address.toKey()); err != nil {
+		return err
+	}
+	err := s.mutateIndex(ctx, address.BucketID, func(ctx context.Context, epoch uint64) (index.Released, error) {
+		return s.config.Index.Delete(ctx, address.toKey(), epoch, conditions.toIndex())
+	})
+	if errors.Is(err, ErrNoSuchKey) {
+		return nil
+	}
+	return err
+}
+
 // deleteCurrent takes the cached map only as a hint: a range refuses a deletion that lacks a required marker.
 func (s *Store) deleteCurrent(ctx context.Context, address Address, epoch uint64, conditions index.Conditions) (released index.Released, markerID string, err error) {
 	if s.config.Source.Map().Buckets[address.BucketID].GetVersioning() == clusterpb.Versioning_VERSIONING_OFF {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/release"
 )
@@ -43,14 +44,25 @@ func (r *request) deleteAddress(address object.Address, conditions object.Condit
 	switch {
 	case address.VersionID == "" || (isSupported && !isScoped(r.accessKey)):
 	case address.VersionID == object.NullVersionID && !r.isBucketVersioned():
-		// An ordinary deletion is equivalent, and destroys nothing if versioning has been enabled meanwhile.
-		address.VersionID = ""
+		return "", r.deleteUnversioned(address, conditions)
 	case !isSupported:
 		return "", errClusterVersion
 	default:
 		return "", errScopedKey
 	}
 	return r.store.DeleteWithMarker(r.ctx, address, conditions)
+}
+
+// deleteUnversioned deletes the null version only if the range confirms that the bucket has no other versions.
+func (r *request) deleteUnversioned(address object.Address, conditions object.Conditions) error {
+	switch err := r.store.DeleteUnversioned(r.ctx, address, conditions); {
+	case !errors.Is(err, object.ErrBucketVersioned):
+		return err
+	case isScoped(r.accessKey):
+		return errScopedKey
+	default:
+		return flow.ErrConcurrentChange
+	}
 }
 
 func (r *request) logObjectDeletion(key, versionID, markerID string, err error) {
