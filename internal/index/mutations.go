@@ -5,6 +5,7 @@ import (
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/release"
 )
 
 // Conditions restrict a mutation to a state of the current object. The zero value has none.
@@ -16,17 +17,32 @@ type Conditions struct {
 	IfMatch *indexpb.ETag
 	// IfVersion fails with ErrConditionFailed unless the key has an object with this version.
 	IfVersion *indexpb.ObjectVersion
+
+	// The remaining conditions apply to a mutation that writes an object, and are ignored before release.Release040.
+
+	// IfNullVersion is IfVersion for the key's null version, which need not be current.
+	IfNullVersion *indexpb.ObjectVersion
+	// KeepsNoncurrentNullVersion fails with ErrBucketVersioned if the write would replace such an object.
+	KeepsNoncurrentNullVersion bool
+	// ExpectsVersionID, if not nil, fails with ErrStaleConfiguration unless it tells whether versioning is enabled.
+	ExpectsVersionID *bool
 }
 
-func (c Conditions) encode() *indexpb.Arguments {
-	if c == (Conditions{}) {
+func (c *Client) encodeConditions(conditions Conditions) *indexpb.Arguments {
+	if conditions == (Conditions{}) {
 		return nil
 	}
-	return c.buildArguments()
+	return c.buildArguments(conditions)
 }
 
-func (c Conditions) buildArguments() *indexpb.Arguments {
-	return &indexpb.Arguments{IfAbsent: c.IfAbsent, IfMatch: c.IfMatch, IfVersion: c.IfVersion}
+func (c *Client) buildArguments(conditions Conditions) *indexpb.Arguments {
+	arguments := &indexpb.Arguments{IfAbsent: conditions.IfAbsent, IfMatch: conditions.IfMatch, IfVersion: conditions.IfVersion}
+	if c.config.Source.Map().Supports(release.Release040) {
+		arguments.IfNullVersion = conditions.IfNullVersion
+		arguments.KeepsNoncurrentNullVersion = conditions.KeepsNoncurrentNullVersion
+		arguments.ExpectsVersionId = conditions.ExpectsVersionID
+	}
+	return arguments
 }
 
 // Released is the bytes of the locators that a mutation dropped, by extent. It is only a hint: it
@@ -38,7 +54,7 @@ type Released = []*clusterpb.ExtentBytes
 // those of the key's other versions. epoch is the minimum epoch of the extents in object.Locators,
 // or the map's epoch if there are none; the other mutations follow the same rule.
 func (c *Client) Put(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, conditions Conditions) (Released, error) {
-	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: conditions.encode()})
+	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Arguments: c.encodeConditions(conditions)})
 }
 
 func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (Released, error) {
@@ -70,13 +86,13 @@ func (c *Client) mutate(ctx context.Context, key Key, epoch uint64, mutation *in
 // Delete removes the object of key. Without conditions, an absent object is not an error.
 // It fails with ErrBucketVersioned, as ReplaceMetadata does.
 func (c *Client) Delete(ctx context.Context, key Key, epoch uint64, conditions Conditions) (Released, error) {
-	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+	return c.mutate(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: c.encodeConditions(conditions)})
 }
 
 // ReplaceMetadata replaces the object of key with object, keeping the current row's locators and tags.
 // It fails with ErrNotFound or ErrConditionFailed unless the current version ID is versionID and conditions hold.
 func (c *Client) ReplaceMetadata(ctx context.Context, key Key, epoch, versionID uint64, object *indexpb.Object, conditions Conditions) error {
-	arguments := conditions.buildArguments()
+	arguments := c.buildArguments(conditions)
 	arguments.VersionId = versionID
 	_, err := c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_REPLACE_METADATA, Arguments: arguments})
 	return err
@@ -108,7 +124,7 @@ func (c *Client) PutPart(ctx context.Context, key Key, epoch uint64, uploadID []
 // the range sets from the rows of parts, and removes the upload with all of its parts. It fails
 // with ErrAlreadyCompleted, ErrNoSuchUpload, ErrPartChanged or an error of conditions.
 func (c *Client) CompleteUpload(ctx context.Context, key Key, epoch uint64, uploadID []byte, object *indexpb.Object, parts []*indexpb.PartVersion, conditions Conditions) (Released, error) {
-	arguments := conditions.buildArguments()
+	arguments := c.buildArguments(conditions)
 	arguments.UploadId = uploadID
 	arguments.Parts = parts
 	return c.writeObject(ctx, key, epoch, object, &indexpb.Mutation{Kind: indexpb.Mutation_COMPLETE_UPLOAD, Arguments: arguments})

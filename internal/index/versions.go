@@ -29,14 +29,14 @@ func (c *Client) ConfigureBucket(ctx context.Context, bucket *clusterpb.Bucket) 
 // PutDeleteMarker is Delete for a bucket that may be versioned. marker has a random VersionId and a
 // time, and is updated as the object of Put is.
 func (c *Client) PutDeleteMarker(ctx context.Context, key Key, epoch uint64, marker *indexpb.Object, conditions Conditions) (released Released, isCreated bool, err error) {
-	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: conditions.encode()})
+	result, err := c.commitObject(ctx, key, epoch, marker, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE, Arguments: c.encodeConditions(conditions)})
 	status := result.GetStatus()
 	return result.GetReleased(), status == indexpb.Status_CREATED_VERSION || status == indexpb.Status_CREATED_NULL_VERSION, err
 }
 
 // DeleteVersion removes one version permanently if conditions hold for it. It fails with ErrNotFound.
 func (c *Client) DeleteVersion(ctx context.Context, key Key, epoch uint64, selector *indexpb.VersionSelector, conditions Conditions) (released Released, isDeleteMarker bool, err error) {
-	arguments := conditions.buildArguments()
+	arguments := c.buildArguments(conditions)
 	arguments.Selector = selector
 	result, err := c.commitMutation(ctx, key, epoch, &indexpb.Mutation{Kind: indexpb.Mutation_DELETE_VERSION, Arguments: arguments})
 	return result.GetReleased(), result.GetStatus() == indexpb.Status_DELETED_MARKER, err

@@ -586,8 +586,12 @@ type Arguments struct {
 	Tags          []*clusterpb.Tag     `protobuf:"bytes,41,rep,name=tags,proto3" json:"tags,omitempty"`
 	Configuration *BucketConfiguration `protobuf:"bytes,42,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Expiry        *Expiry              `protobuf:"bytes,43,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields need release.Release040.
+	IfNullVersion              *ObjectVersion `protobuf:"bytes,50,opt,name=if_null_version,json=ifNullVersion,proto3" json:"if_null_version,omitempty"`                                           // As if_version, for the key's null version, which need not be current.
+	KeepsNoncurrentNullVersion bool           `protobuf:"varint,51,opt,name=keeps_noncurrent_null_version,json=keepsNoncurrentNullVersion,proto3" json:"keeps_noncurrent_null_version,omitempty"` // BUCKET_VERSIONED if the write would replace such an object.
+	ExpectsVersionId           *bool          `protobuf:"varint,52,opt,name=expects_version_id,json=expectsVersionId,proto3,oneof" json:"expects_version_id,omitempty"`                           // STALE_CONFIGURATION unless versioning is enabled exactly if this is true.
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Arguments) Reset() {
@@ -744,6 +748,27 @@ func (x *Arguments) GetExpiry() *Expiry {
 		return x.Expiry
 	}
 	return nil
+}
+
+func (x *Arguments) GetIfNullVersion() *ObjectVersion {
+	if x != nil {
+		return x.IfNullVersion
+	}
+	return nil
+}
+
+func (x *Arguments) GetKeepsNoncurrentNullVersion() bool {
+	if x != nil {
+		return x.KeepsNoncurrentNullVersion
+	}
+	return false
+}
+
+func (x *Arguments) GetExpectsVersionId() bool {
+	if x != nil && x.ExpectsVersionId != nil {
+		return *x.ExpectsVersionId
+	}
+	return false
 }
 
 // VersionSelector is an S3 version ID.
@@ -2579,7 +2604,7 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\fRECORD_SPLIT\x10%\x12\x14\n" +
 	"\x10CONFIGURE_BUCKET\x100\x12\t\n" +
 	"\x05SPLIT\x10&\x12\b\n" +
-	"\x04MOVE\x10'\"\xf5\x06\n" +
+	"\x04MOVE\x10'\"\xc9\b\n" +
 	"\tArguments\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12/\n" +
 	"\bif_match\x18\x02 \x01(\v2\x14.tristore.index.ETagR\aifMatch\x12\x1b\n" +
@@ -2605,7 +2630,11 @@ const file_internal_index_indexpb_service_proto_rawDesc = "" +
 	"\bselector\x18( \x01(\v2\x1f.tristore.index.VersionSelectorR\bselector\x12)\n" +
 	"\x04tags\x18) \x03(\v2\x15.tristore.cluster.TagR\x04tags\x12I\n" +
 	"\rconfiguration\x18* \x01(\v2#.tristore.index.BucketConfigurationR\rconfiguration\x12.\n" +
-	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\"V\n" +
+	"\x06expiry\x18+ \x01(\v2\x16.tristore.index.ExpiryR\x06expiry\x12E\n" +
+	"\x0fif_null_version\x182 \x01(\v2\x1d.tristore.index.ObjectVersionR\rifNullVersion\x12A\n" +
+	"\x1dkeeps_noncurrent_null_version\x183 \x01(\bR\x1akeepsNoncurrentNullVersion\x121\n" +
+	"\x12expects_version_id\x184 \x01(\bH\x00R\x10expectsVersionId\x88\x01\x01B\x15\n" +
+	"\x13_expects_version_id\"V\n" +
 	"\x0fVersionSelector\x12$\n" +
 	"\x0ehas_version_id\x18\x01 \x01(\bR\fhasVersionId\x12\x1d\n" +
 	"\n" +
@@ -2892,44 +2921,45 @@ var file_internal_index_indexpb_service_proto_depIdxs = []int32{
 	36, // 11: tristore.index.Arguments.tags:type_name -> tristore.cluster.Tag
 	37, // 12: tristore.index.Arguments.configuration:type_name -> tristore.index.BucketConfiguration
 	9,  // 13: tristore.index.Arguments.expiry:type_name -> tristore.index.Expiry
-	2,  // 14: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
-	34, // 15: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
-	34, // 16: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
-	6,  // 17: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
-	3,  // 18: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
-	8,  // 19: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
-	15, // 20: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
-	0,  // 21: tristore.index.Result.status:type_name -> tristore.index.Status
-	38, // 22: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
-	18, // 23: tristore.index.Result.details:type_name -> tristore.index.Details
-	35, // 24: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
-	34, // 25: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
-	39, // 26: tristore.index.Details.upload:type_name -> tristore.index.Upload
-	40, // 27: tristore.index.Details.parts:type_name -> tristore.index.Part
-	20, // 28: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
-	21, // 29: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
-	24, // 30: tristore.index.Details.route:type_name -> tristore.index.Route
-	19, // 31: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
-	41, // 32: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
-	39, // 33: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
-	34, // 34: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
-	39, // 35: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
-	17, // 36: tristore.index.Response.results:type_name -> tristore.index.Result
-	24, // 37: tristore.index.Response.routes:type_name -> tristore.index.Route
-	23, // 38: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
-	4,  // 39: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
-	28, // 40: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
-	24, // 41: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
-	30, // 42: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
-	29, // 43: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
-	5,  // 44: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
-	30, // 45: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
-	33, // 46: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 14: tristore.index.Arguments.if_null_version:type_name -> tristore.index.ObjectVersion
+	2,  // 15: tristore.index.Expiry.action:type_name -> tristore.index.Expiry.Action
+	34, // 16: tristore.index.Relocation.old_locators:type_name -> tristore.cluster.Locator
+	34, // 17: tristore.index.Relocation.new_locator:type_name -> tristore.cluster.Locator
+	6,  // 18: tristore.index.WriterBatch.mutations:type_name -> tristore.index.Mutation
+	3,  // 19: tristore.index.Read.kind:type_name -> tristore.index.Read.Kind
+	8,  // 20: tristore.index.Read.selector:type_name -> tristore.index.VersionSelector
+	15, // 21: tristore.index.ReadBatch.reads:type_name -> tristore.index.Read
+	0,  // 22: tristore.index.Result.status:type_name -> tristore.index.Status
+	38, // 23: tristore.index.Result.released:type_name -> tristore.cluster.ExtentBytes
+	18, // 24: tristore.index.Result.details:type_name -> tristore.index.Details
+	35, // 25: tristore.index.Details.marker:type_name -> tristore.index.BucketMarker
+	34, // 26: tristore.index.Details.locators:type_name -> tristore.cluster.Locator
+	39, // 27: tristore.index.Details.upload:type_name -> tristore.index.Upload
+	40, // 28: tristore.index.Details.parts:type_name -> tristore.index.Part
+	20, // 29: tristore.index.Details.uploads:type_name -> tristore.index.ListedUpload
+	21, // 30: tristore.index.Details.keys:type_name -> tristore.index.KeyReferences
+	24, // 31: tristore.index.Details.route:type_name -> tristore.index.Route
+	19, // 32: tristore.index.Details.versions:type_name -> tristore.index.ListedVersion
+	41, // 33: tristore.index.ListedVersion.object:type_name -> tristore.index.Object
+	39, // 34: tristore.index.ListedUpload.upload:type_name -> tristore.index.Upload
+	34, // 35: tristore.index.KeyReferences.locators:type_name -> tristore.cluster.Locator
+	39, // 36: tristore.index.KeyReferences.uploads:type_name -> tristore.index.Upload
+	17, // 37: tristore.index.Response.results:type_name -> tristore.index.Result
+	24, // 38: tristore.index.Response.routes:type_name -> tristore.index.Route
+	23, // 39: tristore.index.Response.loads:type_name -> tristore.index.RangeLoad
+	4,  // 40: tristore.index.RangeLoad.key_pattern:type_name -> tristore.index.RangeLoad.KeyPattern
+	28, // 41: tristore.index.RangeStatusList.ranges:type_name -> tristore.index.RangeStatus
+	24, // 42: tristore.index.RangeStatus.route:type_name -> tristore.index.Route
+	30, // 43: tristore.index.RangeStatus.splits:type_name -> tristore.index.SplitRecord
+	29, // 44: tristore.index.RangeStatus.hot_prefixes:type_name -> tristore.index.HotPrefix
+	5,  // 45: tristore.index.SplitRecord.reason:type_name -> tristore.index.SplitRecord.Reason
+	30, // 46: tristore.index.SplitHistory.records:type_name -> tristore.index.SplitRecord
+	33, // 47: tristore.index.StoreLoad.led_load_by_cell:type_name -> tristore.index.StoreLoad.LedLoadByCellEntry
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_indexpb_service_proto_init() }
@@ -2938,6 +2968,7 @@ func file_internal_index_indexpb_service_proto_init() {
 		return
 	}
 	file_internal_index_indexpb_rows_proto_init()
+	file_internal_index_indexpb_service_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_index_indexpb_service_proto_msgTypes[12].OneofWrappers = []any{}

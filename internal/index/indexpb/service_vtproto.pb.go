@@ -71,6 +71,8 @@ func (m *Arguments) CloneVT() *Arguments {
 	r.Selector = m.Selector.CloneVT()
 	r.Configuration = m.Configuration.CloneVT()
 	r.Expiry = m.Expiry.CloneVT()
+	r.IfNullVersion = m.IfNullVersion.CloneVT()
+	r.KeepsNoncurrentNullVersion = m.KeepsNoncurrentNullVersion
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -123,6 +125,10 @@ func (m *Arguments) CloneVT() *Arguments {
 			}
 		}
 		r.Tags = tmpContainer
+	}
+	if rhs := m.ExpectsVersionId; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectsVersionId = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1013,6 +1019,15 @@ func (this *Arguments) EqualVT(that *Arguments) bool {
 		return false
 	}
 	if !this.Expiry.EqualVT(that.Expiry) {
+		return false
+	}
+	if !this.IfNullVersion.EqualVT(that.IfNullVersion) {
+		return false
+	}
+	if this.KeepsNoncurrentNullVersion != that.KeepsNoncurrentNullVersion {
+		return false
+	}
+	if p, q := this.ExpectsVersionId, that.ExpectsVersionId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2190,6 +2205,42 @@ func (m *Arguments) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectsVersionId != nil {
+		i--
+		if *m.ExpectsVersionId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.KeepsNoncurrentNullVersion {
+		i--
+		if m.KeepsNoncurrentNullVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IfNullVersion != nil {
+		size, err := m.IfNullVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Expiry != nil {
 		size, err := m.Expiry.MarshalToSizedBufferVT(dAtA[:i])
@@ -4333,6 +4384,16 @@ func (m *Arguments) SizeVT() (n int) {
 		l = m.Expiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IfNullVersion != nil {
+		l = m.IfNullVersion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsNoncurrentNullVersion {
+		n += 3
+	}
+	if m.ExpectsVersionId != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5905,6 +5966,83 @@ func (m *Arguments) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNullVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IfNullVersion == nil {
+				m.IfNullVersion = &ObjectVersion{}
+			}
+			if err := m.IfNullVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsNoncurrentNullVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsNoncurrentNullVersion = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsVersionId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.ExpectsVersionId = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

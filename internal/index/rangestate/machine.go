@@ -146,6 +146,9 @@ func (c *change) applyOnce(writer *indexpb.WriterResults) (indexpb.Status, error
 }
 
 func (c *change) changeRows() (indexpb.Status, error) {
+	if status, err := c.checkVersioningConditions(); status != indexpb.Status_OK || err != nil {
+		return status, err
+	}
 	if status := c.applyTimeFloor(); status != indexpb.Status_OK {
 		return status, nil
 	}
