@@ -23,6 +23,9 @@ func (c Conditions) toIndex() index.Conditions {
 	if c.IfCurrent != nil {
 		conditions.IfVersion = c.IfCurrent.row.Version()
 	}
+	if c.IfNullVersion != nil {
+		conditions.IfNullVersion = c.IfNullVersion.row.Version()
+	}
 	return conditions
 }
 

@@ -66,6 +66,8 @@ type Conditions struct {
 	IfMatch string
 	// IfCurrent requires that no write has replaced the bytes or the metadata of this version.
 	IfCurrent *Object
+	// IfNullVersion is IfCurrent for the key's null version, which need not be current. It is ignored before release.Release040.
+	IfNullVersion *Object
 }
 
 // Body is the content of a PUT or of a part.

@@ -8,11 +8,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -42,8 +40,8 @@ func (r *request) copyObject() error {
 	return r.writeXML(http.StatusOK, document)
 }
 
-// attemptCopy copies the current version of the source. A copy onto the same key commits only if
-// that version is still current, and otherwise returns object.ErrConflict: it would undo a later write.
+// attemptCopy copies one version of the source. A copy of the current or the null version onto its own key commits
+// only if the key is unchanged, and otherwise returns object.ErrConflict: it would undo a later write.
 func (r *request) attemptCopy() (info object.Info, err error) {
 	requested, err := parseChecksumRequest(r.http.Header, checksum.None)
 	if err != nil {
@@ -58,8 +56,16 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 		return info, err
 	}
 	algorithm := cmp.Or(requested.algorithm, source.Checksum.Algorithm)
-	if sourceAddress == r.address() {
-		return r.copyOntoSource(source, metadata, algorithm)
+	selectsNullVersion := sourceAddress == object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: object.NullVersionID}
+	if sourceAddress == r.address() || selectsNullVersion {
+		selfCopy := selfCopy{
+			request: r, source: source, selectsNullVersion: selectsNullVersion, metadata: metadata, algorithm: algorithm,
+			putConditions: object.Conditions{IfCurrent: source},
+		}
+		if err := selfCopy.checkChanges(); err != nil {
+			return info, err
+		}
+		return selfCopy.commitCopy()
 	}
 	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
 		info, err = r.storeObject(content, metadata)
@@ -93,31 +99,6 @@ func (r *request) selectCopyMetadata(source *object.Object) (metadata object.Met
 		err = errInvalidRequest.withMessage("x-amz-tagging on a copy requires x-amz-tagging-directive: REPLACE.")
 	}
 	return metadata, err
-}
-
-func (r *request) copyOntoSource(source *object.Object, metadata object.Metadata, algorithm checksum.Algorithm) (info object.Info, err error) {
-	keepsBytes := algorithm == source.Checksum.Algorithm && slices.EqualFunc(metadata.Tags, source.Metadata.Tags, (*clusterpb.Tag).EqualVT)
-	if keepsBytes && !r.replacesMetadata() {
-		return info, errInvalidRequest.withMessage("A copy of an object onto itself must replace its metadata, its tags or its checksum algorithm.")
-	}
-	conditions, err := r.conditions.evaluateForWrite(source)
-	if err != nil {
-		return info, err
-	}
-	if keepsBytes {
-		info, err = r.store.ReplaceMetadata(r.ctx, source, metadata, conditions)
-		if !errors.Is(err, object.ErrBucketVersioned) {
-			return info, err
-		}
-	}
-	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
-		info, err = r.store.Put(r.ctx, r.address(), content, metadata, object.Conditions{IfCurrent: source})
-		return err
-	})
-	if errors.Is(err, object.ErrPreconditionFailed) {
-		return info, object.ErrConflict
-	}
-	return info, err
 }
 
 func (r *request) copyPart() error {
@@ -170,14 +151,6 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 	}
 	if err := r.checkExpectedOwner(r.getHeader("X-Amz-Source-Expected-Bucket-Owner")); err != nil {
 		return nil, address, err
-	}
-	if address == (object.Address{BucketID: r.bucket.Id, Key: r.key, VersionID: object.NullVersionID}) {
-		if err := r.confirmBucket(); err != nil {
-			return nil, address, err
-		}
-		if !r.isBucketVersioned() {
-			address.VersionID = "" // The null version is the current one, so this is a copy onto itself.
-		}
 	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
 		return nil, address, translateAbsentVersion(err, address)
