@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
 	"github.com/tristore/tristore/internal/extent/writer"
 	"github.com/tristore/tristore/internal/index"
@@ -19,8 +20,33 @@ func (s *Store) HasObject(ctx context.Context, address Address) (bool, error) {
 	return current != nil && !current.IsDeleteMarker, err
 }
 
+var errReplacesNullVersion = errors.New("versioning is suspended, so the copy would replace the key's noncurrent null version; enable versioning and repeat the command")
+
+// CheckUndelete returns an error if Undelete would now destroy a noncurrent version.
+func (s *Store) CheckUndelete(ctx context.Context, address Address) error {
+	nullVersion, err := s.findVersion(ctx, address, &indexpb.VersionSelector{})
+	if nullVersion == nil || nullVersion.IsDeleteMarker || err != nil {
+		return err
+	}
+	current, err := s.findVersion(ctx, address, nil)
+	if !current.GetHasVersionId() || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	clusterMap, err := s.config.Source.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := clusterMap.Buckets[address.BucketID]
+	if bucket.GetVersioning() != clusterpb.Versioning_VERSIONING_ENABLED {
+		return errReplacesNullVersion
+	}
+	return s.ApplyConfiguration(ctx, bucket)
+}
+
 // Undelete stores a copy of the deleted object of row, with its ETag, checksum and metadata. It reports false if
-// the key exists and overwrites is false.
+// the key exists and overwrites is false. CheckUndelete precedes it, and from release.Release040 on the range repeats that check.
 func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Object, overwrites bool) (isStored bool, err error) {
 	row = row.CloneVT()
 	row.VersionId = rand.Uint64()
@@ -36,11 +62,14 @@ func (s *Store) Undelete(ctx context.Context, address Address, row *indexpb.Obje
 	}
 	row.ModifiedMs = now.UnixMilli()
 	err = s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
-		released, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites})
+		released, err := s.config.Index.Put(ctx, address.toKey(), epoch, row, index.Conditions{IfAbsent: !overwrites, KeepsNoncurrentNullVersion: true})
 		s.reportGarbage(released)
 		isStored = err == nil
 		if errors.Is(err, index.ErrConditionFailed) {
 			return nil
+		}
+		if errors.Is(err, index.ErrBucketVersioned) {
+			return errReplacesNullVersion
 		}
 		return err
 	})

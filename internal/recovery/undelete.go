@@ -282,8 +282,8 @@ func (s *Service) undeleteObject(ctx context.Context, request *recoverypb.Undele
 			return &recoverypb.UndeleteResponse{IsSkipped: exists}, err
 		}
 	}
-	if request.IsDryRun {
-		return &recoverypb.UndeleteResponse{}, nil
+	if err := s.config.Objects.CheckUndelete(ctx, address); err != nil || request.IsDryRun {
+		return &recoverypb.UndeleteResponse{}, err
 	}
 	isStored, err := s.config.Objects.Undelete(ctx, address, row, request.Overwrites)
 	if isStored {

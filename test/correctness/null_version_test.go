@@ -5,10 +5,15 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
+	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -39,4 +44,39 @@ func TestDeletionOfNullVersionWithStaleMapHidesNoOtherVersion(t *testing.T) {
 		}
 		f.requireContents("key", "original new")
 	})
+}
+
+func TestUndeleteInSuspendedBucketKeepsTheNoncurrentNullVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.putVersions("key", "original")
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.putVersions("key", "edited")
+		time.Sleep(time.Minute)
+		request := recovery.UndeleteRequest{Since: time.Now()}
+		f.putVersions("key", "-")
+		f.requireSuccess(http.MethodPut, "?versioning", suspendVersioning)
+		time.Sleep(time.Minute)
+		for _, request.IsDryRun = range []bool{true, false} {
+			if outcomes := f.collectUndeleteOutcomes(request); len(outcomes) != 1 || !strings.Contains(outcomes[0].Error, "enable versioning") {
+				t.Errorf("the outcomes are %+v, expected one refusal", outcomes)
+			}
+		}
+		// As if versioning had been suspended after the gateway's check.
+		if isStored, err := f.Node(0).Store.Undelete(t.Context(), f.toAddress("key"), &indexpb.Object{}, true); isStored || err == nil {
+			t.Errorf("Undelete returned %t and %v, expected the range's refusal", isStored, err)
+		}
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		f.collectUndeleteOutcomes(request)
+		f.requireContents("key", "original edited - edited")
+	})
+}
+
+func (f *fixture) collectUndeleteOutcomes(request recovery.UndeleteRequest) (outcomes []recovery.UndeletedObject) {
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	request.Bucket, request.ScratchFS, request.ScratchDirectory = testcluster.Bucket, vfs.NewMem(), "scratch"
+	_, err := client.Undelete(f.t.Context(), request, func(outcome recovery.UndeletedObject) { outcomes = append(outcomes, outcome) })
+	requireNoError(f.t, err)
+	return outcomes
 }
