@@ -17,9 +17,16 @@ import (
 // MaxPartCount is the largest part number.
 const MaxPartCount = 10000
 
+// maxCompletionAttempts bounds the repetitions of a completion whose parts are replaced while it runs.
+const maxCompletionAttempts = 3
+
 // CompleteUpload commits the object. Repeating it returns the same Info.
 func (s *Store) CompleteUpload(ctx context.Context, address Address, uploadID string, completion Completion) (Info, error) {
 	info, err := s.commitUpload(ctx, address, uploadID, completion)
+	// A delayed attempt can replace a part by the same bytes, so only another read shows whether the list is wrong.
+	for attemptCount := 1; attemptCount < maxCompletionAttempts && errors.Is(err, index.ErrPartChanged); attemptCount++ {
+		info, err = s.commitUpload(ctx, address, uploadID, completion)
+	}
 	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, index.ErrAlreadyCompleted) {
 		return info, err
 	}

@@ -158,7 +158,7 @@ var errorTranslations = []struct{ cause, result error }{
 	{index.ErrNotFound, ErrNoSuchKey},
 	{index.ErrConditionFailed, ErrPreconditionFailed},
 	{index.ErrNoSuchUpload, ErrNoSuchUpload},
-	{index.ErrPartChanged, ErrInvalidPart},
+	{index.ErrPartChanged, flow.ErrConcurrentChange},
 	{index.ErrBucketDeleted, ErrNoSuchBucket},
 	{index.ErrBucketNotEmpty, ErrBucketNotEmpty},
 	{index.ErrUnavailable, flow.ErrRangeUnavailable},
