@@ -62,7 +62,7 @@ func (c *Client) writeObject(ctx context.Context, key Key, epoch uint64, object 
 	return result.GetReleased(), err
 }
 
-// commitObject commits a mutation whose row is object. If the range's time floor raises the
+// commitObject commits a mutation whose row is object. If the range's leader or time floor raises the
 // modification time, and the first response arrives, it updates object.ModifiedMs.
 // It sets object.HasVersionId from the status, which is also stored for a repeated attempt.
 func (c *Client) commitObject(ctx context.Context, key Key, epoch uint64, object *indexpb.Object, mutation *indexpb.Mutation) (*indexpb.Result, error) {

@@ -94,6 +94,7 @@ func (n *Node) startIndex() {
 			FS: n.environment.IndexFS, Directory: filepath.Join(n.self.IndexDirectory, IndexStoreDirectory), Owner: owner,
 			CacheBytes: n.divideMemory(blockCacheDivisor), MaxLogBytes: n.environment.MaxLogBytes, DriveWitness: n.storeWitness,
 			Observer:      n.indexBackup,
+			IsTimeKnown:   n.Control.IsTimeKnown,
 			MemTableBytes: cmp.Or(n.environment.MemTableBytes, uint64(min(n.divideMemory(memTableDivisor), maxMemTableBytes))),
 			Now:           n.Control.Now, Logger: n.logger, Registerer: registerer, FaultHook: n.environment.Hook,
 		})

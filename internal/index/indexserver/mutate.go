@@ -101,11 +101,17 @@ func (s *Server) propose(request *indexpb.WriterBatch, share *rangeShare, respon
 			mutations[j] = &indexpb.Mutation{Kind: mutation.Kind, Key: share.descriptor.StartKey, Epoch: mutation.Epoch}
 		}
 	}
+	raisedIndexes := s.raiseModificationTimes(mutations)
 	command := rangestate.EncodeCommand(request.WriterId, request.Watermark, mutations...)
 	active.writtenBytes.Add(uint64(len(command)))
 	s.host.ProposeAsync(active.id, command, func(result any, err error) {
 		active.pendingCount.Add(-int64(len(admitted)))
 		results, _ := result.([]indexpb.Result)
+		if err == nil {
+			for _, j := range raisedIndexes {
+				reportRaisedTime(mutations[j], &results[j])
+			}
+		}
 		done <- commandOutcome{admitted, results, err}
 	})
 	return true

@@ -66,6 +66,8 @@ type Config struct {
 	// TargetRequestRate is the request messages per second that one store should serve as a leader
 	// before its cell uses more leaders. The default is 2,500; see journal/range-splits.md.
 	TargetRequestRate float64
+	// IsTimeKnown, if set, reports whether Now is the cluster time, which then dates delayed writes.
+	IsTimeKnown func() bool
 	// Now is the wall clock of the split history. The default is time.Now.
 	Now        func() time.Time
 	Logger     *slog.Logger
