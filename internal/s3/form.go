@@ -112,13 +112,45 @@ func (r *request) readForm() (fields map[string]string, file io.Reader, err erro
 		if name == "file" {
 			body.N = math.MaxInt64
 			fields["key"] = strings.ReplaceAll(fields["key"], "${filename}", part.FileName())
-			return fields, part, nil
+			return fields, &formFile{part: part, form: reader, body: body}, nil
 		}
 		if _, isRepeated := fields[name]; isRepeated {
 			return nil, nil, errInvalidArgument.withMessage("The form has the field %.64q twice.", name)
 		}
 		fields[name] = string(value)
 	}
+}
+
+// formFile is the file of a form. It ends only if the whole form has arrived, because multipart.Part takes
+// bytes that resemble the boundary for its end if a read error follows them.
+type formFile struct {
+	part *multipart.Part
+	form *multipart.Reader
+	body *io.LimitedReader
+}
+
+// Read implements io.Reader.
+func (f *formFile) Read(output []byte) (int, error) {
+	byteCount, err := f.part.Read(output)
+	if !errors.Is(err, io.EOF) {
+		return byteCount, err
+	}
+	if err := f.discardRemainder(); err != nil {
+		return 0, translateBodyError(err)
+	}
+	return byteCount, io.EOF
+}
+
+func (f *formFile) discardRemainder() (err error) {
+	f.body.N = object.MaxPutSize
+	for err == nil {
+		_, err = f.form.NextRawPart()
+	}
+	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF means that the closing boundary is missing.
+		return err
+	}
+	_, err = io.Copy(io.Discard, f.body)
+	return err
 }
 
 // admitForm authenticates and authorizes a form, and returns its policy.
