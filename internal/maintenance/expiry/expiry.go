@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,7 +73,6 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 	ctx, cancel := context.WithTimeout(ctx, maintenance.TaskTimeout)
 	defer cancel()
 	firstSeenTimes := map[string]time.Time{}
-	confirmContact := sync.OnceValue(func() error { return confirmContactWithControl(ctx, e.Runner) })
 	err := visitUploads(ctx, e.Index, bucketID, "", func(uploads []*indexpb.ListedUpload) error {
 		for _, listed := range uploads {
 			age := now.Sub(time.UnixMilli(listed.Upload.InitiatedMs))
@@ -85,7 +83,7 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 			if age <= maxAge {
 				continue
 			}
-			if err := confirmContact(); err != nil {
+			if err := confirmDeletionsAllowed(ctx, e.Runner); err != nil {
 				return err
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}

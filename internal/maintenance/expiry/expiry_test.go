@@ -193,3 +193,24 @@ func TestBriefJumpOfTheClusterTimeReachesNoJob(t *testing.T) {
 		}
 	})
 }
+
+type unreachableSource struct{ cluster.Source }
+
+func (unreachableSource) RefreshMap(context.Context) (*cluster.Map, error) {
+	return nil, context.DeadlineExceeded
+}
+
+func TestScanThatLosesControlExpiresNothing(t *testing.T) {
+	runFixture(t, &clusterpb.LifecycleRule{NoncurrentDays: 1}, []uint64{1, 2}, func(f *fixture) {
+		dependencies := f.Dependencies
+		dependencies.Source = unreachableSource{f.Source}
+		f.Runner = maintenance.NewRunner(dependencies)
+		defer f.Close()
+		f.bucket.ConfigurationVersion = 0 // As in the cached map, which lacks the bucket.
+		expirations := selectExpirations(&lifecycle.Evaluator{Rules: f.bucket.LifecycleRules, Now: f.now}, f.listVersions())
+		if err := f.commitExpirations(f.t.Context(), expirations); !errors.Is(err, context.DeadlineExceeded) {
+			f.t.Errorf("the error is %v, expected %v", err, context.DeadlineExceeded)
+		}
+		f.requireVersionIDs(2, 1)
+	})
+}

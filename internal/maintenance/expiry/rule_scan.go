@@ -51,7 +51,7 @@ type expiration struct {
 }
 
 func (s *ruleScan) applyRules(ctx context.Context) error {
-	if err := confirmContactWithControl(ctx, s.Runner); err != nil {
+	if err := confirmDeletionsAllowed(ctx, s.Runner); err != nil {
 		return err
 	}
 	rules := lifecycle.Rules(s.bucket.LifecycleRules)
@@ -145,10 +145,13 @@ func (s *ruleScan) checkMap() error {
 
 func (s *ruleScan) commitExpirations(ctx context.Context, expirations []expiration) error {
 	for batch := range slices.Chunk(expirations, expiryBatchSize) {
+		start := time.Now()
+		if err := confirmDeletionsAllowed(ctx, s.Runner); err != nil {
+			return err
+		}
 		if err := s.checkMap(); err != nil {
 			return err
 		}
-		start := time.Now()
 		var mutations errgroup.Group
 		for _, expired := range batch {
 			mutations.Go(func() error { return s.commitExpiration(ctx, expired) })

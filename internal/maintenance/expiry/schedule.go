@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -29,9 +30,12 @@ func scheduleWithConfirmedTime(runner *maintenance.Runner, task string, job func
 	})
 }
 
-// confirmContactWithControl refreshes the map before a job deletes anything. Nothing corrects the time of a node that
+// confirmDeletionsAllowed refreshes the map before each batch of deletions. Nothing corrects the time of a node that
 // control does not answer, and that node cannot learn that deletions are suspended.
-func confirmContactWithControl(ctx context.Context, runner *maintenance.Runner) error {
-	_, err := maintenance.CallWithTimeout(ctx, runner.Source.RefreshMap)
+func confirmDeletionsAllowed(ctx context.Context, runner *maintenance.Runner) error {
+	clusterMap, err := maintenance.CallWithTimeout(ctx, runner.Source.RefreshMap)
+	if err == nil && clusterMap.AreDeletionsSuspended() {
+		return cluster.ErrDeletionsSuspended
+	}
 	return err
 }
