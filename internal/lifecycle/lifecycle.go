@@ -68,6 +68,11 @@ func (r Rules) FindExpiration(subject Subject, modified time.Time) (first *clust
 	return first, firstTime
 }
 
+// AbortsUploads reports whether a rule aborts the incomplete uploads of key at some age.
+func (r Rules) AbortsUploads(key string) bool {
+	return r.findRule(Subject{Key: key}, ExpiresUploads) != nil
+}
+
 func (r Rules) findRule(subject Subject, isDue func(*clusterpb.LifecycleRule) bool) *clusterpb.LifecycleRule {
 	for _, rule := range r {
 		if subject.matchesRule(rule) && isDue(rule) {

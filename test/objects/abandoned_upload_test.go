@@ -37,3 +37,15 @@ func TestAbandonedUploadIsKeptWhileDeletionsAreSuspended(t *testing.T) {
 		requireError(t, readUpload(), nil)
 	}, "abandoned_upload_age=30s")
 }
+
+func TestAbortRuleOverridesAbandonedUploadAge(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		requireError(t, f.store().ConfigureBucket(t.Context(), f.BucketID, func(bucket *clusterpb.Bucket) {
+			bucket.LifecycleRules = []*clusterpb.LifecycleRule{{Id: "videos", Enabled: true, Prefix: "video", UploadDays: 30}, {Id: "disabled", UploadDays: 30}}
+		}), nil)
+		readVideo, readPhoto := f.abandonUpload("video"), f.abandonUpload("photo")
+		time.Sleep(45 * time.Second)
+		requireError(t, readVideo(), nil)
+		requireError(t, readPhoto(), object.ErrNoSuchUpload)
+	}, "abandoned_upload_age=30s")
+}

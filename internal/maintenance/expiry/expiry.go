@@ -16,6 +16,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/lifecycle"
 	"github.com/tristore/tristore/internal/maintenance"
 )
 
@@ -80,11 +81,14 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 				firstSeenTimes[uploadID] = cmp.Or(e.futureUploads[bucketID][uploadID], time.Now())
 				age = time.Since(firstSeenTimes[uploadID])
 			}
-			if age <= maxAge {
+			if age <= maxAge || e.hasAbortRule(bucketID, listed.Key) {
 				continue
 			}
 			if err := confirmDeletionsAllowed(ctx, e.Runner); err != nil {
 				return err
+			}
+			if e.hasAbortRule(bucketID, listed.Key) { // The refreshed map has a new rule.
+				continue
 			}
 			key := index.Key{BucketID: bucketID, Name: listed.Key}
 			released, err := e.Index.AbortUpload(ctx, key, e.Source.Map().Header.Epoch, listed.Upload.UploadId)
@@ -100,6 +104,11 @@ func (e *expirer) expireUploads(ctx context.Context, bucketID uint64, now time.T
 		e.futureUploads[bucketID] = firstSeenTimes
 	}
 	return err
+}
+
+// hasAbortRule reports whether a lifecycle rule, and not abandoned_upload_age, decides when the uploads of key are aborted.
+func (e *expirer) hasAbortRule(bucketID uint64, key string) bool {
+	return lifecycle.Rules(e.Source.Map().Buckets[bucketID].GetLifecycleRules()).AbortsUploads(key)
 }
 
 // visitUploads calls visit for each page of the bucket's uploads whose key has prefix.
