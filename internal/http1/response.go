@@ -72,6 +72,11 @@ func (r *response) WriteHeader(status int) {
 	if r.closesConnection {
 		head = append(head, "Connection: close\r\n"...)
 	}
+	// A proxy does not forward Connection. HAProxy then closes the client's connection unannounced, and botocore
+	// gives the status of this response to its next request. deploy/haproxy.cfg restores Connection from this header.
+	if c.body.remainingBytes != 0 {
+		head = append(head, "X-Tristore-Body-Unread: true\r\n"...)
+	}
 	for name, values := range r.header {
 		for _, value := range values {
 			head = appendSingleLine(append(appendSingleLine(head, name), ": "...), value)
