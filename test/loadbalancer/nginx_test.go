@@ -1,0 +1,86 @@
+//go:build haproxy
+
+package loadbalancer
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const nginxConfig = `daemon off; master_process off; pid nginx.pid; events {}
+http {
+	access_log off;
+	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+	upstream gateways { server %[1]s max_fails=0; server %[1]s max_fails=0; }
+	server {
+		listen unix:%[2]s;
+		%[3]s
+		location / { proxy_pass http://gateways; }
+	}
+}`
+
+// startNginx runs nginx with the documented settings, and with gatewayAddress as both of its servers.
+func startNginx(t *testing.T, gatewayAddress string) (http.RoundTripper, error) {
+	guide, err := os.ReadFile("../../docs/deployment.md")
+	if err != nil {
+		return nil, err
+	}
+	settings := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(guide)[1]
+	directory := t.TempDir()
+	configPath, socketPath := filepath.Join(directory, "nginx.conf"), filepath.Join(directory, "socket")
+	if err := os.WriteFile(configPath, fmt.Appendf(nil, nginxConfig, gatewayAddress, socketPath, settings), 0o600); err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", configPath, "-e", "stderr")
+	command.Stderr = t.Output()
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	t.Cleanup(func() { _ = command.Wait() }) // reports the signal
+	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+		defer cancel()
+		for {
+			if connection, err := net.Dial("unix", socketPath); err == nil || !timing.Sleep(ctx, 50*time.Millisecond) {
+				return connection, err
+			}
+		}
+	}}, command.Start()
+}
+
+func TestNginxRepeatsNoWrite(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip(err)
+	}
+	var requestCount atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		requestCount.Add(1)
+		panic(http.ErrAbortHandler)
+	}))
+	defer gateway.Close()
+	transport, err := startNginx(t, gateway.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, method := range []string{http.MethodPut, http.MethodDelete} {
+		response, err := transport.RoundTrip(httptest.NewRequest(method, "http://localhost/photos/key", nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if actual := requestCount.Swap(0); actual != 1 {
+			t.Errorf("nginx sent the %s %d times, expected once", method, actual)
+		}
+	}
+}
