@@ -104,15 +104,35 @@ func (r *request) checkAccess(verifySignature func(secretKey string) error) erro
 
 // authorize sets r.bucket if the authenticated key may perform the operation.
 func (r *request) authorize() (err error) {
+	if r.operation.target != targetService {
+		if r.bucket, err = r.findOwnedBucket(r.bucketName); err != nil {
+			return err
+		}
+	}
+	return r.checkScopes()
+}
+
+// confirmAccess applies the changes of the access key that the gateway has received since it admitted the
+// request. It follows the end of a body, which a client can delay for hours.
+func (r *request) confirmAccess() error {
+	current := r.source.Map().AccessKeys[r.accessKey.Id]
+	switch {
+	case current == r.accessKey:
+		return nil
+	case current == nil || current.Revoked:
+		return errInvalidAccessKeyID
+	}
+	r.accessKey = current
+	return r.checkScopes()
+}
+
+func (r *request) checkScopes() error {
 	keyPrefix := r.key
 	switch r.operation.target {
 	case targetService:
 		return nil
 	case targetPrefix:
 		keyPrefix = r.query.Get("prefix")
-	}
-	if r.bucket, err = r.findOwnedBucket(r.bucketName); err != nil {
-		return err
 	}
 	if r.operation.target == targetRetention && isScoped(r.accessKey) {
 		return errScopedKey

@@ -31,11 +31,11 @@ func (r *request) createBucket() error {
 	if !isValidBucketName(r.bucketName) {
 		return errInvalidBucketName
 	}
-	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
-		return errOutOfScope
-	}
 	if err := r.readCheckedXML(maxConfigurationBytes, r.validateBucketConfiguration); err != nil {
 		return err
+	}
+	if !allowsPrefix(r.accessKey, r.bucketName, "", permissionWrite) {
+		return errOutOfScope
 	}
 	if err := r.claimBucketName(); err != nil {
 		return err

@@ -208,8 +208,8 @@ func (b *copyBody) Read(output []byte) (int, error) {
 
 // Finish implements object.Body.
 func (b *copyBody) Finish() (checksum.Value, error) {
-	if b.hash == nil {
-		return checksum.Value{}, nil
+	if err := b.request.confirmAccess(); err != nil || b.hash == nil {
+		return checksum.Value{}, err
 	}
 	return checksum.Value{Algorithm: b.algorithm, Digest: b.hash.Sum(nil)}, nil
 }

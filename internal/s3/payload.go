@@ -23,6 +23,7 @@ import (
 // payload is a request body without its framing. It implements object.Body, and all its errors
 // except io.EOF are client errors.
 type payload struct {
+	request *request
 	source  io.Reader
 	chunked *sigv4.ChunkedReader
 	// declaredBytes is -1 if the client declared no length.
@@ -100,7 +101,7 @@ func (r *request) openObjectBody(requiredAlgorithm checksum.Algorithm) (object.C
 // openPayload prepares r.payload from source, whose length is not declared.
 func (r *request) openPayload(source io.Reader, header http.Header, expected checksumRequest) (object.Content, error) {
 	r.isBodyOpened = true
-	r.payload = payload{source: source, declaredBytes: -1, maxBytes: object.MaxPutSize, errTooLarge: errEntityTooLarge,
+	r.payload = payload{request: r, source: source, declaredBytes: -1, maxBytes: object.MaxPutSize, errTooLarge: errEntityTooLarge,
 		checksum: expected, checksumHash: expected.algorithm.New()}
 	content := object.Content{Client: r.identifyClient(), Body: &r.payload, Size: -1}
 	if values, present := header["Content-Md5"]; present {
@@ -160,6 +161,9 @@ func (p *payload) Finish() (checksum.Value, error) {
 	}
 	if p.signedHash != nil && !bytes.Equal(p.signedHash.Sum(nil), p.signedDigest[:]) {
 		return checksum.Value{}, errPayloadHashMismatch
+	}
+	if err := p.request.confirmAccess(); err != nil {
+		return checksum.Value{}, err
 	}
 	return p.verifyChecksum()
 }

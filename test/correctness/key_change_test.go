@@ -1,0 +1,60 @@
+package correctness
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/s3/sigv4"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// sendDelayedBody sends the head of a request, calls beforeBody, sends content and returns the status.
+func (f *fixture) sendDelayedBody(method, key, content string, beforeBody func()) int {
+	reader, writer := io.Pipe()
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.Config.Nodes[0].S3Address+"/"+testcluster.Bucket+"/"+key, reader)
+	requireNoError(f.t, err)
+	requireNoError(f.t, sigv4.NewSigner(f.RootKey.AccessKey, f.RootKey.SecretKey, f.Config.Region).Sign(request, sigv4.UnsignedPayload, time.Now()))
+	go func() {
+		time.Sleep(time.Second)
+		beforeBody()
+		time.Sleep(5 * time.Second)
+		_, err := io.WriteString(writer, content)
+		writer.CloseWithError(err)
+	}()
+	received, err := f.newHTTPClient().Do(request)
+	requireNoError(f.t, err)
+	defer received.Body.Close()
+	return received.StatusCode
+}
+
+func TestKeyChangeAppliesToARequestInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		f.putVersions("key", "content")
+		for name, changeKey := range map[string]func(id string) (adminapi.AccessKey, error){
+			"revocation": func(id string) (adminapi.AccessKey, error) {
+				return callAdmin(f, 0, adminapi.RevokeKey, adminapi.KeyRequest{ID: id})
+			},
+			"narrower scope": func(id string) (adminapi.AccessKey, error) {
+				return callAdmin(f, 0, adminapi.ScopeKey, adminapi.ScopeRequest{ID: id, Scopes: []adminapi.Scope{{Bucket: testcluster.Bucket, Read: true}}})
+			},
+		} {
+			for method, key := range map[string]string{http.MethodPut: "key", http.MethodPost: "?delete"} {
+				client := f.newScopedClient()
+				status := client.sendDelayedBody(method, key, "<Delete><Object><Key>key</Key></Object></Delete>", func() {
+					if _, err := changeKey(client.RootKey.AccessKey); err != nil {
+						t.Error(err)
+					}
+				})
+				if status != http.StatusForbidden {
+					t.Errorf("%s %s returned %d after a %s, expected 403", method, key, status, name)
+				}
+			}
+		}
+		f.requireContents("key", "content")
+	})
+}
