@@ -106,6 +106,9 @@ func (o *objectResponse) selectBytes() (err error) {
 		return o.selectPart()
 	}
 	if !matchesIfRange(r.getHeader("If-Range"), o.info) {
+		if r.authorization.SignsHeader("range") && !r.authorization.SignsHeader("if-range") {
+			return errAccessDenied.withMessage("An unsigned If-Range cannot cancel the signed Range.")
+		}
 		rangeHeader = ""
 	}
 	if o.selected, o.isPartial, err = parseRange(rangeHeader, size); err != nil {

@@ -210,6 +210,9 @@ func validateSignedHeaders(signedHeaders string) error {
 	return nil
 }
 
+// SignsHeader reports whether the signature covers the header with this lower-case name.
+func (a *Authorization) SignsHeader(name string) bool { return containsName(a.signedHeaders, name) }
+
 func containsName(signedHeaders, name string) bool {
 	for signedName := range strings.SplitSeq(signedHeaders, ";") {
 		if len(signedName) == len(name) && strings.EqualFold(signedName, name) {
