@@ -110,6 +110,9 @@ func (r *request) deleteBucket() error {
 	if err := r.confirmBucket(); err != nil {
 		return err
 	}
+	if isScoped(r.accessKey) && (r.isBucketVersioned() || len(r.bucket.LifecycleRules) > 0) {
+		return errAccessDenied.withMessage("A key with scopes cannot delete a bucket that has versioning or lifecycle rules.")
+	}
 	err := r.store.DeleteBucket(r.ctx, r.bucket.Id)
 	r.logDeletion("", err)
 	if err != nil {

@@ -58,3 +58,21 @@ func TestKeyChangeAppliesToARequestInProgress(t *testing.T) {
 		f.requireContents("key", "content")
 	})
 }
+
+func TestScopedKeyCannotDeleteABucketWithVersioningOrRules(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		scoped := f.newScopedClient()
+		requireRefusal := func() {
+			t.Helper()
+			if actual := scoped.sendRequest(1, http.MethodDelete, "", ""); actual.status != http.StatusForbidden {
+				t.Fatalf("DeleteBucket returned %d, expected 403", actual.status)
+			}
+		}
+		f.putRules("", "<Expiration><Days>1</Days></Expiration>")
+		requireRefusal()
+		f.requireSuccess(http.MethodDelete, "?lifecycle", "")
+		f.requireSuccess(http.MethodPut, "?versioning", enableVersioning)
+		requireRefusal()
+	})
+}
