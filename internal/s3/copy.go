@@ -34,7 +34,7 @@ func (r *request) copyObject() error {
 	}
 	r.setCreatedVersionHeaders(&info)
 	document := newXMLDocument("CopyObjectResult", 0)
-	document.addTime("LastModified", info.Modified)
+	document.addLastModified(info.Modified)
 	document.addETag(info.ETag)
 	document.addObjectChecksum(info.Checksum, len(info.Parts))
 	return r.writeXML(http.StatusOK, document)

@@ -88,7 +88,7 @@ func (l *listing) addEntries(name string, addFields func(*object.ListEntry)) {
 
 // addObjectFields omits the owner if it is empty.
 func (l *listing) addObjectFields(entry *object.ListEntry, owner string) {
-	l.addTime("LastModified", entry.Modified)
+	l.addLastModified(entry.Modified)
 	l.addETag(entry.ETag)
 	l.addChecksumAlgorithm(entry.Checksum)
 	l.addInteger("Size", entry.Size)
@@ -175,7 +175,7 @@ func (r *request) listObjectVersions() error {
 		l.addText("VersionId", cmp.Or(entry.VersionID, object.NullVersionID))
 		l.addBool("IsLatest", !entry.IsNoncurrent)
 		if entry.IsDeleteMarker {
-			l.addTime("LastModified", entry.Modified)
+			l.addLastModified(entry.Modified)
 			l.addOwner("Owner", r.bucket.Owner)
 		} else {
 			l.addObjectFields(entry, r.bucket.Owner)

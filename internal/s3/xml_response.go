@@ -89,6 +89,11 @@ func (d *xmlDocument) addTime(name string, value time.Time) {
 	d.close(name)
 }
 
+// addLastModified writes an object's time in whole seconds, because only those follow the order of its versions.
+func (d *xmlDocument) addLastModified(modified time.Time) {
+	d.addTime("LastModified", modified.Truncate(time.Second))
+}
+
 // addETag adds a quoted ETag, which consists of hexadecimal digits and a hyphen.
 func (d *xmlDocument) addETag(etag string) {
 	d.bytes = append(append(append(d.bytes, `<ETag>"`...), etag...), `"</ETag>`...)
