@@ -34,7 +34,7 @@ var (
 	ErrInvalidPart          = errors.New("part is absent or has another ETag or checksum")
 	ErrPartTooSmall         = errors.New("part other than the last is smaller than 5 MiB")
 	ErrSizeMismatch         = errors.New("parts do not add up to the declared object size")
-	ErrInvalidVersionMarker = errors.New("version marker is malformed")
+	ErrInvalidVersionMarker = errors.New("version marker is malformed or has no position")
 	ErrBucketVersioned      = index.ErrBucketVersioned
 )
 

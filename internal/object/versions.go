@@ -1,9 +1,9 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -104,10 +104,17 @@ func (s *Store) resolveVersionMarker(ctx context.Context, query ListQuery) (*uin
 	if hasNumber {
 		return &number, nil
 	}
-	row, err := s.config.Index.GetVersion(ctx, index.Key{BucketID: query.BucketID, Name: query.StartAfter}, indexpb.ParseVersionID(versionID))
-	if errors.Is(err, index.ErrNotFound) {
-		// The position is lost. Starting at the key's newest version skips nothing.
-		return new(uint64(math.MaxUint64)), nil
+	if suffix, hasPrefix := strings.CutPrefix(query.StartAfter, query.Prefix); !hasPrefix || query.Delimiter != "" && strings.Contains(suffix, query.Delimiter) {
+		return nil, nil // The listing has no versions of that key.
 	}
-	return new(row.GetVersionNumber()), err
+	key := index.Key{BucketID: query.BucketID, Name: query.StartAfter}
+	row, err := s.config.Index.GetVersion(ctx, key, indexpb.ParseVersionID(versionID))
+	if !errors.Is(err, index.ErrNotFound) {
+		return new(row.GetVersionNumber()), err
+	}
+	// The position is lost, which matters only if the key has other versions.
+	if _, err := s.config.Index.GetVersion(ctx, key, nil); !errors.Is(err, index.ErrNotFound) {
+		return nil, cmp.Or(err, ErrInvalidVersionMarker)
+	}
+	return nil, nil
 }

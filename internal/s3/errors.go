@@ -103,7 +103,7 @@ var errorTranslations = [...]struct {
 	{object.ErrInvalidPart, errInvalidPart},
 	{object.ErrPartTooSmall, errEntityTooSmall},
 	{object.ErrSizeMismatch, errInvalidRequest.withMessage("The parts do not add up to x-amz-mp-object-size.")},
-	{object.ErrInvalidVersionMarker, errInvalidArgument.withMessage("version-id-marker is neither a version ID nor a NextVersionIdMarker.")},
+	{object.ErrInvalidVersionMarker, errInvalidArgument.withMessage("version-id-marker is neither a NextVersionIdMarker nor the ID of an existing version of key-marker.")},
 	{cluster.ErrBucketNotFound, errNoSuchBucket},
 	{cluster.ErrTooManyBuckets, errTooManyBuckets},
 	{sigv4.ErrAnonymous, errAccessDenied.withMessage("")},

@@ -160,6 +160,9 @@ func (r *request) listObjectVersions() error {
 		list = r.store.List // Every key has only its null version.
 	}
 	cursor := object.ListQuery{StartAfter: r.query.Get("key-marker"), VersionMarker: r.query.Get("version-id-marker")}
+	if cursor.VersionMarker != "" && cursor.StartAfter == "" {
+		return errInvalidArgument.withMessage("version-id-marker requires key-marker.")
+	}
 	l, err := r.startObjectListing("ListVersionsResult", cursor, list)
 	if err != nil {
 		return err

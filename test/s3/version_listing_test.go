@@ -22,3 +22,18 @@ func TestListedTimesFollowTheOrderOfVersions(t *testing.T) {
 		t.Errorf("the listed times are %v, expected them to descend from %v (error %v)", page.Times, modified, err)
 	}
 }
+
+func TestListingFromADeletedVersionIDRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	c := newVersionedBucket(t)
+	older := c.send("PUT", "a/", "", nil).expectStatus(200).getVersionID()
+	newer := c.send("PUT", "a/", "", nil).expectStatus(200).getVersionID()
+	c.putKeys("b")
+	query := "versions&key-marker=a/&version-id-marker=" + older
+	c.send("DELETE", "a/", "versionId="+older, nil).expectStatus(204)
+	c.send("GET", "", query, nil).expectError(400, "InvalidArgument")
+	expectEqual(t, c.list(query+"&delimiter=/").VersionKeys, "b")
+	c.send("DELETE", "a/", "versionId="+newer, nil).expectStatus(204)
+	expectEqual(t, c.list(query).VersionKeys, "b")
+	c.send("GET", "", "versions&version-id-marker=null", nil).expectError(400, "InvalidArgument")
+}
