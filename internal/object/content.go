@@ -13,6 +13,7 @@ import (
 	"github.com/tristore/tristore/internal/checksum"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent/format"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/index"
 )
 
@@ -69,6 +70,9 @@ func (s *Store) storeAndCommit(ctx context.Context, address Address, content Con
 	}
 	defer s.metrics.recordUpload(startTime, writer.upload)
 	s.config.Hook.Reach(PointBeforeCommit)
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: before the commit: %w", flow.ErrTimeout, err)
+	}
 	return s.callIndex(ctx, address.BucketID, func(ctx context.Context) error {
 		released, err := commit(ctx, epoch, stored)
 		s.config.Hook.Reach(PointAfterCommit)

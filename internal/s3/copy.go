@@ -65,11 +65,17 @@ func (r *request) attemptCopy() (info object.Info, err error) {
 		if err := selfCopy.checkChanges(); err != nil {
 			return info, err
 		}
-		return selfCopy.commitCopy()
+		err = r.runWithKeepalive(func() (err error) {
+			info, err = selfCopy.commitCopy()
+			return err
+		})
+		return info, err
 	}
-	err = r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
-		info, err = r.storeObject(content, metadata)
-		return err
+	err = r.runWithKeepalive(func() error {
+		return r.copyRange(source, byteRange{0, source.Size}, algorithm, func(content object.Content) (err error) {
+			info, err = r.storeObject(content, metadata)
+			return err
+		})
 	})
 	return info, err
 }
@@ -115,9 +121,11 @@ func (r *request) copyPart() error {
 		return err
 	}
 	var part object.Part
-	err = r.copyRange(source, selected, algorithm, func(content object.Content) (err error) {
-		part, err = r.store.PutPart(r.ctx, r.address(), r.query.Get("uploadId"), number, content)
-		return err
+	err = r.runWithKeepalive(func() error {
+		return r.copyRange(source, selected, algorithm, func(content object.Content) (err error) {
+			part, err = r.store.PutPart(r.ctx, r.address(), r.query.Get("uploadId"), number, content)
+			return err
+		})
 	})
 	if err != nil {
 		return err
@@ -198,13 +206,8 @@ type copyBody struct {
 	hash      hash.Hash
 }
 
-// Read implements io.Reader. It fails once the client has disconnected, which ends the copy.
-func (b *copyBody) Read(output []byte) (int, error) {
-	if err := b.request.sendKeepalive(); err != nil {
-		return 0, err
-	}
-	return b.source.Read(output)
-}
+// Read implements io.Reader.
+func (b *copyBody) Read(output []byte) (int, error) { return b.source.Read(output) }
 
 // Finish implements object.Body.
 func (b *copyBody) Finish() (checksum.Value, error) {

@@ -1,21 +1,45 @@
 package s3
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/timing"
 )
 
-// sendKeepalive is called as a copy progresses. As in S3, a long copy sends status 200 early and
-// then white space, so that the client does not time out; its result or its error follows in the
-// body. The error of a write shows that the client has disconnected.
-func (r *request) sendKeepalive() error {
-	if time.Since(r.startTime) < keepaliveDelay || time.Since(r.keepaliveTime) < keepaliveInterval || !r.http.ProtoAtLeast(1, 1) {
-		return nil
+// runWithKeepalive calls write, which must not use the response or change r.bucket and r.clusterMap. As in S3, a long
+// copy sends status 200 early and then white space, so that the client does not time out; its result or its error
+// follows in the body. A failure to send shows that the client has disconnected, and cancels r.ctx.
+func (r *request) runWithKeepalive(write func() error) (err error) {
+	if !r.http.ProtoAtLeast(1, 1) {
+		return write()
 	}
+	parent := r.ctx
+	ctx, cancel := context.WithCancel(parent)
+	r.ctx = ctx
+	sendErrors := make(chan error, 1)
+	go func() {
+		defer cancel()
+		var err error
+		for delay := keepaliveDelay - time.Since(r.startTime); err == nil && timing.Sleep(ctx, delay); delay = keepaliveInterval {
+			err = r.sendKeepalive()
+		}
+		sendErrors <- err
+	}()
+	defer func() {
+		cancel()
+		err = cmp.Or(<-sendErrors, err)
+		r.ctx = parent
+	}()
+	return write()
+}
+
+func (r *request) sendKeepalive() error {
 	text := " "
 	if !r.hasSentKeepalive() {
 		r.setHeader("Content-Type", "application/xml")
@@ -24,12 +48,12 @@ func (r *request) sendKeepalive() error {
 		r.writeStatus(http.StatusOK)
 		text = xmlDeclaration
 	}
-	r.keepaliveTime = time.Now()
+	r.isKeepaliveSent = true
 	_, err := r.writeBody([]byte(text))
 	return err
 }
 
-func (r *request) hasSentKeepalive() bool { return !r.keepaliveTime.IsZero() }
+func (r *request) hasSentKeepalive() bool { return r.isKeepaliveSent }
 
 // setPredictedVersionHeader names the version that CopyObject will create according to the gateway's map. The
 // range decides at the commit, so copyObject compares the header with the result.

@@ -20,17 +20,18 @@ func TestLongCopySendsKeepaliveAndEndsWithItsClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recorder := httptest.NewRecorder()
 		r := newRequest(newHandler(Options{Source: fixedSource{cached: buildAccessMap(t)}}), recorder, httptest.NewRequest(http.MethodPut, "/photos/a", nil))
-		body := &copyBody{request: r, source: strings.NewReader("content")}
 		expectSentText := func(delay time.Duration, expected string) {
 			t.Helper()
-			time.Sleep(delay)
-			if _, err := body.Read(make([]byte, 1)); err != nil || recorder.Body.String() != expected {
+			err := r.runWithKeepalive(func() error {
+				time.Sleep(delay)
+				return nil
+			})
+			if err != nil || recorder.Body.String() != expected {
 				t.Fatalf("response body %q and error %v, expected %q", recorder.Body, err, expected)
 			}
 		}
-		expectSentText(0, "")
-		expectSentText(keepaliveDelay, xmlDeclaration)
-		expectSentText(keepaliveInterval, xmlDeclaration+" ")
+		expectSentText(keepaliveDelay-time.Millisecond, "")
+		expectSentText(keepaliveInterval+2*time.Millisecond, xmlDeclaration+" ")
 
 		r.writeError(errSlowDown)
 		var document struct{ Code string }
@@ -40,8 +41,11 @@ func TestLongCopySendsKeepaliveAndEndsWithItsClient(t *testing.T) {
 		}
 
 		r.writer = disconnectedWriter{recorder}
-		time.Sleep(keepaliveInterval)
-		if _, err := body.Read(make([]byte, 1)); !errors.Is(err, errClientWrite) {
+		err = r.runWithKeepalive(func() error {
+			<-r.ctx.Done()
+			return r.ctx.Err()
+		})
+		if !errors.Is(err, errClientWrite) {
 			t.Errorf("error %v after the client disconnected, expected %v", err, errClientWrite)
 		}
 	})

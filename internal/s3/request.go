@@ -50,8 +50,8 @@ type request struct {
 	// status is zero until the response headers are final.
 	status    int
 	sentBytes int64
-	// keepaliveTime is zero until sendKeepalive has sent the status.
-	keepaliveTime time.Time
+	// isKeepaliveSent means that sendKeepalive has sent the status.
+	isKeepaliveSent bool
 	// copyVersionID is the object.Content.VersionID of CopyObject, whose headers can precede its commit.
 	copyVersionID uint64
 	// headerValues backs the one-element slices of the response headers.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tristore/tristore/internal/fault"
 	"github.com/tristore/tristore/internal/object"
+	"github.com/tristore/tristore/internal/s3/sigv4"
 	"github.com/tristore/tristore/internal/testcluster"
 )
 
@@ -48,5 +49,28 @@ func TestLongCopyReturnsItsVersionID(t *testing.T) {
 		}
 		suspendsVersioning.Store(true)
 		copyObject("<Code>InternalError")
+	})
+}
+
+func TestStalledCopySendsItsStatusAndEndsWithItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isDelayed atomic.Bool
+		f := newDelayingFixture(t, &isDelayed, 9*time.Second)
+		f.requireSuccess(http.MethodPut, "source", "content")
+		isDelayed.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+f.Config.Nodes[0].S3Address+"/"+testcluster.Bucket+"/copy", nil)
+		requireNoError(t, err)
+		request.Header.Set("X-Amz-Copy-Source", testcluster.Bucket+"/source")
+		requireNoError(t, sigv4.NewSigner(f.RootKey.AccessKey, f.RootKey.SecretKey, f.Config.Region).Sign(request, sigv4.UnsignedPayload, time.Now()))
+		received, err := f.newHTTPClient().Do(request)
+		if err == nil {
+			received.Body.Close()
+		}
+		f.Network.ResetConnections(testcluster.ClientHost) // As TCP does at the next write.
+		time.Sleep(10 * time.Second)
+		requireNoError(t, err)
+		f.requireEntries("Version:source")
 	})
 }
