@@ -36,6 +36,7 @@ var (
 	ErrSizeMismatch         = errors.New("parts do not add up to the declared object size")
 	ErrInvalidVersionMarker = errors.New("version marker is malformed or has no position")
 	ErrBucketVersioned      = index.ErrBucketVersioned
+	ErrVersioningChanged    = index.ErrStaleConfiguration
 )
 
 // Address names an object. BucketID is a clusterpb.Bucket ID.
@@ -89,6 +90,9 @@ type Content struct {
 	MD5 []byte
 	// VersionID, unless zero, is the random ID that the object gets if its range has versioning enabled.
 	VersionID uint64
+	// ExpectsVersionID, if not nil, makes Put fail with ErrVersioningChanged unless it tells whether the object gets
+	// that ID. It is ignored before release.Release040.
+	ExpectsVersionID *bool
 	// isPart means that the locators will share a row with those of other parts.
 	isPart bool
 }

@@ -12,6 +12,8 @@ import (
 
 // Put stores content and returns after the index commit.
 func (s *Store) Put(ctx context.Context, address Address, content Content, metadata Metadata, conditions Conditions) (Info, error) {
+	indexConditions := conditions.toIndex()
+	indexConditions.ExpectsVersionID = content.ExpectsVersionID
 	var row *indexpb.Object
 	err := s.storeAndCommit(ctx, address, content, func(ctx context.Context, epoch uint64, stored storedContent) (index.Released, error) {
 		now, err := s.config.WaitForTime(ctx)
@@ -30,7 +32,7 @@ func (s *Store) Put(ctx context.Context, address Address, content Content, metad
 			Tags:              metadata.Tags,
 			Locators:          stored.locators,
 		}
-		return s.config.Index.Put(ctx, address.toKey(), epoch, row, conditions.toIndex())
+		return s.config.Index.Put(ctx, address.toKey(), epoch, row, indexConditions)
 	})
 	if err != nil {
 		return Info{}, err

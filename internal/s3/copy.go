@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/flow"
 	"github.com/tristore/tristore/internal/object"
 )
 
@@ -19,16 +21,21 @@ const maxCopyAttempts = 3
 
 func (r *request) copyObject() error {
 	r.copyVersionID = rand.Uint64()
+	r.expectsVersionID = r.bucket.Versioning == clusterpb.Versioning_VERSIONING_ENABLED
 	info, err := r.attemptCopy()
-	for attemptCount := 1; attemptCount < maxCopyAttempts && errors.Is(err, object.ErrConflict); attemptCount++ {
-		if r.getEarlyHeader("x-amz-copy-source-version-id") != "" {
-			break // Another attempt would copy a different version.
+	for attemptCount := 1; attemptCount < maxCopyAttempts && r.canRepeatCopy(err); attemptCount++ {
+		if errors.Is(err, object.ErrVersioningChanged) {
+			r.expectsVersionID = !r.expectsVersionID
 		}
 		info, err = r.attemptCopy()
+	}
+	if errors.Is(err, object.ErrVersioningChanged) {
+		return flow.ErrConcurrentChange
 	}
 	if err != nil {
 		return err
 	}
+	// Before release.Release040, the range does not check r.expectsVersionID.
 	if sentID := r.getEarlyHeader("x-amz-version-id"); sentID != "" && sentID != info.VersionID {
 		return errInternal.withMessage("Versioning was suspended during the copy. It is stored as the null version, not as version %s.", sentID)
 	}
@@ -38,6 +45,12 @@ func (r *request) copyObject() error {
 	document.addETag(info.ETag)
 	document.addObjectChecksum(info.Checksum, len(info.Parts))
 	return r.writeXML(http.StatusOK, document)
+}
+
+// canRepeatCopy reports whether another attempt can succeed after err, and agree with the headers that were sent.
+func (r *request) canRepeatCopy(err error) bool {
+	return errors.Is(err, object.ErrConflict) && r.getEarlyHeader("x-amz-copy-source-version-id") == "" ||
+		errors.Is(err, object.ErrVersioningChanged) && !r.hasSentKeepalive()
 }
 
 // attemptCopy copies one version of the source. A copy of the current or the null version onto its own key commits
@@ -195,7 +208,7 @@ func (r *request) copyRange(source *object.Object, selected byteRange, algorithm
 	if body.hash != nil {
 		body.source = io.TeeReader(reader, body.hash)
 	}
-	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length, VersionID: r.copyVersionID})
+	return write(object.Content{Client: r.identifyClient(), Body: body, Size: selected.length, VersionID: r.copyVersionID, ExpectsVersionID: new(r.expectsVersionID)})
 }
 
 // copyBody is an object.Body of bytes that were verified when they were read from storage.

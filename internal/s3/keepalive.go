@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/timing"
 )
@@ -44,7 +43,9 @@ func (r *request) sendKeepalive() error {
 	if !r.hasSentKeepalive() {
 		r.setHeader("Content-Type", "application/xml")
 		r.setHeader("Transfer-Encoding", "chunked")
-		r.setPredictedVersionHeader()
+		if r.expectsVersionID {
+			r.setHeader("x-amz-version-id", object.FormatVersionID(r.copyVersionID))
+		}
 		r.writeStatus(http.StatusOK)
 		text = xmlDeclaration
 	}
@@ -54,14 +55,6 @@ func (r *request) sendKeepalive() error {
 }
 
 func (r *request) hasSentKeepalive() bool { return r.isKeepaliveSent }
-
-// setPredictedVersionHeader names the version that CopyObject will create according to the gateway's map. The
-// range decides at the commit, so copyObject compares the header with the result.
-func (r *request) setPredictedVersionHeader() {
-	if r.copyVersionID != 0 && r.source.Map().Buckets[r.bucket.Id].GetVersioning() == clusterpb.Versioning_VERSIONING_ENABLED {
-		r.setHeader("x-amz-version-id", object.FormatVersionID(r.copyVersionID))
-	}
-}
 
 // getEarlyHeader returns the value of a response header if sendKeepalive has sent the headers, and otherwise "".
 func (r *request) getEarlyHeader(name string) string {

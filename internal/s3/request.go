@@ -54,6 +54,8 @@ type request struct {
 	isKeepaliveSent bool
 	// copyVersionID is the object.Content.VersionID of CopyObject, whose headers can precede its commit.
 	copyVersionID uint64
+	// expectsVersionID means that those headers name copyVersionID. The commit requires that they are right.
+	expectsVersionID bool
 	// headerValues backs the one-element slices of the response headers.
 	headerValues     [10]string
 	headerValueCount int

@@ -62,7 +62,7 @@ func (c *selfCopy) commitCopy() (info object.Info, err error) {
 	if err != nil {
 		return info, err
 	}
-	if current == c.source && c.keepsBytes() {
+	if current == c.source && c.keepsBytes() && !c.expectsVersionID {
 		info, err = c.replaceMetadata(conditions)
 		if !errors.Is(err, object.ErrBucketVersioned) {
 			return info, err

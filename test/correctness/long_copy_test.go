@@ -48,7 +48,10 @@ func TestLongCopyReturnsItsVersionID(t *testing.T) {
 			t.Errorf("the copy returned the version ID %q, expected %q", versionID, expected)
 		}
 		suspendsVersioning.Store(true)
-		copyObject("<Code>InternalError")
+		copyObject("<Code>SlowDown")
+		if actual := f.requireSuccess(http.MethodHead, "copy", "").header.Get("X-Amz-Version-Id"); actual != versionID {
+			t.Errorf("the current version after the refused copy is %q, expected %q", actual, versionID)
+		}
 	})
 }
 
