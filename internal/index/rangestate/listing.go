@@ -89,6 +89,8 @@ func (r *Reader) listUploads(read *indexpb.Read, details *indexpb.Details) error
 			if err := decodeIteratorRow(iterator, entry.Upload); err != nil {
 				return err
 			}
+			// No listing uses these fields, which can have 12 KB.
+			entry.Upload.ContentType, entry.Upload.Headers, entry.Upload.Tags = "", nil, nil
 			next = indexkey.PrefixEnd(iterator.Key())
 		}
 		entry.Key = string(indexkey.Name(key))
