@@ -21,6 +21,8 @@ const (
 
 	maxXMLBytes           = 4 << 20
 	maxXMLDepth           = 32
+	maxXMLAttributes      = 32
+	maxXMLEqualsSigns     = 2 * maxKeyBytes
 	maxConfigurationBytes = 64 << 10
 
 	defaultMemoryLimit = 1 << 30

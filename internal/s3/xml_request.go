@@ -49,6 +49,12 @@ func (r *request) readCheckedXML(maxBytes int64, parse func(document []byte) err
 
 // findXMLRoot returns a decoder that has read the start of the root element, whose name must be rootName.
 func findXMLRoot(document []byte, rootName string) (*xml.Decoder, xml.StartElement, error) {
+	// The decoder builds all attributes of a tag before it returns any. Each has a "=", and no tag contains a "<".
+	for segment := range bytes.SplitSeq(document, []byte("<")) {
+		if bytes.Count(segment, []byte("=")) > maxXMLEqualsSigns {
+			return nil, xml.StartElement{}, errMalformedXML.withMessage("A tag and its text have more than %d equals signs.", maxXMLEqualsSigns)
+		}
+	}
 	decoder := xml.NewTokenDecoder(&depthLimiter{source: xml.NewDecoder(bytes.NewReader(document))})
 	for {
 		token, err := decoder.Token()
@@ -101,7 +107,7 @@ func newUnknownElementError(name, parent string) error {
 	return errMalformedXML.withMessage("The element %.64q of %s is unknown.", name, parent)
 }
 
-// depthLimiter enforces maxXMLDepth. xml.Decoder.Skip has no limit, and holds memory for each open element.
+// depthLimiter enforces maxXMLDepth and maxXMLAttributes. xml.Decoder.Skip has no limit, and holds memory for each open element.
 type depthLimiter struct {
 	source *xml.Decoder
 	depth  int
@@ -110,8 +116,11 @@ type depthLimiter struct {
 // Token implements xml.TokenReader.
 func (l *depthLimiter) Token() (xml.Token, error) {
 	token, err := l.source.RawToken()
-	switch token.(type) {
+	switch element := token.(type) {
 	case xml.StartElement:
+		if len(element.Attr) > maxXMLAttributes {
+			return nil, fmt.Errorf("an element has more than %d attributes", maxXMLAttributes)
+		}
 		if l.depth++; l.depth > maxXMLDepth {
 			return nil, fmt.Errorf("elements are nested more than %d deep", maxXMLDepth)
 		}
