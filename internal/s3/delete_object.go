@@ -129,9 +129,15 @@ func (r *request) deleteObjects() error {
 	})
 }
 
-// executeDeletes runs all entries at once, so that they share one index commit for each range. It fails only if the
-// bucket is gone. It logs on one goroutine, because the logger would make each of the others grow its stack and wait for a mutex.
+// executeDeletes runs all entries at once, so that they share one index commit for each range. It fails only before the
+// first one, or if the bucket is gone.
+// It logs on one goroutine, because the logger would make each of the others grow its stack and wait for a mutex.
 func (r *request) executeDeletes(entries []deleteEntry) (err error) {
+	memory, err := r.memory.deletions.Reserve(r.ctx, len(entries)*deletionBytesPerEntry, true)
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
 	finished := make(chan *deleteEntry, len(entries))
 	for index := range entries {
 		go func() {

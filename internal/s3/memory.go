@@ -16,12 +16,14 @@ const (
 	listEntryBytes = 384
 	// listReadBytesPerEntry covers an entry with the longest key in the index's response and in the page.
 	listReadBytesPerEntry = 2 * maxKeyBytes
+	// deletionBytesPerEntry covers the goroutine and the mutation of one entry of DeleteObjects.
+	deletionBytesPerEntry = 10 << 10
 )
 
-// documentMemory bounds the memory of listings and XML bodies. Requests queue only for listReads, which
-// none holds while it waits for its client.
+// documentMemory bounds the memory of listings, XML bodies and their deletions. Requests queue only for listReads
+// and deletions, which none holds while it waits for its client.
 type documentMemory struct {
-	listReads, responses, requestBodies *flow.MemoryPool
+	listReads, responses, requestBodies, deletions *flow.MemoryPool
 }
 
 func newDocumentMemory(memoryLimit int64) documentMemory {
@@ -29,6 +31,7 @@ func newDocumentMemory(memoryLimit int64) documentMemory {
 		listReads:     flow.NewMemoryPool(memoryLimit / 16),
 		responses:     flow.NewMemoryPool(memoryLimit / 16),
 		requestBodies: flow.NewMemoryPool(max(memoryLimit/16, 4*maxXMLBytes)),
+		deletions:     flow.NewMemoryPool(max(memoryLimit/16, maxDeleteKeys*deletionBytesPerEntry)),
 	}
 }
 

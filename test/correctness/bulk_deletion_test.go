@@ -1,0 +1,37 @@
+package correctness
+
+import (
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+func TestConcurrentBulkDeletionsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, keyCount = 12, 1000
+		f := newFixture(t, testcluster.Options{Seed: 1})
+		document := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
+		initialCount := runtime.NumGoroutine()
+		responses := make(chan response, requestCount)
+		for range requestCount {
+			go func() { responses <- f.sendRequest(0, http.MethodPost, "?delete", document) }()
+		}
+		peakCount := 0
+		for ; len(responses) < requestCount; time.Sleep(5 * time.Millisecond) {
+			peakCount = max(peakCount, runtime.NumGoroutine()-initialCount)
+		}
+		if peakCount > 5*keyCount {
+			t.Errorf("the requests ran %d goroutines at once, expected at most %d", peakCount, 5*keyCount)
+		}
+		for range requestCount {
+			if actual := <-responses; actual.status != http.StatusServiceUnavailable && strings.Count(actual.body, "<Deleted>") != keyCount {
+				t.Errorf("the response is %d %.300s, expected %d deletions or 503", actual.status, actual.body, keyCount)
+			}
+		}
+	})
+}
