@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/extent"
@@ -37,10 +36,11 @@ func (s *Store) getWithPeek(ctx context.Context, address Address, onPeek func(*i
 	if err != nil {
 		return nil, err
 	}
+	version := &Object{Info: decodeInfo(row), address: address, row: row}
 	if row.IsDeleteMarker {
-		return nil, &DeleteMarkerError{VersionID: row.FormatVersionID(), Modified: time.UnixMilli(row.ModifiedMs)}
+		return nil, &DeleteMarkerError{version}
 	}
-	return &Object{Info: decodeInfo(row), address: address, row: row}, nil
+	return version, nil
 }
 
 // WriteRange writes verified bytes of the object to w, in bounded memory. It calls w only with

@@ -17,10 +17,7 @@ import (
 const NullVersionID = indexpb.NullVersionID
 
 // DeleteMarkerError is ErrNoSuchKey for a version that is a delete marker.
-type DeleteMarkerError struct {
-	VersionID string
-	Modified  time.Time
-}
+type DeleteMarkerError struct{ *Object }
 
 func (e *DeleteMarkerError) Error() string { return "version " + e.VersionID + " is a delete marker" }
 

@@ -111,6 +111,9 @@ func (r *request) writeConditionally(write func(object.Conditions) error) error 
 	current, err := r.store.Get(r.ctx, r.address())
 	if err == nil {
 		conditions, err = r.conditions.evaluateForWrite(current)
+	} else if marker, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && r.query.Has("versionId") {
+		_, err = r.conditions.evaluateForWrite(marker.Object)
+		conditions = object.Conditions{IfCurrent: marker.Object}
 	}
 	if err != nil && (!errors.Is(err, object.ErrNoSuchKey) || r.conditions.ifMatch != "") {
 		return err

@@ -39,7 +39,8 @@ func (r *request) copyObject() error {
 	if sentID := r.getEarlyHeader("x-amz-version-id"); sentID != "" && sentID != info.VersionID {
 		return errInternal.withMessage("Versioning was suspended during the copy. It is stored as the null version, not as version %s.", sentID)
 	}
-	r.setCreatedVersionHeaders(&info)
+	r.setVersionHeader(&info)
+	r.setExpirationHeader(&info)
 	document := newXMLDocument("CopyObjectResult", 0)
 	document.addLastModified(info.Modified)
 	document.addETag(info.ETag)
@@ -174,6 +175,9 @@ func (r *request) getCopySource() (source *object.Object, address object.Address
 		return nil, address, err
 	}
 	if source, err = r.store.Get(r.ctx, address); err != nil {
+		if _, isMarker := errors.AsType[*object.DeleteMarkerError](err); isMarker && versionID != "" {
+			return nil, address, errInvalidRequest.withMessage("The source version %s is a delete marker.", versionID)
+		}
 		return nil, address, translateAbsentVersion(err, address)
 	}
 	if source.VersionID != object.NullVersionID || versionID != "" {

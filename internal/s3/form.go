@@ -111,14 +111,27 @@ func (r *request) readForm() (fields map[string]string, file io.Reader, err erro
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			body.N = math.MaxInt64
-			fields["key"] = strings.ReplaceAll(fields["key"], "${filename}", part.FileName())
-			return fields, &formFile{part: part, form: reader, body: body}, nil
+			return fields, &formFile{part: part, form: reader, body: body}, substituteFileName(fields, part.FileName())
 		}
 		if _, isRepeated := fields[name]; isRepeated {
 			return nil, nil, errInvalidArgument.withMessage("The form has the field %.64q twice.", name)
 		}
 		fields[name] = string(value)
 	}
+}
+
+// substituteFileName expands ${filename} in every field, within the limit of the unexpanded fields.
+func substituteFileName(fields map[string]string, fileName string) error {
+	const variable = "${filename}"
+	addedBytes := 0
+	for name, value := range fields {
+		addedBytes += strings.Count(value, variable) * len(fileName)
+		if addedBytes > maxFormFieldBytes {
+			return errFormFieldsTooLarge.withMessage("The substitutions of %s exceed %d bytes.", variable, maxFormFieldBytes)
+		}
+		fields[name] = strings.ReplaceAll(value, variable, fileName)
+	}
+	return nil
 }
 
 // formFile is the file of a form. It ends only if the whole form has arrived, because multipart.Part takes

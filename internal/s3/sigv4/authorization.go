@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -146,7 +147,7 @@ func parsePresigned(request *http.Request, query Query, now time.Time) (Authoriz
 		Presigned:     true,
 		PayloadHash:   cmp.Or(query.Get("X-Amz-Content-Sha256"), UnsignedPayload),
 		timestamp:     query.Get("X-Amz-Date"),
-		signedHeaders: query.Get("X-Amz-SignedHeaders"),
+		signedHeaders: strings.Join(slices.Sorted(strings.SplitSeq(query.Get("X-Amz-SignedHeaders"), ";")), ";"),
 	}
 	if containsName(authorization.signedHeaders, "x-amz-content-sha256") {
 		authorization.PayloadHash = getFirstValue(request.Header, "X-Amz-Content-Sha256")

@@ -3,6 +3,7 @@ package sigv4
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -255,5 +256,19 @@ func BenchmarkVerify(b *testing.B) {
 		if err := verifyRequest(&verifier, request, getExampleTime()); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestPresignedURLMayListItsHeadersInAnyOrder(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPut, exampleURL, nil)
+	request.Header.Set("Content-Type", "image/jpeg")
+	canonical := prepareCanonicalRequest(request, Query{
+		{"X-Amz-Algorithm", Algorithm}, {"X-Amz-Credential", exampleAccessKeyID + "/" + exampleScope},
+		{"X-Amz-Date", exampleTimestamp}, {"X-Amz-Expires", "60"}, {"X-Amz-SignedHeaders", "host;content-type"},
+	}, UnsignedPayload)
+	signature := newExampleSigner().getKey(exampleTimestamp).signRequest(exampleTimestamp, canonical.appendTo(nil))
+	request.URL.RawQuery = fmt.Sprintf("%s&X-Amz-Signature=%x", appendCanonicalQuery(nil, canonical.query), signature[:])
+	if err := verifyRequest(new(Verifier), request, getExampleTime()); err != nil {
+		t.Error(err)
 	}
 }
