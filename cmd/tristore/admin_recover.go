@@ -41,13 +41,15 @@ func (f *adminFlags) runWithRecoveryClient(command *cobra.Command, run func(*rec
 func newRecoverCommand(flags *adminFlags) *cobra.Command {
 	var isConfirmed, releases bool
 	var salvagePath string
+	var lostNodeNames []string
 	command := &cobra.Command{
 		Use: "recover", Short: "Restore lost metadata from the data drives", Args: cobra.NoArgs,
 		Long: `Restore lost metadata from the data drives.
 
 It restores control, and each index range, if five or more of its nine replicas are gone. It leaves
 every group alone that has a quorum, or could have one with the nodes that do not answer. Start the
-nodes of at least two sites first, with empty index directories where theirs are lost.
+nodes of at least two sites first, with empty index directories where theirs are lost. Name the
+nodes that cannot start again with --lost.
 
 The last 10 s of writes may be lost, revocations of access keys among them. Do not run it while the
 index drives are only unmounted, and never mount the old ones afterwards. Garbage collection stays
@@ -62,15 +64,26 @@ It uses the admin certificate in the security directory, and works without a con
 				if releases {
 					return releaseHold(command, flags, client)
 				}
-				return recoverMetadata(command, flags, client, salvagePath)
+				result, err := client.Recover(command.Context(), lostNodeNames...)
+				if err != nil {
+					return err
+				}
+				return reportRecovery(command, flags, client, result, salvagePath)
 			})
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the lost index directories will not return")
 	command.Flags().BoolVar(&releases, "release", false, "let garbage collection resume after a recovery")
 	command.Flags().StringVar(&salvagePath, "salvage-list", "", "`file` for the list of unindexed records (default unindexed-TIME.json)")
+	addLostFlag(command, flags, &lostNodeNames)
 	command.MarkFlagsMutuallyExclusive("confirm", "release")
+	command.MarkFlagsMutuallyExclusive("lost", "release")
 	return command
+}
+
+func addLostFlag(command *cobra.Command, flags *adminFlags, names *[]string) {
+	command.Flags().StringSliceVar(names, "lost", nil, "`nodes` that do not answer, and whose index directories will not return")
+	_ = command.RegisterFlagCompletionFunc("lost", flags.completeNames(listNodeNames)) // The flag exists.
 }
 
 func releaseHold(command *cobra.Command, flags *adminFlags, client *recovery.Client) error {
@@ -96,12 +109,9 @@ type recoveryReport struct {
 	unindexed            []*recovery.UnindexedObject
 }
 
-func recoverMetadata(command *cobra.Command, flags *adminFlags, client *recovery.Client, salvagePath string) (err error) {
-	var report recoveryReport
-	report.Report, err = client.Recover(command.Context())
-	if err != nil {
-		return err
-	}
+// reportRecovery prints result, and lists the uploads that the recovered index lacks.
+func reportRecovery(command *cobra.Command, flags *adminFlags, client *recovery.Client, result recovery.Report, salvagePath string) (err error) {
+	report := recoveryReport{Report: result}
 	if !report.IndexPoint.IsZero() {
 		fmt.Fprintln(command.ErrOrStderr(), "the cluster serves again; listing the records that are newer than the recovery point")
 		report.unindexed, report.UnscannedExtentCount, err = client.ListUnindexed(command.Context(), report.IndexPoint)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -90,9 +91,30 @@ func (c *Client) listNodeIDs(hasRole func(*clusterpb.Roles) bool) (nodeIDs []uin
 	return nodeIDs
 }
 
+// listKnownNodes returns the nodes of the cluster file, and then those that only the cached map has.
+func (c *Client) listKnownNodes() []*clusterpb.Node {
+	unlisted := maps.Clone(c.control.Map().Nodes)
+	for _, member := range c.nodes {
+		delete(unlisted, member.Id)
+	}
+	return slices.AppendSeq(slices.Clone(c.nodes), maps.Values(unlisted))
+}
+
+func (c *Client) findNodeIDs(names []string) (nodeIDs []uint32, err error) {
+	nodes := c.listKnownNodes()
+	for _, name := range names {
+		position := slices.IndexFunc(nodes, func(member *clusterpb.Node) bool { return member.Name == name })
+		if position < 0 {
+			return nil, fmt.Errorf("the cluster file has no node %q", name)
+		}
+		nodeIDs = append(nodeIDs, nodes[position].Id)
+	}
+	return nodeIDs, nil
+}
+
 func (c *Client) formatNodes(nodeIDs []uint32) string {
 	var names []string
-	for _, member := range c.nodes {
+	for _, member := range c.listKnownNodes() {
 		if slices.Contains(nodeIDs, member.Id) {
 			names = append(names, member.Name)
 		}
@@ -100,12 +122,18 @@ func (c *Client) formatNodes(nodeIDs []uint32) string {
 	return strings.Join(names, ", ")
 }
 
-func (c *Client) surveyStores(ctx context.Context, store string) surveys {
-	hasRole := (*clusterpb.Roles).GetIndex
-	if store == backup.ControlStore {
-		hasRole = (*clusterpb.Roles).GetControl
+// listStoreNodeIDs returns the nodes with the role of store.
+func (c *Client) listStoreNodeIDs(store string) (nodeIDs []uint32) {
+	for _, member := range c.listKnownNodes() {
+		if store == backup.ControlStore && member.Roles.GetControl() || store == backup.IndexStore && member.Roles.GetIndex() {
+			nodeIDs = append(nodeIDs, member.Id)
+		}
 	}
-	return c.surveyNodes(ctx, store, c.listNodeIDs(hasRole))
+	return nodeIDs
+}
+
+func (c *Client) surveyStores(ctx context.Context, store string) surveys {
+	return c.surveyNodes(ctx, store, c.listStoreNodeIDs(store))
 }
 
 func (c *Client) surveyNodes(ctx context.Context, store string, nodeIDs []uint32) surveys {
@@ -129,21 +157,25 @@ func (c *Client) surveyNodes(ctx context.Context, store string, nodeIDs []uint32
 	return result
 }
 
-// waitForNodes returns when every node answers, or after nodeStartTimeout.
-func (c *Client) waitForNodes(ctx context.Context) {
-	silentIDs := c.listNodeIDs(func(*clusterpb.Roles) bool { return true })
-	deadline := time.Now().Add(nodeStartTimeout)
-	for {
+// waitForNodes returns when every node that is not declared lost answers, or after nodeStartTimeout. It fails if the
+// responses contradict declared.
+func (c *Client) waitForNodes(ctx context.Context, declared declaration) error {
+	silentIDs := slices.DeleteFunc(c.listNodeIDs(func(*clusterpb.Roles) bool { return true }), declared.isLost)
+	for deadline := time.Now().Add(nodeStartTimeout); ; {
 		surveyed := c.surveyNodes(ctx, "", silentIDs)
 		silentIDs = slices.DeleteFunc(silentIDs, func(nodeID uint32) bool { return surveyed[nodeID] != nil })
 		if len(silentIDs) == 0 {
-			return
+			break
 		}
 		if time.Now().After(deadline) || !timing.Sleep(ctx, pollInterval) {
 			c.reportProgress("these nodes do not answer: %s", c.formatNodes(silentIDs))
-			return
+			break
 		}
 	}
+	if running := c.surveyNodes(ctx, "", declared.lostNodeIDs); len(running) > 0 {
+		return fmt.Errorf("--lost names nodes that answer: %s", c.formatNodes(slices.Collect(maps.Keys(running))))
+	}
+	return nil
 }
 
 // waitForStores returns a survey in which each of nodeIDs is silent, or has a store that is open or has failed.
@@ -158,16 +190,6 @@ func (c *Client) waitForStores(ctx context.Context, store string, nodeIDs []uint
 			return result
 		}
 	}
-}
-
-// findLostSpans fails if stores that do not answer could still give a group its quorum.
-func (c *Client) findLostSpans(store string, surveyed surveys) ([]*backuppb.KeySpan, error) {
-	lost, undecidedNodeIDs := surveyed.findLostSpans()
-	if len(undecidedNodeIDs) > 0 {
-		return nil, fmt.Errorf("the %s stores of %s do not answer, and could still complete a quorum; start those nodes, with empty index directories if theirs are lost",
-			store, c.formatNodes(undecidedNodeIDs))
-	}
-	return lost, nil
 }
 
 // checkVoters fails unless enough of voterIDs run to elect a leader. The others then cannot form a quorum either.

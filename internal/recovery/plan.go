@@ -13,7 +13,6 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
 	"github.com/tristore/tristore/internal/replication"
-	"github.com/tristore/tristore/internal/replication/election"
 	"github.com/tristore/tristore/internal/replication/replicationpb"
 )
 
@@ -25,16 +24,6 @@ type surveys map[uint32]*recoverypb.Survey
 
 func (s surveys) isOpen(nodeID uint32) bool { return s[nodeID].GetStoreId() != 0 }
 
-// hasStore reports whether the store of member is running.
-func (s surveys) hasStore(member *replicationpb.Replica) bool {
-	return s[member.NodeId].GetStoreId() == member.StoreId
-}
-
-// mayHaveStore is false only if the node of member has shown that it has another store, or none.
-func (s surveys) mayHaveStore(member *replicationpb.Replica) bool {
-	return s.hasStore(member) || !s.isOpen(member.NodeId) && !s[member.NodeId].GetIsAbsent()
-}
-
 func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Descriptor] {
 	var descriptors []*replication.Descriptor
 	for _, survey := range s {
@@ -44,24 +33,6 @@ func (s surveys) assignNewestDescriptors() []backup.Assignment[*replication.Desc
 	}
 	slices.SortFunc(descriptors, func(a, b *replication.Descriptor) int { return cmp.Compare(b.Generation, a.Generation) })
 	return backup.AssignKeys(&backuppb.KeySpan{}, descriptors, backup.GetKeySpan)
-}
-
-// findLostSpans returns the keys without a replica, and those whose newest group cannot have a quorum. If that
-// depends on stores that have not answered, it also returns their nodes.
-func (s surveys) findLostSpans() (lost []*backuppb.KeySpan, undecidedNodeIDs []uint32) {
-	for _, assignment := range s.assignNewestDescriptors() {
-		switch descriptor := assignment.Candidate; {
-		case descriptor == nil || !election.HasQuorum(descriptor, s.mayHaveStore):
-			lost = append(lost, assignment.Span)
-		case !election.HasQuorum(descriptor, s.hasStore):
-			for _, member := range descriptor.Replicas {
-				if s.mayHaveStore(member) && !s.hasStore(member) {
-					undecidedNodeIDs = append(undecidedNodeIDs, member.NodeId)
-				}
-			}
-		}
-	}
-	return lost, undecidedNodeIDs
 }
 
 // mapSurvivorPositions returns those of the replicas that overlap spans, by node ID and group ID.
@@ -148,9 +119,7 @@ func (s surveys) makeTemplate(clusterMap *cluster.Map, voterIDs []uint32, builde
 // listBuilders returns those of voterIDs whose stores are open, and have no replica of keys.
 func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan) []uint32 {
 	return slices.DeleteFunc(slices.Clone(voterIDs), func(nodeID uint32) bool {
-		return !s.isOpen(nodeID) || slices.ContainsFunc(s[nodeID].Replicas, func(survivor *recoverypb.Survivor) bool {
-			return backup.GetKeySpan(survivor.GroupDescriptor).Overlaps(keys)
-		})
+		return !s.isOpen(nodeID) || len(s.listReplicas(nodeID, keys)) > 0
 	})
 }
 

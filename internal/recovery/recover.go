@@ -54,13 +54,29 @@ type Report struct {
 
 // Recover restores control if it has lost its quorum, and then the index ranges that have. It returns when the
 // cluster serves again. After an error it can be repeated, and continues with what is still lost.
-func (c *Client) Recover(ctx context.Context) (report Report, err error) {
-	c.waitForNodes(ctx)
-	report.Control, err = c.recoverControl(ctx)
+// lostNodeNames are silent nodes whose stores the operator declares lost.
+func (c *Client) Recover(ctx context.Context, lostNodeNames ...string) (Report, error) {
+	lostNodeIDs, err := c.findNodeIDs(lostNodeNames)
+	if err != nil {
+		return Report{}, err
+	}
+	return c.startIncarnation(ctx, declaration{lostNodeIDs: lostNodeIDs})
+}
+
+// startIncarnation proves, for control and then for the index, that the old groups cannot continue, and creates
+// groups whose counters exceed all used ones. Each step can be repeated after an interruption.
+func (c *Client) startIncarnation(ctx context.Context, declared declaration) (report Report, err error) {
+	if err := c.waitForNodes(ctx, declared); err != nil {
+		return report, err
+	}
+	if err := c.checkGateways(ctx, declared, 0); err != nil {
+		return report, err
+	}
+	report.Control, err = c.recoverControl(ctx, declared)
 	if err != nil {
 		return report, fmt.Errorf("recover control: %w", err)
 	}
-	report.Index, err = c.recoverIndex(ctx)
+	report.Index, err = c.recoverIndex(ctx, declared)
 	if err != nil {
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
@@ -76,9 +92,13 @@ func (c *Client) Recover(ctx context.Context) (report Report, err error) {
 	if err := c.recordRecoveredSpans(ctx); err != nil {
 		return report, err
 	}
+	fenceVersion := c.control.Map().Version
 	const step = "waiting until every range has a quorum and a placement group accepts writes; if a range has only five voters, see 'tristore admin attest --help'"
 	err = c.runStep(func() string { return step }, func() error { return c.waitUntilServing(ctx) })
 	if err != nil {
+		return report, err
+	}
+	if err := c.checkGateways(ctx, declared, fenceVersion); err != nil {
 		return report, err
 	}
 	return report, c.reconfigureBuckets(ctx)
@@ -123,11 +143,11 @@ func (c *Client) findClusterID(ctx context.Context) (uint64, error) {
 // surveyLostSpans waits for the stores of awaitedNodeIDs, and returns the second of two surveys that both find lost keys,
 // with their surviving replicas at the same positions. One survey is not atomic, so it could miss a range that moves
 // between cells, and just after a loss the survivors still apply entries.
-func (c *Client) surveyLostSpans(ctx context.Context, store string, awaitedNodeIDs []uint32) (surveys, []*backuppb.KeySpan, error) {
+func (c *Client) surveyLostSpans(ctx context.Context, declared declaration, store string, awaitedNodeIDs []uint32) (surveys, []*backuppb.KeySpan, error) {
 	var previous surveys
 	for {
 		current := c.waitForStores(ctx, store, awaitedNodeIDs)
-		lost, err := c.findLostSpans(store, current)
+		lost, err := c.findLostSpans(declared, store, current)
 		if err := cmp.Or(ctx.Err(), err); err != nil || len(lost) == 0 {
 			return current, nil, err
 		}
@@ -142,9 +162,9 @@ func (c *Client) surveyLostSpans(ctx context.Context, store string, awaitedNodeI
 	}
 }
 
-func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
+func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Result, error) {
 	const store = backup.ControlStore
-	surveyed, lost, err := c.surveyLostSpans(ctx, store, nil)
+	surveyed, lost, err := c.surveyLostSpans(ctx, declared, store, nil)
 	if len(lost) == 0 {
 		return nil, err
 	}
@@ -169,7 +189,7 @@ func (c *Client) recoverControl(ctx context.Context) (*Result, error) {
 	}
 	// The stores that had only lost their label are open now, and may have a quorum.
 	voterIDs := clusterMap.Header.ControlNodes
-	surveyed, lost, err = c.surveyLostSpans(ctx, store, voterIDs)
+	surveyed, lost, err = c.surveyLostSpans(ctx, declared, store, voterIDs)
 	if len(lost) == 0 {
 		return nil, err
 	}
@@ -222,13 +242,13 @@ func (c *Client) admitVoters(ctx context.Context, clusterMap *cluster.Map, surve
 	return nil
 }
 
-func (c *Client) recoverIndex(ctx context.Context) (*Result, error) {
+func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Result, error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil {
 		return nil, err
 	}
 	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, votersByCell: map[uint32][]uint32{}}
-	job.surveyed, job.lost, err = c.surveyLostSpans(ctx, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
+	job.surveyed, job.lost, err = c.surveyLostSpans(ctx, declared, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
 	if len(job.lost) == 0 {
 		return nil, err
 	}
