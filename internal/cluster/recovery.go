@@ -23,3 +23,13 @@ func CheckGeneration(reported, known uint64) error {
 	}
 	return nil
 }
+
+// ChooseFirstGeneration returns the generation of a new placement group. A recovery of control may have fenced a
+// group with the same ID, whose creation it lost.
+func (m *Map) ChooseFirstGeneration() uint64 {
+	var generation uint64
+	for _, group := range m.Groups {
+		generation = max(generation, group.Generation)
+	}
+	return generation - generation%RecoveryAdvance + 1
+}

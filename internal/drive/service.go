@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,8 @@ type Service struct {
 	environment
 	directories []*directory
 	stop        context.CancelFunc
+	// hasCommittedMap is set before the first drive opens.
+	hasCommittedMap atomic.Bool
 
 	mutex    sync.RWMutex
 	drives   map[uint64]*drive
@@ -98,6 +101,7 @@ func (s *Service) monitorDirectories(ctx context.Context, opened chan<- struct{}
 	if !s.waitForCommittedMap(ctx) {
 		return
 	}
+	s.hasCommittedMap.Store(true)
 	ticker := time.NewTicker(CheckInterval)
 	defer ticker.Stop()
 	waitForChecks(s.startChecks()...)
@@ -111,6 +115,9 @@ func (s *Service) monitorDirectories(ctx context.Context, opened chan<- struct{}
 		}
 	}
 }
+
+// AwaitsCommittedMap reports that no drive has been opened, and none will be until control answers with a quorum.
+func (s *Service) AwaitsCommittedMap() bool { return !s.hasCommittedMap.Load() }
 
 // waitForCommittedMap returns false if ctx ends first.
 func (s *Service) waitForCommittedMap(ctx context.Context) bool {

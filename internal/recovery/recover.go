@@ -198,7 +198,15 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	}
 	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, lost: lost, votersByCell: map[uint32][]uint32{0: voterIDs}}
 	job.candidates = surveyed.listBases(found.manifests)
-	job.incarnation = chooseIncarnation(job.candidates, clusterMap.Header.RecoveryIncarnation)
+	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
+	newestMap, err := c.readNewestMap(ctx, clusterMap, running)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fenceWriters(ctx, newestMap, running); err != nil {
+		return nil, err
+	}
+	job.incarnation = chooseIncarnation(job.candidates, max(clusterMap.Header.RecoveryIncarnation, newestMap.Header.RecoveryIncarnation))
 	return c.restoreSpans(ctx, job)
 }
 

@@ -76,7 +76,9 @@ type Config struct {
 	Cipher  *backup.SecretCipher
 	// Objects is nil without the gateway role.
 	Objects *object.Store
-	Logger  *slog.Logger
+	// Drives is nil without the storage role.
+	Drives *drive.Service
+	Logger *slog.Logger
 }
 
 // Service serves the recovery methods of one node. It has no goroutine of its own.
@@ -115,6 +117,7 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
 	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
+	survey.AwaitsCommittedMap = s.config.Drives != nil && s.config.Drives.AwaitsCommittedMap()
 	store, host, err := s.findHost(request.Store)
 	if errors.Is(err, identity.ErrUndecided) {
 		_, statErr := s.config.FS.Stat(filepath.Join(s.config.Directory, request.Store))

@@ -67,7 +67,7 @@ func PlanGrowth(o *Observation, random *rand.Rand) []*clusterpb.Group {
 	// A site with too few eligible drives gets no group until it has more; the health report says so.
 	created, _ := layout.CreateMissingGroups(ingestWidth, repackWidth)
 	for _, group := range created {
-		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: 1, DriveIds: group.Drives, SizePercent: group.SizePercent})
+		changed = append(changed, &clusterpb.Group{Id: group.ID, Generation: o.Map.ChooseFirstGeneration(), DriveIds: group.Drives, SizePercent: group.SizePercent})
 	}
 	return changed
 }

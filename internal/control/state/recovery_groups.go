@@ -44,6 +44,7 @@ func (m *Machine) restoreLostGroups(writer Writer, files []drive.Shard, storageN
 	replacedSlots := map[uint32]erasure.SlotSet{}
 	for groupID, groupFiles := range filesByGroup {
 		group := inferGroup(groupID, groupFiles)
+		group.Generation = m.workingMap.ChooseFirstGeneration()
 		replacedSlots[groupID] = cluster.SelectSlots(group, func(driveID uint64) bool { return driveID == 0 })
 		for slot := range replacedSlots[groupID].All() {
 			if err := fillSlot(m.workingMap, group, slot); err != nil {
@@ -62,7 +63,7 @@ func inferGroup(groupID uint32, files []drive.Shard) *clusterpb.Group {
 	for width < erasure.MaxWidth && placement.ValidateRepackWidth(width) != nil {
 		width++
 	}
-	group := &clusterpb.Group{Id: groupID, Generation: 1, DriveIds: make([]uint64, width)}
+	group := &clusterpb.Group{Id: groupID, DriveIds: make([]uint64, width)}
 	type holder struct {
 		slot    int
 		driveID uint64

@@ -70,16 +70,17 @@ func (x *SurveyRequest) GetStore() string {
 
 // Survey is the state of one store of a node.
 type Survey struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId        uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	StoreId          uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`   // Zero unless the store is open.
-	IsAbsent         bool                   `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"` // The store has no directory.
-	Failure          string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                    // Empty if the store is open, or waits for the node to join the cluster.
-	Replicas         []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	RestoredRowCount uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
-	MapVersion       uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId          uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StoreId            uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`   // Zero unless the store is open.
+	IsAbsent           bool                   `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"` // The store has no directory.
+	Failure            string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                    // Empty if the store is open, or waits for the node to join the cluster.
+	Replicas           []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	RestoredRowCount   uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
+	MapVersion         uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	AwaitsCommittedMap bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"` // The node opens no drive before a control leader with a quorum has answered it.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -159,6 +160,13 @@ func (x *Survey) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *Survey) GetAwaitsCommittedMap() bool {
+	if x != nil {
+		return x.AwaitsCommittedMap
+	}
+	return false
 }
 
 type Survivor struct {
@@ -869,7 +877,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\x81\x02\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\xb3\x02\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -879,7 +887,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.tristore.recovery.SurvivorR\breplicas\x12,\n" +
 	"\x12restored_row_count\x18\x06 \x01(\x04R\x10restoredRowCount\x12\x1f\n" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
-	"mapVersion\"\xdb\x01\n" +
+	"mapVersion\x120\n" +
+	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\"\xdb\x01\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +

@@ -51,6 +51,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.Failure = m.Failure
 	r.RestoredRowCount = m.RestoredRowCount
 	r.MapVersion = m.MapVersion
+	r.AwaitsCommittedMap = m.AwaitsCommittedMap
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Survivor, len(rhs))
 		for k, v := range rhs {
@@ -449,6 +450,9 @@ func (this *Survey) EqualVT(that *Survey) bool {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.AwaitsCommittedMap != that.AwaitsCommittedMap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -940,6 +944,18 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsCommittedMap {
+		i--
+		if m.AwaitsCommittedMap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1851,6 +1867,9 @@ func (m *Survey) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.AwaitsCommittedMap {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2438,6 +2457,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCommittedMap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsCommittedMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

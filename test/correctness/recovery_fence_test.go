@@ -1,0 +1,59 @@
+package correctness
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/node"
+)
+
+// Only control is lost. It loses the allocation of the gateway's spare extents, which have no files yet. The gateway
+// first writes to one between the listing of the drives and the fence, and the intact index commits the row.
+func TestPutDuringARecoveryOfControlIsNotLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl, gatewayRole)
+		const gatewayIndex = 18
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		f.waitForLogWrite()
+		f.Kill(gatewayIndex) // A start allocates the spares, as does their refresh every 5 minutes.
+		f.Start(gatewayIndex)
+		time.Sleep(time.Second)
+		f.WipeIndexDisks(voters...)
+		f.Start(voters...)
+		time.Sleep(time.Minute)
+
+		recoveryResult := make(chan error)
+		go func() {
+			_, err := f.recoverMetadata()
+			recoveryResult <- err
+		}()
+		for len(f.listReplicaHolders(node.ControlStoreDirectory)) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		const key = "photo"
+		status := f.sendRequest(gatewayIndex, http.MethodPut, key, string(generateContent(key))).status
+		requireNoError(t, <-recoveryResult)
+		if status != http.StatusOK {
+			return
+		}
+		time.Sleep(time.Minute)
+		if audit, err := callAdmin(f, 0, adminapi.Audit, adminapi.Empty{}); err != nil || audit.DanglingCount > 0 {
+			t.Errorf("the audit gave %+v and error %v, expected no dangling entry", audit, err)
+		}
+
+		// Short periods only bring the deletion of the files forward.
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		_, err := client.ReleaseHold(t.Context())
+		requireNoError(t, err)
+		_, err = callAdmin(f, 0, adminapi.ChangeSettings, adminapi.Settings{Values: map[string]string{"quarantine_period": "10s", "collection_interval": "2s", "scrub_period": "20s"}})
+		requireNoError(t, err)
+		time.Sleep(3 * time.Minute)
+		f.requireKeys(gatewayIndex+1, []string{key}, nil)
+	})
+}
