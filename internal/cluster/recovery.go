@@ -15,10 +15,13 @@ const RecoveryAdvance = 1 << 24
 // ErrSupersededControl reports state of a control group that a metadata recovery has replaced.
 var ErrSupersededControl = errors.New("control runs on index directories from before a metadata recovery")
 
+// IsSeparatedByRecovery reports whether a recovery of control has advanced a counter between two of its values.
+func IsSeparatedByRecovery(earlier, later uint64) bool { return later > earlier+RecoveryAdvance/2 }
+
 // CheckGeneration returns ErrSupersededControl if a recovery separates the generation that control reports for a
 // group from a later one that is known.
 func CheckGeneration(reported, known uint64) error {
-	if known > reported+RecoveryAdvance/2 {
+	if IsSeparatedByRecovery(reported, known) {
 		return fmt.Errorf("%w: it reports the group generation %d, expected at least %d", ErrSupersededControl, reported, known)
 	}
 	return nil

@@ -97,7 +97,8 @@ func (c *Client) sendHeartbeat() error {
 	if c.config.Node.Roles.GetStorage() && m.Supports(release.Release040) {
 		request.Partitioned = c.partitions.detectPartition(m, c.transport.IsReachable, time.Now())
 	}
-	if known := m.Nodes[c.config.Node.Id]; !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
+	// After a failure the cached map proves no registration: a recovery of control may have lost it.
+	if known := m.Nodes[c.config.Node.Id]; c.HeartbeatError() != nil || !schedule.MergeConfiguration(known, c.config.Node).EqualVT(known) {
 		request.Node = c.config.Node
 		request.SiteNames = c.config.SiteNames
 	}

@@ -234,6 +234,11 @@ func (c *Client) applyUpdate(encoded []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := c.Map()
+	if update.Header.GetRecoveryIncarnation() > current.Header.RecoveryIncarnation && cluster.IsSeparatedByRecovery(max(current.Version, update.BaseVersion), update.Version) {
+		// A recovery of control has modified every entity, so those that update lacks were lost.
+		current = cluster.NewEmptyMap()
+		update.BaseVersion = 0
+	}
 	next, err := current.Apply(update)
 	if err != nil || next == current {
 		return err
