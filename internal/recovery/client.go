@@ -31,8 +31,6 @@ const (
 	nodeStartTimeout = 10 * time.Second
 	// storeOpenTimeout bounds the wait for the stores of running nodes.
 	storeOpenTimeout = time.Minute
-	// maxKeptSpans bounds the recovered spans after a release, because every node receives the header in each epoch.
-	maxKeptSpans     = 16
 	progressInterval = 10 * time.Second
 )
 
@@ -255,6 +253,5 @@ func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 		}
 		header.RecoveryHold = ""
 		header.RecoveryPointMs = 0
-		header.RecoveredSpans = header.RecoveredSpans[max(0, len(header.RecoveredSpans)-maxKeptSpans):]
 	})
 }
