@@ -126,18 +126,23 @@ func (c *Client) waitUntilServing(ctx context.Context) error {
 	return err
 }
 
-// findClusterID returns the cluster of more than half of the storage nodes.
+// findClusterID returns the cluster of more than half of the storage nodes that answer, which must be in two sites.
+// Whether their drives suffice is checked against the map.
 func (c *Client) findClusterID(ctx context.Context) (uint64, error) {
 	nodeIDs := c.listNodeIDs((*clusterpb.Roles).GetStorage)
 	surveyed := c.surveyNodes(ctx, "", nodeIDs)
-	voteCounts := map[uint64]int{}
-	for _, survey := range surveyed {
-		voteCounts[survey.ClusterId]++
-		if survey.ClusterId != 0 && 2*voteCounts[survey.ClusterId] > len(nodeIDs) {
-			return survey.ClusterId, nil
+	voterSites := map[uint64][]uint32{}
+	for _, member := range c.nodes {
+		if clusterID := surveyed[member.Id].GetClusterId(); clusterID != 0 {
+			voterSites[clusterID] = append(voterSites[clusterID], member.Site)
 		}
 	}
-	return 0, fmt.Errorf("%d of %d storage nodes answer, expected more than half with the drives of one cluster", len(surveyed), len(nodeIDs))
+	for clusterID, sites := range voterSites {
+		if 2*len(sites) > len(surveyed) && slices.Min(sites) != slices.Max(sites) {
+			return clusterID, nil
+		}
+	}
+	return 0, fmt.Errorf("%d of %d storage nodes answer, expected that most of them, in at least two sites, have the drives of one cluster", len(surveyed), len(nodeIDs))
 }
 
 // surveyLostSpans waits for the stores of awaitedNodeIDs, and returns the second of two surveys that both find lost keys,
