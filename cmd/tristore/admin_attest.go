@@ -11,6 +11,7 @@ import (
 	"github.com/tristore/tristore/internal/admin"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/pki"
+	"github.com/tristore/tristore/internal/recovery"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -18,6 +19,7 @@ const attestTimeout = 15 * time.Second
 
 func newAttestCommand(flags *adminFlags) *cobra.Command {
 	var isConfirmed, acceptDataLoss bool
+	var lostNodeNames []string
 	command := &cobra.Command{
 		Use: "attest NODE...", Short: "Restore a quorum by attesting that the nodes' disks were not rolled back", Args: cobra.MinimumNArgs(1),
 		Long: `Restore a quorum by attesting that the nodes' disks were not rolled back.
@@ -28,7 +30,9 @@ unavailable. Name the surviving voters. Do not attest a node whose index directo
 a snapshot or a backup: that can lose acknowledged writes.
 
 A store that is known to be rolled back is refused, and a contradicted replica stays stopped, unless
-you add --accept-data-loss. See "A restored index directory" in docs/operations.md.
+you add --accept-data-loss. That is a metadata recovery from the rows of the running voters: it replaces
+every group that has no quorum without the named nodes, and suspends garbage collection until
+'tristore admin recover --release'. See "A restored index directory" in docs/operations.md.
 
 It uses the admin certificate in the security directory, and works without a control quorum.`,
 		ValidArgsFunction: flags.completeNames(listNodeNames),
@@ -36,7 +40,19 @@ It uses the admin certificate in the security directory, and works without a con
 			if !isConfirmed {
 				return errors.New("a false attestation can lose acknowledged writes; read 'tristore admin attest --help', then repeat it with --confirm")
 			}
-			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names, acceptDataLoss)
+			if acceptDataLoss {
+				return flags.runWithRecoveryClient(command, func(client *recovery.Client) error {
+					result, err := client.AcceptDataLoss(command.Context(), names, lostNodeNames...)
+					if err != nil {
+						return err
+					}
+					return reportRecovery(command, flags, client, result, "")
+				})
+			}
+			if len(lostNodeNames) > 0 {
+				return errors.New("--lost needs --accept-data-loss")
+			}
+			confirmedCounts, err := attestNodes(command.Context(), flags.configPath, names)
 			if flags.printJSON {
 				return errors.Join(err, writeJSON(command.OutOrStdout(), map[string]any{"confirmed_replicas": confirmedCounts}))
 			}
@@ -50,11 +66,12 @@ It uses the admin certificate in the security directory, and works without a con
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "confirm that the disks were not rolled back")
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "continue with stores that are known to lack acknowledged writes")
+	addLostFlag(command, flags, &lostNodeNames)
 	return command
 }
 
 // attestNodes returns the number of confirmed replicas of each node that answered.
-func attestNodes(ctx context.Context, configPath string, names []string, acceptDataLoss bool) (map[string]int, error) {
+func attestNodes(ctx context.Context, configPath string, names []string) (map[string]int, error) {
 	cluster, err := config.Load(configPath)
 	if err != nil {
 		return nil, err
@@ -79,7 +96,7 @@ func attestNodes(ctx context.Context, configPath string, names []string, acceptD
 	var errs []error
 	for _, node := range nodes {
 		ctx, cancel := context.WithTimeout(ctx, attestTimeout)
-		count, err := admin.Attest(ctx, transport, node.ID(), acceptDataLoss)
+		count, err := admin.Attest(ctx, transport, node.ID())
 		cancel()
 		if err != nil {
 			errs = append(errs, fmt.Errorf("attest %s: %w", node.Name, err))

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tristore/tristore/internal/admin/adminpb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/rpc"
 )
 
@@ -12,13 +14,16 @@ var attestMethod = rpc.NewMethod[adminpb.AttestRequest, adminpb.AttestResponse](
 // Attest assures a node that its index and control stores were not rolled back, and returns the
 // number of replicas that this confirms. transport has the identity pki.AdminNodeID. It does not use
 // the HTTP API, because a node that restarted without a control quorum knows no access key.
-func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32, acceptDataLoss bool) (int, error) {
-	response, err := attestMethod.Call(ctx, transport, nodeID, rpc.LaneMetadata, &adminpb.AttestRequest{AcceptDataLoss: acceptDataLoss})
+func Attest(ctx context.Context, transport *rpc.Transport, nodeID uint32) (int, error) {
+	response, err := attestMethod.Call(ctx, transport, nodeID, rpc.LaneMetadata, &adminpb.AttestRequest{})
 	return int(response.GetConfirmedReplicaCount()), err
 }
 
 func (s *Service) attestStores(_ context.Context, request *adminpb.AttestRequest) (*adminpb.AttestResponse, error) {
-	confirmedCount, err := s.AttestStores(request.AcceptDataLoss)
-	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "accept_data_loss", request.AcceptDataLoss, "error", err)
+	if request.AcceptDataLoss { // The command of an earlier release would start no incarnation.
+		return nil, fmt.Errorf("--accept-data-loss needs the command of release %s", release.Name)
+	}
+	confirmedCount, err := s.AttestStores()
+	s.Logger.Warn("an operator attested the stores", "confirmed_replicas", confirmedCount, "error", err)
 	return &adminpb.AttestResponse{ConfirmedReplicaCount: uint32(confirmedCount)}, err
 }

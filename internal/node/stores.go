@@ -37,11 +37,8 @@ func (n *Node) findContradiction() controlpb.Contradiction {
 	return controlpb.Contradiction_CONTRADICTION_NONE
 }
 
-func (n *Node) attestStores(acceptDataLoss bool) (confirmedCount int, err error) {
+func (n *Node) attestStores() (confirmedCount int, err error) {
 	for _, host := range n.listHosts() {
-		if acceptDataLoss {
-			err = errors.Join(err, host.AcceptDataLoss())
-		}
 		count, attestError := host.AttestStore()
 		confirmedCount += count
 		err = errors.Join(err, attestError)

@@ -191,8 +191,8 @@ func (c *Client) waitForStores(ctx context.Context, store string, nodeIDs []uint
 }
 
 // checkVoters fails unless enough of voterIDs run to elect a leader. The others then cannot form a quorum either.
-func (c *Client) checkVoters(store string, surveyed surveys, voterIDs []uint32) error {
-	closedIDs := slices.DeleteFunc(slices.Clone(voterIDs), surveyed.isOpen)
+func (c *Client) checkVoters(store string, isOpen func(nodeID uint32) bool, voterIDs []uint32) error {
+	closedIDs := slices.DeleteFunc(slices.Clone(voterIDs), isOpen)
 	if openCount := len(voterIDs) - len(closedIDs); openCount < minRunningVoters {
 		return fmt.Errorf("%d voters have an open %s store, expected at least %d; start %s", openCount, store, minRunningVoters, c.formatNodes(closedIDs))
 	}

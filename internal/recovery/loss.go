@@ -24,6 +24,8 @@ const (
 type declaration struct {
 	// lostNodeIDs do not answer, and their stores will not return.
 	lostNodeIDs []uint32
+	// abandonedNodeIDs run with stores that may lack acknowledged writes.
+	abandonedNodeIDs []uint32
 }
 
 func (d declaration) isLost(nodeID uint32) bool { return slices.Contains(d.lostNodeIDs, nodeID) }
@@ -37,15 +39,18 @@ func (c *Client) findLostSpans(declared declaration, store string, surveyed surv
 	undecidedIDs := slices.DeleteFunc(c.listStoreNodeIDs(store), func(nodeID uint32) bool { return !isUndecided(nodeID) })
 	for _, assignment := range surveyed.assignNewestDescriptors() {
 		descriptor := assignment.Candidate
+		isAbandoned := func(nodeID uint32) bool {
+			return slices.Contains(declared.abandonedNodeIDs, nodeID) || surveyed.hasAbandonedReplica(nodeID, assignment)
+		}
 		isRunning := func(member *replicationpb.Replica) bool {
-			return surveyed[member.NodeId].GetStoreId() == member.StoreId
+			return surveyed[member.NodeId].GetStoreId() == member.StoreId && !isAbandoned(member.NodeId)
 		}
 		mayRun := func(member *replicationpb.Replica) bool { return isRunning(member) || isUndecided(member.NodeId) }
 		if descriptor != nil && election.HasQuorum(descriptor, isRunning) {
 			continue
 		}
 		// The undecided stores can also hold a descriptor that no running store has seen.
-		holderIDs := surveyed.listHolders(assignment.Span)
+		holderIDs := slices.DeleteFunc(surveyed.listHolders(assignment.Span), isAbandoned)
 		mayHaveNewerGroup := len(undecidedIDs) > 0 && c.canFormQuorum(slices.Concat(undecidedIDs, holderIDs))
 		if mayHaveNewerGroup || descriptor != nil && election.HasQuorum(descriptor, mayRun) {
 			return nil, fmt.Errorf("the %s stores of %s do not answer, and could still complete a quorum; "+

@@ -97,10 +97,18 @@ func FormatSpan(span *backuppb.KeySpan) string {
 	return fmt.Sprintf("from %s to %s", indexkey.Format(span.GetStart()), indexkey.Format(span.GetEnd()))
 }
 
-// chooseIncarnation returns one above that of every base. A group that was recovered and lost again before its
-// first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
-func chooseIncarnation(candidates []*recoverypb.Base, lastIncarnation uint64) uint64 {
-	return max(replication.GetIncarnation(candidates[0].Position.GetGeneration()), lastIncarnation) + 1
+// chooseIncarnation returns one above that of every replica and checkpoint. A group that was recovered and lost again
+// before its first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
+func (s surveys) chooseIncarnation(manifests []*backuppb.Manifest, lastIncarnation uint64) uint64 {
+	for _, manifest := range manifests {
+		lastIncarnation = max(lastIncarnation, replication.GetIncarnation(manifest.Position.GetGeneration()))
+	}
+	for _, survey := range s {
+		for _, survivor := range survey.Replicas {
+			lastIncarnation = max(lastIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation))
+		}
+	}
+	return lastIncarnation + 1
 }
 
 // makeTemplate returns the descriptor of a group on voterIDs whose first replica is on builderID. A voter that
@@ -116,18 +124,35 @@ func (s surveys) makeTemplate(clusterMap *cluster.Map, voterIDs []uint32, builde
 	return template
 }
 
-// listBuilders returns those of voterIDs whose stores are open, and have no replica of keys.
-func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan) []uint32 {
-	return slices.DeleteFunc(slices.Clone(voterIDs), func(nodeID uint32) bool {
-		return !s.isOpen(nodeID) || len(s.listReplicas(nodeID, keys)) > 0
-	})
+// listBuilders returns those of voterIDs whose stores are open, and have no replica of keys. If there is none, it
+// returns those whose replicas of keys are abandoned, and are not the source of any of bases.
+func (s surveys) listBuilders(voterIDs []uint32, keys *backuppb.KeySpan, bases []*recoverypb.Base) []uint32 {
+	var emptyIDs, replaceableIDs []uint32
+	for _, nodeID := range voterIDs {
+		isNeeded := func(survivor *recoverypb.Survivor) bool {
+			return !survivor.IsAbandoned || slices.ContainsFunc(bases, func(base *recoverypb.Base) bool {
+				return base.SurvivorNodeId == nodeID && base.SurvivorGroupId == survivor.GroupDescriptor.GroupId
+			})
+		}
+		switch replicas := s.listReplicas(nodeID, keys); {
+		case !s.isOpen(nodeID):
+		case len(replicas) == 0:
+			emptyIDs = append(emptyIDs, nodeID)
+		case !slices.ContainsFunc(replicas, isNeeded):
+			replaceableIDs = append(replaceableIDs, nodeID)
+		}
+	}
+	if len(emptyIDs) > 0 {
+		return emptyIDs
+	}
+	return replaceableIDs
 }
 
 // chooseCell returns a cell with builders for base, if there is one, and prefers that of base. A range that was moving
 // can have lost its quorum in one cell, and still have replicas on all voters of the other.
-func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base) (cellID uint32, builderIDs []uint32) {
+func (s surveys) chooseCell(votersByCell map[uint32][]uint32, base *recoverypb.Base, bases []*recoverypb.Base) (cellID uint32, builderIDs []uint32) {
 	for _, cellID := range append([]uint32{base.CellId}, slices.Sorted(maps.Keys(votersByCell))...) {
-		if builderIDs := s.listBuilders(votersByCell[cellID], base.Span); len(builderIDs) > 0 {
+		if builderIDs := s.listBuilders(votersByCell[cellID], base.Span, bases); len(builderIDs) > 0 {
 			return cellID, builderIDs
 		}
 	}
@@ -140,7 +165,7 @@ func (s surveys) planRestorations(clusterMap *cluster.Map, votersByCell map[uint
 	requests := map[uint32]*recoverypb.RestoreRequest{}
 	chunkCounts := map[uint32]int{}
 	for _, base := range bases {
-		cellID, builderIDs := s.chooseCell(votersByCell, base)
+		cellID, builderIDs := s.chooseCell(votersByCell, base, bases)
 		if len(builderIDs) == 0 {
 			return nil, fmt.Errorf("every running voter has an old replica of the keys %s; start one with an empty index directory", FormatSpan(base.Span))
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -63,8 +64,8 @@ func (c *Client) Recover(ctx context.Context, lostNodeNames ...string) (Report, 
 	return c.startIncarnation(ctx, declaration{lostNodeIDs: lostNodeIDs})
 }
 
-// startIncarnation proves, for control and then for the index, that the old groups cannot continue, and creates
-// groups whose counters exceed all used ones. Each step can be repeated after an interruption.
+// startIncarnation is the only way to abandon history. It proves, for control and then for the index, that the old groups
+// cannot continue, and creates groups whose counters exceed all used ones. Each step can be repeated after an interruption.
 func (c *Client) startIncarnation(ctx context.Context, declared declaration) (report Report, err error) {
 	if err := c.waitForNodes(ctx, declared); err != nil {
 		return report, err
@@ -72,6 +73,10 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err := c.checkGateways(ctx, declared, 0); err != nil {
 		return report, err
 	}
+	if err := c.abandonReplicas(ctx, declared); err != nil {
+		return report, err
+	}
+	declared.abandonedNodeIDs = nil // The surveys now show which replicas are abandoned.
 	report.Control, err = c.recoverControl(ctx, declared)
 	if err != nil {
 		return report, fmt.Errorf("recover control: %w", err)
@@ -101,7 +106,37 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 	if err := c.checkGateways(ctx, declared, fenceVersion); err != nil {
 		return report, err
 	}
-	return report, c.reconfigureBuckets(ctx)
+	if err := c.reconfigureBuckets(ctx); err != nil {
+		return report, err
+	}
+	const lastStep = "the cluster serves again; waiting for the first checkpoints of the recovered groups"
+	return report, c.runStep(func() string { return lastStep }, func() error { return c.waitForCheckpoints(ctx) })
+}
+
+// waitForCheckpoints returns once every recovered key has a checkpoint of its incarnation. Until then, another recovery
+// would begin from the abandoned history.
+func (c *Client) waitForCheckpoints(ctx context.Context) error {
+	quiet := *c
+	quiet.progress = io.Discard
+	for _, store := range []string{backup.ControlStore, backup.IndexStore} {
+		pending := c.surveyStores(ctx, store).assignNewestDescriptors()
+		for interval := pollInterval; ; interval = min(2*interval, storeOpenTimeout) {
+			found, err := quiet.readCatalog(ctx, c.control.Map().Header.ClusterId, store)
+			pending = slices.DeleteFunc(pending, func(newest backup.Assignment[*replication.Descriptor]) bool {
+				checkpoints := backup.AssignKeys(newest.Span, found.manifests, (*backuppb.Manifest).GetSpan)
+				return !slices.ContainsFunc(checkpoints, func(checkpoint backup.Assignment[*backuppb.Manifest]) bool {
+					return replication.GetIncarnation(checkpoint.Candidate.GetPosition().GetGeneration()) < replication.GetIncarnation(newest.Candidate.GetGeneration())
+				})
+			})
+			if len(pending) == 0 {
+				break
+			}
+			if !timing.Sleep(ctx, interval) {
+				return fmt.Errorf("the recovered %s keys %s have no checkpoint: %w", store, FormatSpan(pending[0].Span), errors.Join(ctx.Err(), err))
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Client) waitUntilServing(ctx context.Context) error {
@@ -198,11 +233,13 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if len(lost) == 0 {
 		return nil, err
 	}
-	if err := c.checkVoters(store, surveyed, voterIDs); err != nil {
+	if err := c.checkVoters(store, surveyed.isOpen, voterIDs); err != nil {
 		return nil, err
 	}
-	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, lost: lost, votersByCell: map[uint32][]uint32{0: voterIDs}}
-	job.candidates = surveyed.listBases(found.manifests)
+	job := restoreJob{store: store, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{0: voterIDs}}
+	if job.bases, err = surveyed.chooseBases(lost, found.manifests); err != nil {
+		return nil, err
+	}
 	running := c.surveyNodes(ctx, "", c.listNodeIDs(func(*clusterpb.Roles) bool { return true }))
 	newestMap, err := c.readNewestMap(ctx, clusterMap, running)
 	if err != nil {
@@ -211,13 +248,13 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 	if err := c.fenceWriters(ctx, newestMap, running); err != nil {
 		return nil, err
 	}
-	job.incarnation = chooseIncarnation(job.candidates, max(clusterMap.Header.RecoveryIncarnation, newestMap.Header.RecoveryIncarnation))
+	job.incarnation = surveyed.chooseIncarnation(found.manifests, max(clusterMap.Header.RecoveryIncarnation, newestMap.Header.RecoveryIncarnation))
 	return c.restoreSpans(ctx, job)
 }
 
 // readArchivedMap returns the newest state of each entity of the map, even if it follows a gap in the log.
 func (c *Client) readArchivedMap(ctx context.Context, found catalog, surveyed surveys) (*cluster.Map, error) {
-	bases, err := assignBases([]*backuppb.KeySpan{{}}, surveyed.listBases(found.manifests))
+	bases, err := surveyed.chooseBases([]*backuppb.KeySpan{{}}, found.manifests)
 	if err != nil {
 		return nil, err
 	}
@@ -260,31 +297,32 @@ func (c *Client) recoverIndex(ctx context.Context, declared declaration) (*Resul
 	if err != nil {
 		return nil, err
 	}
-	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, votersByCell: map[uint32][]uint32{}}
-	job.surveyed, job.lost, err = c.surveyLostSpans(ctx, declared, job.store, c.listNodeIDs((*clusterpb.Roles).GetIndex))
-	if len(job.lost) == 0 {
+	surveyed, lost, err := c.surveyLostSpans(ctx, declared, backup.IndexStore, c.listNodeIDs((*clusterpb.Roles).GetIndex))
+	if len(lost) == 0 {
 		return nil, err
 	}
+	job := restoreJob{store: backup.IndexStore, clusterMap: clusterMap, surveyed: surveyed, votersByCell: map[uint32][]uint32{}}
 	for _, cell := range clusterMap.Cells {
 		job.votersByCell[cell.Id] = cell.NodeIds
-		if err := c.checkVoters(job.store, job.surveyed, cell.NodeIds); err != nil {
+		if err := c.checkVoters(job.store, job.surveyed.isOpen, cell.NodeIds); err != nil {
 			return nil, err
 		}
 	}
-	c.reportProgress("%d spans of index keys have lost their quorum", len(job.lost))
+	c.reportProgress("%d spans of index keys have lost their quorum", len(lost))
 	found, err := c.readCatalog(ctx, clusterMap.Header.ClusterId, job.store)
 	if err := errors.Join(err, found.inventory.CheckCompleteness(clusterMap)); err != nil {
 		return nil, err
 	}
-	job.candidates = job.surveyed.listBases(found.manifests)
-	if _, err := assignBases(job.lost, job.candidates); err != nil {
+	if job.bases, err = job.surveyed.chooseBases(lost, found.manifests); err != nil {
 		return nil, err
 	}
 	err = c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
-		job.incarnation = chooseIncarnation(job.candidates, header.RecoveryIncarnation)
+		job.incarnation = surveyed.chooseIncarnation(found.manifests, header.RecoveryIncarnation)
 		state.BeginIncarnation(header, job.incarnation, holdReason)
 		job.epochFloor = header.Epoch
-		header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
+		if !slices.ContainsFunc(job.bases, (*recoverypb.Base).GetIgnoresLog) { // The age of an abandoned replica is unknown.
+			header.RecoveryPointMs = cmp.Or(header.RecoveryPointMs, findCheckpointPointMs(found.manifests)) // The log is not read yet.
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -340,31 +378,26 @@ type restoreJob struct {
 	store        string
 	clusterMap   *cluster.Map
 	surveyed     surveys
-	lost         []*backuppb.KeySpan
-	candidates   []*recoverypb.Base
+	bases        []*recoverypb.Base
 	votersByCell map[uint32][]uint32
 	incarnation  uint64
 	epochFloor   uint64
 }
 
 func (c *Client) restoreSpans(ctx context.Context, job restoreJob) (*Result, error) {
-	bases, err := assignBases(job.lost, job.candidates)
-	if err != nil {
-		return nil, err
-	}
-	requests, err := job.surveyed.planRestorations(job.clusterMap, job.votersByCell, bases, job.incarnation)
+	requests, err := job.surveyed.planRestorations(job.clusterMap, job.votersByCell, job.bases, job.incarnation)
 	if err != nil {
 		return nil, err
 	}
 	if job.store == backup.IndexStore && job.clusterMap.Supports(release.Release040) {
-		if err := c.archiveSurvivors(ctx, bases); err != nil {
+		if err := c.archiveSurvivors(ctx, job.bases); err != nil {
 			return nil, err
 		}
 	}
 	c.reportProgress("restoring the %s rows on %s", job.store, c.formatNodes(slices.Collect(maps.Keys(requests))))
 	running := c.surveyNodes(ctx, "", c.listNodeIDs((*clusterpb.Roles).GetStorage))
 	storageNodes := slices.DeleteFunc(slices.Clone(c.nodes), func(member *clusterpb.Node) bool { return running[member.Id] == nil })
-	result := newResult(bases)
+	result := newResult(job.bases)
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	for nodeID, request := range requests {

@@ -4,8 +4,8 @@
 //
 // Invariants:
 //  1. Keys are recovered only if their group cannot have a quorum, even with every store that does not answer.
-//  2. A store that restores a group replaces no replica. An old replica keeps its rows until it retires in
-//     favor of the new group, and no store is deleted.
+//  2. A store that restores a group replaces only an abandoned or a removed replica. Any other keeps its rows until
+//     it retires in favor of the new group, and no store is deleted.
 //  3. The new groups have a new incarnation, and reject every epoch that was used before.
 //  4. Deletions are suspended before a recovered group serves, and until an operator releases them.
 package recovery
@@ -36,6 +36,7 @@ import (
 	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
 	"github.com/tristore/tristore/internal/object"
 	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/release"
 	"github.com/tristore/tristore/internal/replication"
 	"github.com/tristore/tristore/internal/rpc"
 )
@@ -43,6 +44,7 @@ import (
 var (
 	surveyMethod       = rpc.NewMethod[recoverypb.SurveyRequest, recoverypb.Survey](710, "recovery.Survey", rpc.AdminOnly)
 	admitMethod        = rpc.NewMethod[recoverypb.AdmitRequest, rpc.Empty](711, "recovery.Admit", rpc.AdminOnly)
+	abandonMethod      = rpc.NewMethod[recoverypb.AbandonRequest, rpc.Empty](719, "recovery.Abandon", rpc.AdminOnly)
 	restoreMethod      = rpc.NewMethod[recoverypb.RestoreRequest, recoverypb.RestoreResponse](712, "recovery.Restore", rpc.AdminOnly)
 	readSurvivorMethod = rpc.NewMethod[recoverypb.SurvivorRequest, recoverypb.SurvivorPage](713, "recovery.ReadSurvivor", rpc.IndexNodes|rpc.ControlNodes)
 	undeleteMethod     = rpc.NewMethod[recoverypb.UndeleteRequest, recoverypb.UndeleteResponse](714, "recovery.Undelete", rpc.AdminOnly)
@@ -74,6 +76,8 @@ type Config struct {
 	// RootKey and Cipher come from root-key.json.
 	RootKey *clusterpb.AccessKey
 	Cipher  *backup.SecretCipher
+	// GetClusterVersion also works without a control leader, on a node with a control replica.
+	GetClusterVersion func() release.Version
 	// Objects is nil without the gateway role.
 	Objects *object.Store
 	// Drives is nil without the storage role.
@@ -96,6 +100,7 @@ func Serve(config Config) {
 		return &rpc.Empty{}, config.Identity.AdmitForRecovery(request.ClusterId, request.IndexMountPoint)
 	})
 	archiveMethod.Handle(config.Transport, s.archiveSurvivors)
+	abandonMethod.Handle(config.Transport, s.abandonReplicas)
 	restoreMethod.Handle(config.Transport, s.restoreGroups)
 	readSurvivorMethod.Handle(config.Transport, s.readSurvivor)
 	if config.Objects != nil {
@@ -117,6 +122,7 @@ func (s *Service) findHost(name string) (Store, *replication.Host, error) {
 
 func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyRequest) (*recoverypb.Survey, error) {
 	survey := &recoverypb.Survey{ClusterId: s.config.Identity.ClusterID(), MapVersion: s.config.Source.Map().Version, RestoredRowCount: s.restoredRowCount.Load()}
+	survey.ClusterVersion = uint32(s.config.GetClusterVersion())
 	survey.AwaitsCommittedMap = s.config.Drives != nil && s.config.Drives.AwaitsCommittedMap()
 	store, host, err := s.findHost(request.Store)
 	if errors.Is(err, identity.ErrUndecided) {
@@ -130,7 +136,7 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 	}
 	survey.StoreId = host.StoreID()
 	for _, status := range host.ListReplicas() {
-		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor}
+		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: status.IsAbandoned}
 		survivor.IsLeader = status.IsLeader
 		survivor.UnarchivedSinceMs = store.Backup.FindUnarchivedSinceMs(status.Descriptor.GroupId)
 		if view, position, err := openSurvivor(host, status.Descriptor.GroupId); err == nil {
@@ -166,17 +172,30 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 	if err != nil {
 		return nil, err
 	}
-	source := baseReader{transport: s.config.Transport, schema: schema, inventory: inventory}
-	err = withHistory(ctx, source, request.Bases, schema.ListRowSpans, s.config.FS, filepath.Join(s.config.Directory, scratchDirectoryName), func(h *history) error {
+	source := baseReader{transport: s.config.Transport, schema: schema}
+	err = r.restoreBases(ctx, source, slices.DeleteFunc(slices.Clone(request.Bases), func(base *recoverypb.Base) bool { return !base.IgnoresLog }))
+	if err == nil {
+		source.inventory = inventory
+		err = r.restoreBases(ctx, source, slices.DeleteFunc(slices.Clone(request.Bases), (*recoverypb.Base).GetIgnoresLog))
+	}
+	s.config.Logger.Warn("an operator recovered metadata from the data drives", "store", request.Store, "result", r.response, "error", err)
+	return r.response, err
+}
+
+func (r *restoration) restoreBases(ctx context.Context, source baseReader, bases []*recoverypb.Base) error {
+	if len(bases) == 0 {
+		return nil
+	}
+	return withHistory(ctx, source, bases, source.schema.ListRowSpans, r.config.FS, filepath.Join(r.config.Directory, scratchDirectoryName), func(h *history) error {
 		r.response.PointMs, r.response.GapIntervals = h.assessLog()
 		for _, gap := range r.response.GapIntervals {
 			r.response.Gaps = append(r.response.Gaps, gap.Span)
 		}
 		// The rows of control depend on each other. The counter after a gap would hide the extents allocated in it.
-		if request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
+		if r.request.Store == backup.ControlStore && len(r.response.Gaps) > 0 {
 			h.endAtFirstGap()
 		}
-		for _, base := range request.Bases {
+		for _, base := range bases {
 			for _, keys := range h.listGroupSpans(base) {
 				if err := r.restoreGroup(ctx, h, base, keys); err != nil {
 					return err
@@ -185,8 +204,6 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 		}
 		return nil
 	})
-	s.config.Logger.Warn("an operator recovered metadata from the data drives", "store", request.Store, "result", r.response, "error", err)
-	return r.response, err
 }
 
 func (r *restoration) listInventory(ctx context.Context, afterSequence uint64, kinds ...cluster.ExtentKind) (archive.Inventory, error) {

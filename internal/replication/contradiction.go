@@ -147,18 +147,11 @@ func (r *replica) markContradicted(reason string) {
 }
 
 func (r *replica) freezeAsContradicted(reason string) {
-	r.getLogger().Error("a leader contradicts committed entries; the replica keeps its rows and stops", "reason", reason)
 	r.contradiction = reason
-	r.host.hasContradictedReplica.Store(true)
+	if !r.isAbandoned() {
+		r.getLogger().Error("a leader contradicts committed entries; the replica keeps its rows and stops", "reason", reason)
+		r.host.hasContradictedReplica.Store(true)
+	}
 	r.freeze(nil)
 	r.publishStatus()
-}
-
-// clearContradiction lets the replica take part again. A leader of the other history marks it again.
-func (r *replica) clearContradiction() {
-	batch := newBatch(r.host.store.database, nil)
-	batch.Delete(makeStateKey(r.groupID, suffixContradiction))
-	failStoreOnError(r.host.store.commit(batch, pebble.Sync))
-	r.contradiction = ""
-	r.unfreeze()
 }

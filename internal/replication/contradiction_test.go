@@ -156,11 +156,7 @@ func TestOperatorReleasesContradictedMajority(t *testing.T) {
 			c.ReplaceDisk(nodeID, vfs.NewCrashableMem())
 		}
 		c.Start(listSiteNodes(1)...)
-		for _, nodeID := range majority {
-			requireNoError(t, c.Host(nodeID).AcceptDataLoss())
-			_, err := c.Host(nodeID).AttestStore()
-			requireNoError(t, err)
-		}
+		c.continueFrom(1, 3, majority)
 		c.requireValue("key", "restored")
 		c.requireConvergence(rootGroupID)
 	})

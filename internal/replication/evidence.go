@@ -282,23 +282,12 @@ func (h *Host) attestEvidence() error {
 	return nil
 }
 
-// AcceptDataLoss records an operator's decision to continue with this store's history, although the store
-// was rolled back or its replicas were contradicted. AttestStore then no longer refuses.
-func (h *Host) AcceptDataLoss() error {
-	_, err := callOnLoop(h, func() (struct{}, error) {
-		h.evidence.state.IsRolledBack = false
-		h.evidence.state.MaskedRollbackRunNumber = 0
-		h.evidence.pendingFailure = nil
-		h.evidence.needsSync = true
-		for _, r := range h.replicaTable.ordered {
-			if r.isContradicted() {
-				r.clearContradiction()
-			}
-		}
-		h.hasContradictedReplica.Store(false)
-		return struct{}{}, nil
-	})
-	return err
+// forgetRollback requires that no replica from before the rollback can take part in a group again.
+func (e *evidence) forgetRollback() {
+	e.state.IsRolledBack = false
+	e.state.MaskedRollbackRunNumber = 0
+	e.pendingFailure = nil
+	e.needsSync = true
 }
 
 func (h *Host) tickEvidence() {

@@ -188,10 +188,8 @@ func TestCopiesOfDifferentAgesAreKeptForOperator(t *testing.T) {
 		for _, nodeID := range c.ListNodeIDs()[:8] {
 			_, err := c.Host(nodeID).AttestStore()
 			requireErrorIs(t, err, replication.ErrRolledBack)
-			requireNoError(t, c.Host(nodeID).AcceptDataLoss())
-			_, err = c.Host(nodeID).AttestStore()
-			requireNoError(t, err)
 		}
+		c.continueFrom(8, 1, c.ListNodeIDs()[:8])
 		c.requireValue("key", "copied")
 		c.requireConvergence(rootGroupID)
 	})

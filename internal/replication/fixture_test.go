@@ -107,7 +107,7 @@ type testCluster struct {
 	desiredVoters []replication.Member
 	registries    map[uint32]*prometheus.Registry
 	// leaderRuns holds the run of a host that led each term of each group.
-	leaderRuns map[[2]uint64]*replication.Config
+	leaderRuns map[[3]uint64]*replication.Config
 	faultHook  func(nodeID uint32, point fault.Point)
 }
 
@@ -123,7 +123,7 @@ type clusterOptions struct {
 func runCluster(t *testing.T, options clusterOptions, test func(t *testing.T, c *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, registries: map[uint32]*prometheus.Registry{}, leaderRuns: map[[2]uint64]*replication.Config{}}
+		c := &testCluster{t: t, registries: map[uint32]*prometheus.Registry{}, leaderRuns: map[[3]uint64]*replication.Config{}}
 		if options.siteRoundTrip == 0 {
 			options.siteRoundTrip = siteRoundTrip
 		}
@@ -174,7 +174,7 @@ func (c *testCluster) checkSingleLeader(run *replication.Config, status replicat
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	key := [2]uint64{status.Descriptor.GroupId, status.Term}
+	key := [3]uint64{status.Descriptor.GroupId, status.Term, replication.GetIncarnation(status.Descriptor.Generation)}
 	if previous := c.leaderRuns[key]; previous != nil && previous != run {
 		c.t.Errorf("nodes %d and %d both led term %d of group %d", previous.Transport.NodeID(), run.Transport.NodeID(), key[1], key[0])
 	}

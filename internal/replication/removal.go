@@ -19,6 +19,8 @@ func (r *replica) announceRemovals(next *Descriptor) {
 // learnDescriptor acts on a committed descriptor of the group, or nil, that a peer has reported.
 func (r *replica) learnDescriptor(descriptor *Descriptor) {
 	switch {
+	case r.isAbandoned() && descriptor != nil && descriptor.ClusterId == r.descriptor.ClusterId:
+		r.retireIfSuperseded(descriptor)
 	case descriptor.GetGeneration() <= r.descriptor.Generation || r.isFrozen:
 	case descriptor.ClusterId != r.descriptor.ClusterId:
 	case descriptor.HasRemoved(r.id):

@@ -34,9 +34,9 @@ func (r *replica) isSupersededBy(descriptor *Descriptor) bool {
 	return GetIncarnation(descriptor.Generation) > GetIncarnation(r.descriptor.Generation)
 }
 
-// retireIfSuperseded starts the retirement of r if descriptor, of another group, was recovered in its place.
+// retireIfSuperseded starts the retirement of r if descriptor was recovered in its place.
 func (r *replica) retireIfSuperseded(descriptor *Descriptor) {
-	if r.isFrozen || !r.isSupersededBy(descriptor) {
+	if r.retirement != nil || r.isFrozen && !r.isAbandoned() || !r.isSupersededBy(descriptor) {
 		return
 	}
 	// The tombstone removes no replica: if r has missed a split, its group may still serve other keys.
@@ -70,7 +70,7 @@ type RestoreSpec struct {
 }
 
 // RestoreGroup creates a group with the given rows. This store leads it, and the other members receive it
-// as a snapshot. It refuses to replace rows: no local replica may overlap the descriptor.
+// as a snapshot. The only local replicas that may overlap the descriptor are abandoned or retiring ones, which it replaces.
 func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	descriptor := spec.Descriptor
 	if err := h.checkClusterID("recovered group", descriptor.ClusterId); err != nil {
@@ -78,6 +78,9 @@ func (h *Host) RestoreGroup(spec RestoreSpec) error {
 	}
 	if len(descriptor.Replicas) == 0 || descriptor.Replicas[0].StoreId != h.store.id {
 		return fmt.Errorf("the first replica of recovered group %d is not on store %016x", descriptor.GroupId, h.store.id)
+	}
+	if err := h.deleteStoppedReplicas(descriptor); err != nil {
+		return err
 	}
 	if !h.databaseUsers.acquire() {
 		return ErrClosed
@@ -138,7 +141,7 @@ func (h *Host) ReadSurvivor(groupID uint64) (*View, error) {
 		switch r := h.replicaTable.byGroupID[groupID]; {
 		case r == nil:
 			return nil, ErrGroupNotFound
-		case r.isDiverged || r.isContradicted():
+		case r.isDiverged || r.isContradicted() && !r.isAbandoned():
 			return nil, fmt.Errorf("the replica of group %d has diverged or is contradicted", groupID)
 		default:
 			return r.descriptor, nil

@@ -21,6 +21,8 @@ type ReplicaStatus struct {
 	// IsContradicted is set once a leader has contradicted an entry that the replica knows to be committed.
 	// The replica then keeps its rows and takes no part in its group, until an operator has chosen a history.
 	IsContradicted bool
+	// IsAbandoned is set, besides IsContradicted, once Host.AbandonReplicas has stopped the replica.
+	IsAbandoned bool
 	// IsVerified reports that the replica's rows were shown to match those of other replicas since its store
 	// was opened, and have not diverged since. Only such a replica returns results and sends snapshots.
 	IsVerified bool
@@ -80,7 +82,7 @@ func (r *replica) storeStatus() {
 		r.appliedIndex.Store(r.applied.index)
 	}
 	r.published.Store(&ReplicaStatus{
-		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(),
+		Descriptor: r.descriptor, IsLeader: r.leader != nil, IsContradicted: r.isContradicted(), IsAbandoned: r.isAbandoned(),
 		LeaderNodeID: r.getLeaderHint(), Term: r.hardState.term, IsConfirmed: r.election.IsConfirmed(),
 		IsVerified: r.isVerified(),
 	})

@@ -2,6 +2,7 @@ package correctness
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,5 +52,29 @@ func TestOldStoresServeNothingAfterTheReleaseOf17Spans(t *testing.T) {
 		if result := f.readObjects(idleGatewayIndex, keys); result.IntactCount > 0 {
 			t.Error("the old stores returned an object that was deleted after the recovery")
 		}
+	})
+}
+
+// The checkpoint names the first cell, whose removed replicas still wait for a proof from the lost one.
+func TestRecoveryOfARangeThatHasJustMoved(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, IndexCells: 2, SiteRTT: 20 * time.Millisecond})
+		keys := f.putObjects(0, "photo", 3)
+		time.Sleep(maxLostWrites)
+		leaderIndex, _ := f.findLeader(node.IndexStoreDirectory)
+		cells := f.Node(leaderIndex).Control.Map().Cells
+		f.moveRangeToCell(keys[0], 2)
+		firstHost := f.findHost(f.findNodeIndex(cells[1].NodeIds[0]), node.IndexStoreDirectory)
+		for len(firstHost.ListReplicas()) > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		var wiped []int
+		for _, nodeID := range slices.Concat(cells[1].NodeIds[1:], cells[2].NodeIds) {
+			wiped = append(wiped, f.findNodeIndex(nodeID))
+		}
+		f.loseAndRecoverMetadata(wiped...)
+		f.WaitUntilReady()
+		f.requireKeys(0, keys, nil)
 	})
 }

@@ -1,12 +1,15 @@
 package correctness
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/config"
 	"github.com/tristore/tristore/internal/node"
 )
@@ -42,6 +45,41 @@ func TestGatewayWhoseRegistrationWasLostRefusesARevokedKey(t *testing.T) {
 		if status := f.sendRequest(gatewayIndex, http.MethodGet, keys[0], "").status; status != http.StatusForbidden {
 			t.Errorf("GET 1 minute after the revocation gave status %d, expected 403; findings %v, readiness error %v, heartbeat error %v",
 				status, findingIDs, gateway.CheckReady(), gateway.Control.HeartbeatError())
+		}
+	})
+}
+
+// A node that kept its own lost registration in its map would not register again, and would miss later revocations.
+func TestRunningGatewayForgetsALostRegistration(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl, gatewayRole)
+		const runningIndex, addedIndex = 18, 19
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		copies := f.copyNodeDisks(voters...)
+		f.Kill(addedIndex)
+		f.Config.Nodes[addedIndex].Name = "new-gateway"
+		f.Start(addedIndex)
+		isListed := func() bool {
+			nodes := slices.Collect(maps.Values(f.Node(runningIndex).Control.Map().Nodes))
+			return slices.ContainsFunc(nodes, func(member *clusterpb.Node) bool { return member.Name == "new-gateway" })
+		}
+		time.Sleep(maxLostWrites)
+		if !isListed() {
+			t.Fatal("the running gateway has not learned of the added one")
+		}
+		f.Kill(addedIndex)
+		f.Crash(voters...)
+		for nodeIndex, disks := range copies {
+			f.ReplaceDisks(nodeIndex, disks)
+		}
+		f.Start(voters...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(voters...)
+		time.Sleep(maxLostWrites)
+		if isListed() {
+			t.Error("the map of the running gateway has a node whose registration was lost")
 		}
 	})
 }

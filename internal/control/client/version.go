@@ -20,6 +20,9 @@ func (c *Client) CheckVersion() error {
 	return control.CheckVersion(c.getNewestMap(), c.transport.LocalIdentity().Versions)
 }
 
+// GetClusterVersion returns that of the cached map or, if it is newer, of the local control replica.
+func (c *Client) GetClusterVersion() release.Version { return c.getNewestMap().ClusterVersion() }
+
 func (c *Client) registerVersionMetrics() {
 	factory := promauto.With(c.config.Registerer)
 	versions := c.transport.LocalIdentity().Versions

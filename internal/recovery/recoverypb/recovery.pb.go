@@ -79,6 +79,7 @@ type Survey struct {
 	RestoredRowCount   uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
 	MapVersion         uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	AwaitsCommittedMap bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"` // The node opens no drive before a control leader with a quorum has answered it.
+	ClusterVersion     uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`               // Of the cached map, or of the local control replica.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -169,12 +170,20 @@ func (x *Survey) GetAwaitsCommittedMap() bool {
 	return false
 }
 
+func (x *Survey) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type Survivor struct {
 	state             protoimpl.MessageState    `protogen:"open.v1"`
 	GroupDescriptor   *replicationpb.Descriptor `protobuf:"bytes,1,opt,name=group_descriptor,json=groupDescriptor,proto3" json:"group_descriptor,omitempty"`
 	Position          *backuppb.Position        `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"` // Absent if the replica has diverged or is contradicted.
 	IsLeader          bool                      `protobuf:"varint,10,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	UnarchivedSinceMs int64                     `protobuf:"varint,11,opt,name=unarchived_since_ms,json=unarchivedSinceMs,proto3" json:"unarchived_since_ms,omitempty"` // The cluster time from which the log may lack its changes without showing a gap, or zero.
+	IsAbandoned       bool                      `protobuf:"varint,50,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                     // An AbandonRequest has stopped it.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -237,6 +246,66 @@ func (x *Survivor) GetUnarchivedSinceMs() int64 {
 	return 0
 }
 
+func (x *Survivor) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+// AbandonRequest stops replicas permanently, so that a new incarnation can begin from their rows.
+type AbandonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Spans         []*backuppb.KeySpan    `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"` // A group ID would not select the children of a concurrent split.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonRequest) Reset() {
+	*x = AbandonRequest{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonRequest) ProtoMessage() {}
+
+func (x *AbandonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonRequest.ProtoReflect.Descriptor instead.
+func (*AbandonRequest) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AbandonRequest) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *AbandonRequest) GetSpans() []*backuppb.KeySpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // AdmitRequest lets a node open its stores without a map.
 type AdmitRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -248,7 +317,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +329,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[3]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +342,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdmitRequest) GetClusterId() uint64 {
@@ -300,13 +369,14 @@ type Base struct {
 	SurvivorNodeId  uint32                 `protobuf:"varint,5,opt,name=survivor_node_id,json=survivorNodeId,proto3" json:"survivor_node_id,omitempty"`
 	SurvivorGroupId uint64                 `protobuf:"varint,6,opt,name=survivor_group_id,json=survivorGroupId,proto3" json:"survivor_group_id,omitempty"`
 	ReplayFromMs    int64                  `protobuf:"varint,12,opt,name=replay_from_ms,json=replayFromMs,proto3" json:"replay_from_ms,omitempty"` // If not zero, changes from this cluster time on are replayed even if the base has them.
+	IgnoresLog      bool                   `protobuf:"varint,50,opt,name=ignores_log,json=ignoresLog,proto3" json:"ignores_log,omitempty"`         // The log after position can belong to another history.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +388,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +401,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Base) GetSpan() *backuppb.KeySpan {
@@ -383,6 +453,13 @@ func (x *Base) GetReplayFromMs() int64 {
 	return 0
 }
 
+func (x *Base) GetIgnoresLog() bool {
+	if x != nil {
+		return x.IgnoresLog
+	}
+	return false
+}
+
 // ArchiveRequest makes surviving replicas write their buffered changes to the log.
 type ArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -393,7 +470,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +482,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +495,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveRequest) GetGroupIds() []uint64 {
@@ -443,7 +520,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +532,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +545,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RestoreRequest) GetStore() string {
@@ -527,7 +604,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +616,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +629,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreResponse) GetGroupCount() uint64 {
@@ -611,7 +688,7 @@ type SurvivorRequest struct {
 
 func (x *SurvivorRequest) Reset() {
 	*x = SurvivorRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +700,7 @@ func (x *SurvivorRequest) String() string {
 func (*SurvivorRequest) ProtoMessage() {}
 
 func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +713,7 @@ func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorRequest.ProtoReflect.Descriptor instead.
 func (*SurvivorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SurvivorRequest) GetStore() string {
@@ -684,7 +761,7 @@ type SurvivorPage struct {
 
 func (x *SurvivorPage) Reset() {
 	*x = SurvivorPage{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +773,7 @@ func (x *SurvivorPage) String() string {
 func (*SurvivorPage) ProtoMessage() {}
 
 func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +786,7 @@ func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorPage.ProtoReflect.Descriptor instead.
 func (*SurvivorPage) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SurvivorPage) GetRows() []byte {
@@ -740,7 +817,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +829,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +842,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndeleteRequest) GetBucketId() uint64 {
@@ -822,7 +899,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +911,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +924,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndeleteResponse) GetIsSkipped() bool {
@@ -877,7 +954,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\xb3\x02\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\xdc\x02\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -888,17 +965,22 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\x12restored_row_count\x18\x06 \x01(\x04R\x10restoredRowCount\x12\x1f\n" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
 	"mapVersion\x120\n" +
-	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\"\xdb\x01\n" +
+	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\x12'\n" +
+	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\"\xfe\x01\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
 	"\tis_leader\x18\n" +
 	" \x01(\bR\bisLeader\x12.\n" +
-	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\"Y\n" +
+	"\x13unarchived_since_ms\x18\v \x01(\x03R\x11unarchivedSinceMs\x12!\n" +
+	"\fis_abandoned\x182 \x01(\bR\visAbandoned\"V\n" +
+	"\x0eAbandonRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12.\n" +
+	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"Y\n" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
-	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xbb\x02\n" +
+	"\x11index_mount_point\x18\x02 \x01(\tR\x0findexMountPoint\"\xdc\x02\n" +
 	"\x04Base\x12,\n" +
 	"\x04span\x18\x01 \x01(\v2\x18.tristore.backup.KeySpanR\x04span\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x17\n" +
@@ -908,7 +990,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"checkpoint\x12(\n" +
 	"\x10survivor_node_id\x18\x05 \x01(\rR\x0esurvivorNodeId\x12*\n" +
 	"\x11survivor_group_id\x18\x06 \x01(\x04R\x0fsurvivorGroupId\x12$\n" +
-	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\"-\n" +
+	"\x0ereplay_from_ms\x18\f \x01(\x03R\freplayFromMs\x12\x1f\n" +
+	"\vignores_log\x182 \x01(\bR\n" +
+	"ignoresLog\"-\n" +
 	"\x0eArchiveRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\"\xbb\x02\n" +
 	"\x0eRestoreRequest\x12\x14\n" +
@@ -965,47 +1049,49 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
 	(*Survivor)(nil),                 // 2: tristore.recovery.Survivor
-	(*AdmitRequest)(nil),             // 3: tristore.recovery.AdmitRequest
-	(*Base)(nil),                     // 4: tristore.recovery.Base
-	(*ArchiveRequest)(nil),           // 5: tristore.recovery.ArchiveRequest
-	(*RestoreRequest)(nil),           // 6: tristore.recovery.RestoreRequest
-	(*RestoreResponse)(nil),          // 7: tristore.recovery.RestoreResponse
-	(*SurvivorRequest)(nil),          // 8: tristore.recovery.SurvivorRequest
-	(*SurvivorPage)(nil),             // 9: tristore.recovery.SurvivorPage
-	(*UndeleteRequest)(nil),          // 10: tristore.recovery.UndeleteRequest
-	(*UndeleteResponse)(nil),         // 11: tristore.recovery.UndeleteResponse
-	(*replicationpb.Descriptor)(nil), // 12: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 13: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 14: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 15: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 16: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 17: tristore.cluster.Group
-	(*backuppb.Gap)(nil),             // 18: tristore.backup.Gap
+	(*AbandonRequest)(nil),           // 3: tristore.recovery.AbandonRequest
+	(*AdmitRequest)(nil),             // 4: tristore.recovery.AdmitRequest
+	(*Base)(nil),                     // 5: tristore.recovery.Base
+	(*ArchiveRequest)(nil),           // 6: tristore.recovery.ArchiveRequest
+	(*RestoreRequest)(nil),           // 7: tristore.recovery.RestoreRequest
+	(*RestoreResponse)(nil),          // 8: tristore.recovery.RestoreResponse
+	(*SurvivorRequest)(nil),          // 9: tristore.recovery.SurvivorRequest
+	(*SurvivorPage)(nil),             // 10: tristore.recovery.SurvivorPage
+	(*UndeleteRequest)(nil),          // 11: tristore.recovery.UndeleteRequest
+	(*UndeleteResponse)(nil),         // 12: tristore.recovery.UndeleteResponse
+	(*replicationpb.Descriptor)(nil), // 13: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 14: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 15: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 16: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 17: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 18: tristore.cluster.Group
+	(*backuppb.Gap)(nil),             // 19: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	12, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	13, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	14, // 3: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	13, // 4: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	15, // 5: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	12, // 6: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	4,  // 7: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	16, // 8: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	17, // 9: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	14, // 10: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	18, // 11: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	13, // 12: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	14, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	15, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	15, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	14, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	16, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	13, // 7: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	5,  // 8: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	17, // 9: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	18, // 10: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	15, // 11: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	19, // 12: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	14, // 13: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_recovery_recoverypb_recovery_proto_init() }
@@ -1019,7 +1105,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.RestoredRowCount = m.RestoredRowCount
 	r.MapVersion = m.MapVersion
 	r.AwaitsCommittedMap = m.AwaitsCommittedMap
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Survivor, len(rhs))
 		for k, v := range rhs {
@@ -77,6 +78,7 @@ func (m *Survivor) CloneVT() *Survivor {
 	r := new(Survivor)
 	r.IsLeader = m.IsLeader
 	r.UnarchivedSinceMs = m.UnarchivedSinceMs
+	r.IsAbandoned = m.IsAbandoned
 	if rhs := m.GroupDescriptor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *replicationpb.Descriptor
@@ -101,6 +103,34 @@ func (m *Survivor) CloneVT() *Survivor {
 }
 
 func (m *Survivor) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AbandonRequest) CloneVT() *AbandonRequest {
+	if m == nil {
+		return (*AbandonRequest)(nil)
+	}
+	r := new(AbandonRequest)
+	r.Store = m.Store
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*backuppb.KeySpan, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *backuppb.KeySpan }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*backuppb.KeySpan)
+			}
+		}
+		r.Spans = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AbandonRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -131,6 +161,7 @@ func (m *Base) CloneVT() *Base {
 	r.SurvivorNodeId = m.SurvivorNodeId
 	r.SurvivorGroupId = m.SurvivorGroupId
 	r.ReplayFromMs = m.ReplayFromMs
+	r.IgnoresLog = m.IgnoresLog
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *backuppb.KeySpan }); ok {
 			r.Span = vtpb.CloneVT()
@@ -455,6 +486,9 @@ func (this *Survey) EqualVT(that *Survey) bool {
 	if this.AwaitsCommittedMap != that.AwaitsCommittedMap {
 		return false
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -493,11 +527,54 @@ func (this *Survivor) EqualVT(that *Survivor) bool {
 	if this.UnarchivedSinceMs != that.UnarchivedSinceMs {
 		return false
 	}
+	if this.IsAbandoned != that.IsAbandoned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Survivor) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Survivor)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *AbandonRequest) EqualVT(that *AbandonRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Store != that.Store {
+		return false
+	}
+	if len(this.Spans) != len(that.Spans) {
+		return false
+	}
+	for i, vx := range this.Spans {
+		vy := that.Spans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &backuppb.KeySpan{}
+			}
+			if q == nil {
+				q = &backuppb.KeySpan{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*backuppb.KeySpan) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AbandonRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AbandonRequest)
 	if !ok {
 		return false
 	}
@@ -562,6 +639,9 @@ func (this *Base) EqualVT(that *Base) bool {
 		return false
 	}
 	if this.ReplayFromMs != that.ReplayFromMs {
+		return false
+	}
+	if this.IgnoresLog != that.IgnoresLog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -945,6 +1025,13 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AwaitsCommittedMap {
 		i--
 		if m.AwaitsCommittedMap {
@@ -1041,6 +1128,18 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAbandoned {
+		i--
+		if m.IsAbandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.UnarchivedSinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnarchivedSinceMs))
 		i--
@@ -1097,6 +1196,70 @@ func (m *Survivor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			copy(dAtA[i:], encoded)
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *AbandonRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AbandonRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Spans[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Spans[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Store) > 0 {
+		i -= len(m.Store)
+		copy(dAtA[i:], m.Store)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Store)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1178,6 +1341,18 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresLog {
+		i--
+		if m.IgnoresLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReplayFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayFromMs))
@@ -1870,6 +2045,9 @@ func (m *Survey) SizeVT() (n int) {
 	if m.AwaitsCommittedMap {
 		n += 3
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1905,6 +2083,35 @@ func (m *Survivor) SizeVT() (n int) {
 	}
 	if m.UnarchivedSinceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnarchivedSinceMs))
+	}
+	if m.IsAbandoned {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *AbandonRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Store)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1974,6 +2181,9 @@ func (m *Base) SizeVT() (n int) {
 	}
 	if m.ReplayFromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplayFromMs))
+	}
+	if m.IgnoresLog {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2477,6 +2687,25 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCommittedMap = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2655,6 +2884,151 @@ func (m *Survivor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbandoned = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AbandonRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AbandonRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Store", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Store = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spans = append(m.Spans, &backuppb.KeySpan{})
+			if unmarshal, ok := interface{}(m.Spans[len(m.Spans)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Spans[len(m.Spans)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3007,6 +3381,26 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,177 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/maintenance/backup"
+	"github.com/tristore/tristore/internal/maintenance/backup/backuppb"
+	"github.com/tristore/tristore/internal/recovery/recoverypb"
+	"github.com/tristore/tristore/internal/release"
+	"github.com/tristore/tristore/internal/replication"
+	"github.com/tristore/tristore/internal/rpc"
+)
+
+// AcceptDataLoss replaces each group that has no quorum without nodeNames. The new incarnation begins from the newest
+// running replica, and ignores the recovery extents, which can belong to another history. lostNodeNames and the result
+// are those of Recover, which also completes an interrupted call.
+func (c *Client) AcceptDataLoss(ctx context.Context, nodeNames []string, lostNodeNames ...string) (Report, error) {
+	abandonedNodeIDs, abandonedErr := c.findNodeIDs(nodeNames)
+	lostNodeIDs, lostErr := c.findNodeIDs(lostNodeNames)
+	if err := errors.Join(abandonedErr, lostErr); err != nil {
+		return Report{}, err
+	}
+	return c.startIncarnation(ctx, declaration{lostNodeIDs, abandonedNodeIDs})
+}
+
+// abandonReplicas stops the replicas that AcceptDataLoss replaces. It stops none if any store is undecided,
+// or if too few voters run for the new groups.
+func (c *Client) abandonReplicas(ctx context.Context, declared declaration) error {
+	if len(declared.abandonedNodeIDs) == 0 {
+		return nil
+	}
+	if err := c.checkAbandonment(ctx, declared); err != nil {
+		return err
+	}
+	requests := map[uint32][]*recoverypb.AbandonRequest{}
+	for _, store := range []string{backup.ControlStore, backup.IndexStore} {
+		surveyed := c.surveyStores(ctx, store)
+		lost, err := c.findLostSpans(declared, store, surveyed)
+		if err != nil {
+			return err
+		}
+		if err := c.checkFutureVoters(ctx, store, surveyed, lost); err != nil {
+			return err
+		}
+		for _, nodeID := range declared.abandonedNodeIDs {
+			if slices.ContainsFunc(lost, func(span *backuppb.KeySpan) bool { return len(surveyed.listReplicas(nodeID, span)) > 0 }) {
+				requests[nodeID] = append(requests[nodeID], &recoverypb.AbandonRequest{Store: store, Spans: lost})
+			}
+		}
+	}
+	if len(requests) == 0 {
+		return fmt.Errorf("no group needs %s for its quorum; start those nodes with empty index directories, which loses nothing", c.formatNodes(declared.abandonedNodeIDs))
+	}
+	c.reportProgress("stopping the replicas on %s", c.formatNodes(slices.Collect(maps.Keys(requests))))
+	for nodeID, nodeRequests := range requests {
+		for _, request := range nodeRequests {
+			callContext, cancel := context.WithTimeout(ctx, storeOpenTimeout)
+			_, err := abandonMethod.Call(callContext, c.transport, nodeID, rpc.LaneMetadata, request)
+			cancel()
+			if err != nil {
+				return fmt.Errorf("stop the %s replicas on %s: %w", request.Store, c.formatNodes([]uint32{nodeID}), err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkFutureVoters is the recovery's check of the voters, before any replica is stopped. They are those of the newest
+// cached map or, if no node has one, those of the lost groups.
+func (c *Client) checkFutureVoters(ctx context.Context, store string, surveyed surveys, lost []*backuppb.KeySpan) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	clusterID, err := c.findClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	unknownMap := cluster.NewEmptyMap()
+	unknownMap.Header.ClusterId = clusterID
+	clusterMap, err := c.readNewestMap(ctx, unknownMap, surveyed)
+	if err != nil {
+		return err
+	}
+	var voterSets [][]uint32
+	switch {
+	case clusterMap == unknownMap:
+		for _, newest := range surveyed.assignNewestDescriptors() {
+			if newest.Candidate != nil && slices.ContainsFunc(lost, newest.Span.Overlaps) {
+				voterSets = append(voterSets, newest.Candidate.VoterNodeIDs())
+			}
+		}
+	case store == backup.ControlStore:
+		voterSets = append(voterSets, clusterMap.Header.ControlNodes)
+	default:
+		for _, cell := range clusterMap.Cells {
+			voterSets = append(voterSets, cell.NodeIds)
+		}
+	}
+	// A store that is still closed opens once control is recovered.
+	canOpen := func(nodeID uint32) bool { return surveyed[nodeID] != nil && surveyed[nodeID].Failure == "" }
+	for _, voterIDs := range voterSets {
+		if err := c.checkVoters(store, canOpen, voterIDs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAbandonment returns why no new incarnation could follow the abandonment of replicas.
+func (c *Client) checkAbandonment(ctx context.Context, declared declaration) error {
+	running := c.surveyNodes(ctx, "", slices.Concat(declared.abandonedNodeIDs, c.listStoreNodeIDs(backup.ControlStore)))
+	if silentIDs := slices.DeleteFunc(slices.Clone(declared.abandonedNodeIDs), func(nodeID uint32) bool { return running[nodeID] != nil }); len(silentIDs) > 0 {
+		return fmt.Errorf("the named nodes %s do not answer", c.formatNodes(silentIDs))
+	}
+	var version release.Version
+	for _, survey := range running {
+		version = max(version, release.Version(survey.ClusterVersion))
+	}
+	if version < release.Release040 {
+		return fmt.Errorf("the cluster is below version %d; move the restored index directories away, and run 'tristore admin recover'", release.Release040)
+	}
+	_, err := c.findClusterID(ctx)
+	return err
+}
+
+func (s *Service) abandonReplicas(_ context.Context, request *recoverypb.AbandonRequest) (*rpc.Empty, error) {
+	_, host, err := s.findHost(request.Store)
+	if err != nil {
+		return nil, err
+	}
+	s.config.Logger.Warn("an operator accepted a loss of data", "store", request.Store, "span_count", len(request.Spans))
+	return &rpc.Empty{}, host.AbandonReplicas(func(descriptor *replication.Descriptor) bool {
+		return slices.ContainsFunc(request.Spans, backup.GetKeySpan(descriptor).Overlaps)
+	})
+}
+
+// hasAbandonedReplica reports whether nodeID has one of the keys and the incarnation of newest.
+func (s surveys) hasAbandonedReplica(nodeID uint32, newest backup.Assignment[*replication.Descriptor]) bool {
+	incarnation := replication.GetIncarnation(newest.Candidate.GetGeneration())
+	return slices.ContainsFunc(s.listReplicas(nodeID, newest.Span), func(survivor *recoverypb.Survivor) bool {
+		return survivor.IsAbandoned && replication.GetIncarnation(survivor.GroupDescriptor.Generation) == incarnation
+	})
+}
+
+// chooseBases is assignBases, except that the keys of an abandoned replica begin from a survivor alone, unless a later
+// incarnation has replaced that replica.
+func (s surveys) chooseBases(spans []*backuppb.KeySpan, manifests []*backuppb.Manifest) (bases []*recoverypb.Base, err error) {
+	candidates := s.listBases(manifests)
+	for _, span := range spans {
+		var firstLoggedIncarnation uint64
+		for _, nodeID := range s.listHolders(span) {
+			for _, survivor := range s.listReplicas(nodeID, span) {
+				if survivor.IsAbandoned {
+					firstLoggedIncarnation = max(firstLoggedIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation)+1)
+				}
+			}
+		}
+		isAbandoned := func(base *recoverypb.Base) bool {
+			return replication.GetIncarnation(base.Position.GetGeneration()) < firstLoggedIncarnation
+		}
+		usable := slices.DeleteFunc(slices.Clone(candidates), func(base *recoverypb.Base) bool { return base.Checkpoint != nil && isAbandoned(base) })
+		assigned, err := assignBases([]*backuppb.KeySpan{span}, usable)
+		if err != nil {
+			return nil, err
+		}
+		for _, base := range assigned {
+			base.IgnoresLog = isAbandoned(base)
+		}
+		bases = append(bases, assigned...)
+	}
+	return bases, nil
+}

@@ -1,0 +1,243 @@
+package correctness
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/cluster"
+	"github.com/tristore/tristore/internal/node"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+// acceptDataLoss is `tristore admin attest --accept-data-loss`.
+func (f *fixture) acceptDataLoss(nodeIndexes ...int) {
+	f.t.Helper()
+	client := f.NewRecoveryClient()
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(f.t.Context(), 90*time.Second)
+	defer cancel()
+	_, err := client.AcceptDataLoss(ctx, f.listNodeNames(nodeIndexes...))
+	requireNoError(f.t, err)
+}
+
+// The operator has resolved an unwitnessed restore, as in TestUnwitnessedRestoreSuspendsDeletionsUntilResolved.
+func TestRecoveryIgnoresTheLogOfAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		keys := f.putObjects(0, "kept", 3)
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		f.putObjects(0, "abandoned", 40)
+		f.deleteKeys(keys)
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(f.ListNodes()...)
+		f.WaitUntilReady()
+		time.Sleep(time.Minute)
+		f.putObjects(0, "kept", 3)
+		time.Sleep(time.Minute)
+		f.requireKeys(0, keys, nil)
+		t.Logf("findings before the loss: %v", f.listFindingIDs())
+
+		report := f.loseAndRecoverMetadata(f.ListNodes()...)
+		if result := f.readObjects(0, keys); result.IntactCount != len(keys) {
+			t.Errorf("reading %d objects that were written 1 minute before the loss gave %+v; the report is %+v", len(keys), result, report.Index)
+		}
+	})
+}
+
+// Only copies of the control stores remain, and the operator runs `tristore admin attest --accept-data-loss`.
+// The index and the data drives are intact.
+func TestAcceptedLossOfControlWritesReissuesNoBucketID(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, controlRole, controlRole, controlRole, rolesWithoutControl, rolesWithoutControl, rolesWithoutControl)
+		const gatewayIndex = 9
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.ControlStoreDirectory)
+		copies := f.copyNodeDisks(voters...)
+		lostBucket, err := f.Node(0).Control.CreateBucket(t.Context(), "first", "alice")
+		requireNoError(t, err)
+		f.BucketID = lostBucket.Id
+		privateKeys := f.putObjects(gatewayIndex, "private", 3)
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(voters...)
+		f.WaitUntilReady()
+		time.Sleep(2 * maxLostWrites)
+
+		bucket, err := f.Node(0).Control.CreateBucket(t.Context(), "second", "bob")
+		requireNoError(t, err)
+		f.BucketID = bucket.Id
+		if result := f.readObjects(gatewayIndex, privateKeys); result.IntactCount > 0 {
+			t.Errorf("the new bucket of owner bob has ID %d and %d objects of owner alice; the findings are %v", bucket.Id, result.IntactCount, f.listFindingIDs())
+		}
+	})
+}
+
+func TestAcceptedLossContinuesFromTheCopiesAndReissuesNoExtentID(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.splitAt("b", "m")
+		kept := f.putObjects(0, "kept", 3)
+		time.Sleep(maxLostWrites)
+		copies := f.copyNodeDisks(f.ListNodes()...)
+		for nodeIndex, disks := range copies {
+			copies[nodeIndex] = testcluster.Disks{Index: disks.Index}
+		}
+		allocateSequence := func() uint64 {
+			rows, err := f.Node(0).Control.AllocateExtents(t.Context(), cluster.AllocationRequest{WriterID: 1, Count: 16})
+			requireNoError(t, err)
+			return cluster.GetExtentSequence(rows[0].Id)
+		}
+		var lostSequence uint64
+		for range 100 {
+			lostSequence = allocateSequence()
+		}
+		abandoned := f.putObjects(0, "abandoned", 3)
+		time.Sleep(maxLostWrites)
+		f.crashAndRestore(copies)
+		f.Start(f.ListNodes()...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(f.ListNodes()...)
+		f.requireKeys(0, kept, abandoned)
+		if sequence := allocateSequence(); sequence <= lostSequence {
+			t.Errorf("a new extent has sequence number %d, expected more than %d", sequence, lostSequence)
+		}
+		f.loseAndRecoverMetadata(f.ListNodes()...)
+		f.requireKeys(0, kept, abandoned)
+		f.releaseAndConverge()
+	})
+}
+
+func TestAcceptedLossIsIncompleteWithoutCheckpoints(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		time.Sleep(maxLostWrites)
+		f.failReads(cluster.CheckpointExtent)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		if _, err := client.AcceptDataLoss(ctx, f.listNodeNames(f.ListNodes()...)); err == nil || !strings.Contains(err.Error(), "have no checkpoint") {
+			t.Fatalf("the command gave error %v, expected a missing checkpoint", err)
+		}
+		f.failReads()
+		_, err := f.recoverMetadata()
+		requireNoError(t, err)
+	})
+}
+
+// stepHook is a log that calls its function for each line with text.
+type stepHook struct {
+	text   string
+	onStep func()
+}
+
+func (h *stepHook) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), h.text) {
+		h.onStep()
+	}
+	return len(line), nil
+}
+
+func TestAcceptedLossStopsTheChildOfAConcurrentSplit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hook := &stepHook{text: "stopping the replicas on"}
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2, Log: hook})
+		keys := slices.Concat(f.putObjects(0, "a", 1), f.putObjects(0, "z", 1))
+		time.Sleep(maxLostWrites)
+		hook.onStep = func() { f.splitAt("m") } // The command has surveyed the stores.
+		var nodeNames []string
+		for _, member := range f.Config.Nodes {
+			nodeNames = append(nodeNames, member.Name)
+		}
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		report, err := client.AcceptDataLoss(t.Context(), nodeNames)
+		if err != nil || report.Index.GroupCount != 2 {
+			t.Fatalf("the result is %+v with error %v, expected 2 new ranges", report.Index, err)
+		}
+		f.WaitUntilReady()
+		f.requireKeys(0, keys, nil)
+	})
+}
+
+func TestAcceptedLossWithFiveVotersStopsNoReplica(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithRoles(t, rolesWithoutIndex, rolesWithoutIndex, rolesWithoutIndex, indexRole, indexRole, indexRole)
+		keys := f.putObjects(0, "photo", 2)
+		time.Sleep(maxLostWrites)
+		voters := f.listReplicaHolders(node.IndexStoreDirectory)
+		f.Kill(voters[5:]...)
+		client := f.NewRecoveryClient()
+		defer client.Close()
+		if _, err := client.AcceptDataLoss(t.Context(), f.listNodeNames(voters[:5]...)); err == nil || !strings.Contains(err.Error(), "expected at least 6") {
+			t.Fatalf("the command gave error %v, expected a refusal for lack of voters", err)
+		}
+		f.requireKeys(0, keys, nil)
+	})
+}
+
+// Site 0 is restored from copies that are taken when site 2 fails, and both sites then serve. The intact site 1 has the
+// higher term and wins an election, which contradicts the majority. The operator follows the runbook.
+func TestAcceptedLossContinuesFromAContradictedMajority(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		kept := f.putObjects(0, "kept", 3)
+		time.Sleep(5 * time.Second)
+		f.Crash(f.ListSite(2)...)
+		copies := f.copyNodeDisks(f.ListSite(0)...)
+		time.Sleep(15 * time.Second)
+		intact := f.ListSite(1)
+		for round := range 12 {
+			leaderIndex, status := f.findLeader(node.IndexStoreDirectory)
+			f.findHost(leaderIndex, node.IndexStoreDirectory).TransferLeadership(status.Descriptor.GroupId, f.ListNodeIDs(intact[round%len(intact)])[0])
+			time.Sleep(500 * time.Millisecond)
+		}
+		abandoned := f.putObjects(0, "abandoned", 3)
+		f.crashAndRestore(copies)
+		majority := slices.Concat(f.ListSite(0), f.ListSite(2))
+		f.Start(majority...)
+		f.waitUntilReadable(kept)
+		kept = append(kept, f.putObjects(0, "later", 3)...)
+
+		stopped := majority[4:]
+		f.Kill(stopped...)
+		time.Sleep(15 * time.Second)
+		f.Start(intact...)
+		f.WaitUntil(func() error {
+			for _, nodeIndex := range majority[:4] {
+				if statuses := f.findHost(nodeIndex, node.IndexStoreDirectory).ListReplicas(); !statuses[0].IsContradicted {
+					return fmt.Errorf("the replica of node %d is not contradicted: %+v", nodeIndex, statuses[0])
+				}
+			}
+			return nil
+		})
+		f.WipeIndexDisks(intact...)
+		f.Start(slices.Concat(intact, stopped)...)
+		time.Sleep(maxLostWrites)
+		f.acceptDataLoss(majority...)
+		f.requireKeys(0, kept, abandoned)
+		f.releaseAndConverge()
+		f.requireKeys(1, kept, abandoned)
+	})
+}
