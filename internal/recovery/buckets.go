@@ -12,7 +12,7 @@ import (
 // that control reports. Each store has its own recovery point, so either may have lost the latest change.
 func (c *Client) reconfigureBuckets(ctx context.Context) error {
 	clusterMap, err := c.readMap(ctx)
-	if err != nil || clusterMap.Header.RecoveryHold == "" {
+	if err != nil {
 		return err
 	}
 	store := object.NewStore(object.Config{Buckets: c.control, Index: c.index, WaitForTime: c.control.WaitForTime})

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -241,11 +242,18 @@ func checkVersion(clusterMap *cluster.Map) error {
 	return nil
 }
 
-// ReleaseHold lets collection resume after a recovery, and reports whether it was held.
+// ReleaseHold lets collection resume after a recovery, and reports whether it was held. It refuses while the
+// recovery is unfinished.
 func (c *Client) ReleaseHold(ctx context.Context) (wasHeld bool, err error) {
 	clusterMap, err := c.readMap(ctx)
 	if err != nil || clusterMap.Header.RecoveryHold == "" {
 		return false, err
+	}
+	surveyed, lost, err := c.surveyLostSpans(ctx, declaration{}, backup.IndexStore, nil)
+	recorded := clusterMap.Header.CloneVT()
+	addRecoveredSpans(recorded, surveyed.assignNewestDescriptors())
+	if err != nil || len(lost) > 0 || !recorded.EqualVT(clusterMap.Header) {
+		return false, errors.Join(errors.New("the recovery has not finished; wait for 'tristore admin recover --confirm', or repeat it"), err)
 	}
 	return true, c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
 		if header.DeletionsSuspendedReason == header.RecoveryHold {

@@ -86,13 +86,15 @@ func (c *Client) startIncarnation(ctx context.Context, declared declaration) (re
 		return report, fmt.Errorf("recover the index: %w", err)
 	}
 	clusterMap, err := c.readMap(ctx)
-	if err != nil || clusterMap.Header.RecoveryHold == "" {
+	if err != nil || clusterMap.Header.RecoveryHold == "" && report == (Report{}) {
 		return report, err
 	}
 	// An earlier call may have been interrupted before the following steps.
 	report.IsHeld = true
 	if pointMs := clusterMap.Header.RecoveryPointMs; pointMs != 0 {
 		report.IndexPoint = time.UnixMilli(pointMs).UTC()
+	} else if report.Index != nil { // A concurrent command may have finished and released the recovery.
+		report.IndexPoint = report.Index.Point
 	}
 	if err := c.recordRecoveredSpans(ctx); err != nil {
 		return report, err
@@ -354,23 +356,25 @@ func findCheckpointPointMs(manifests []*backuppb.Manifest) (startMs int64) {
 // list yet. Until no key is lost, a repeated recovery can need those replicas.
 func (c *Client) recordRecoveredSpans(ctx context.Context) error {
 	assignments := c.surveyStores(ctx, backup.IndexStore).assignNewestDescriptors()
-	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) {
-		var listedIncarnation uint64
-		for _, span := range header.RecoveredSpans {
-			listedIncarnation = max(listedIncarnation, span.Incarnation)
-		}
-		var previousIncarnation uint64
-		for _, assignment := range assignments {
-			incarnation := replication.GetIncarnation(assignment.Candidate.GetGeneration())
-			if incarnation > listedIncarnation {
-				if incarnation != previousIncarnation {
-					header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: assignment.Span.Start, Incarnation: incarnation})
-				}
-				header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = assignment.Span.End
+	return c.control.ModifyHeader(ctx, func(header *clusterpb.Header) { addRecoveredSpans(header, assignments) })
+}
+
+func addRecoveredSpans(header *clusterpb.Header, assignments []backup.Assignment[*replication.Descriptor]) {
+	var listedIncarnation uint64
+	for _, span := range header.RecoveredSpans {
+		listedIncarnation = max(listedIncarnation, span.Incarnation)
+	}
+	var previousIncarnation uint64
+	for _, assignment := range assignments {
+		incarnation := replication.GetIncarnation(assignment.Candidate.GetGeneration())
+		if incarnation > listedIncarnation {
+			if incarnation != previousIncarnation {
+				header.RecoveredSpans = append(header.RecoveredSpans, &clusterpb.RecoveredSpan{StartKey: assignment.Span.Start, Incarnation: incarnation})
 			}
-			previousIncarnation = incarnation
+			header.RecoveredSpans[len(header.RecoveredSpans)-1].EndKey = assignment.Span.End
 		}
-	})
+		previousIncarnation = incarnation
+	}
 }
 
 // restoreJob is the recovery of the lost keys of one kind of store.
