@@ -97,13 +97,14 @@ func FormatSpan(span *backuppb.KeySpan) string {
 	return fmt.Sprintf("from %s to %s", indexkey.Format(span.GetStart()), indexkey.Format(span.GetEnd()))
 }
 
-// chooseIncarnation returns one above that of every replica and checkpoint. A group that was recovered and lost again
-// before its first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
+// chooseIncarnation returns one above that of every replica, checkpoint and reservation. A group that was recovered and lost
+// again before its first checkpoint has left only a log, so the result also exceeds lastIncarnation, which control has recorded.
 func (s surveys) chooseIncarnation(manifests []*backuppb.Manifest, lastIncarnation uint64) uint64 {
 	for _, manifest := range manifests {
 		lastIncarnation = max(lastIncarnation, replication.GetIncarnation(manifest.Position.GetGeneration()))
 	}
 	for _, survey := range s {
+		lastIncarnation = max(lastIncarnation, survey.ReservedIncarnation)
 		for _, survivor := range survey.Replicas {
 			lastIncarnation = max(lastIncarnation, replication.GetIncarnation(survivor.GroupDescriptor.Generation))
 		}

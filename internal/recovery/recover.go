@@ -251,6 +251,9 @@ func (c *Client) recoverControl(ctx context.Context, declared declaration) (*Res
 		return nil, err
 	}
 	job.incarnation = surveyed.chooseIncarnation(found.manifests, max(clusterMap.Header.RecoveryIncarnation, newestMap.Header.RecoveryIncarnation))
+	if err := c.reserveIncarnation(ctx, job); err != nil {
+		return nil, err
+	}
 	return c.restoreSpans(ctx, job)
 }
 

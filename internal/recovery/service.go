@@ -45,11 +45,14 @@ var (
 	surveyMethod       = rpc.NewMethod[recoverypb.SurveyRequest, recoverypb.Survey](710, "recovery.Survey", rpc.AdminOnly)
 	admitMethod        = rpc.NewMethod[recoverypb.AdmitRequest, rpc.Empty](711, "recovery.Admit", rpc.AdminOnly)
 	abandonMethod      = rpc.NewMethod[recoverypb.AbandonRequest, rpc.Empty](719, "recovery.Abandon", rpc.AdminOnly)
+	reserveMethod      = rpc.NewMethod[recoverypb.Reservation, rpc.Empty](720, "recovery.ReserveIncarnation", rpc.AdminOnly)
 	restoreMethod      = rpc.NewMethod[recoverypb.RestoreRequest, recoverypb.RestoreResponse](712, "recovery.Restore", rpc.AdminOnly)
 	readSurvivorMethod = rpc.NewMethod[recoverypb.SurvivorRequest, recoverypb.SurvivorPage](713, "recovery.ReadSurvivor", rpc.IndexNodes|rpc.ControlNodes)
 	undeleteMethod     = rpc.NewMethod[recoverypb.UndeleteRequest, recoverypb.UndeleteResponse](714, "recovery.Undelete", rpc.AdminOnly)
 	archiveMethod      = rpc.NewMethod[recoverypb.ArchiveRequest, rpc.Empty](718, "recovery.ArchiveSurvivors", rpc.AdminOnly)
 )
+
+var errConcurrentRecovery = errors.New("another recovery is running on this node")
 
 // scratchDirectoryName is the subdirectory of the index directory in which a restoration sorts the log.
 const scratchDirectoryName = "recovery"
@@ -101,6 +104,7 @@ func Serve(config Config) {
 	})
 	archiveMethod.Handle(config.Transport, s.archiveSurvivors)
 	abandonMethod.Handle(config.Transport, s.abandonReplicas)
+	reserveMethod.Handle(config.Transport, s.reserveIncarnation)
 	restoreMethod.Handle(config.Transport, s.restoreGroups)
 	readSurvivorMethod.Handle(config.Transport, s.readSurvivor)
 	if config.Objects != nil {
@@ -134,6 +138,11 @@ func (s *Service) surveyStore(_ context.Context, request *recoverypb.SurveyReque
 	if host == nil {
 		return survey, nil
 	}
+	if request.Store == backup.ControlStore {
+		if survey.ReservedIncarnation, err = s.readReservedIncarnation(); err != nil {
+			return nil, err
+		}
+	}
 	survey.StoreId = host.StoreID()
 	for _, status := range host.ListReplicas() {
 		survivor := &recoverypb.Survivor{GroupDescriptor: status.Descriptor, IsAbandoned: status.IsAbandoned}
@@ -162,7 +171,7 @@ func (s *Service) restoreGroups(ctx context.Context, request *recoverypb.Restore
 		return nil, cmp.Or(err, errors.New("the request has no template or no placement_groups"))
 	}
 	if !s.isRestoring.CompareAndSwap(false, true) {
-		return nil, errors.New("another recovery is running on this node")
+		return nil, errConcurrentRecovery
 	}
 	defer s.isRestoring.Store(false)
 	defer s.restoredRowCount.Store(0)

@@ -70,18 +70,19 @@ func (x *SurveyRequest) GetStore() string {
 
 // Survey is the state of one store of a node.
 type Survey struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId          uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	StoreId            uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`   // Zero unless the store is open.
-	IsAbsent           bool                   `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"` // The store has no directory.
-	Failure            string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                    // Empty if the store is open, or waits for the node to join the cluster.
-	Replicas           []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	RestoredRowCount   uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
-	MapVersion         uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	AwaitsCommittedMap bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"` // The node opens no drive before a control leader with a quorum has answered it.
-	ClusterVersion     uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`               // Of the cached map, or of the local control replica.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId           uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	StoreId             uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`   // Zero unless the store is open.
+	IsAbsent            bool                   `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"` // The store has no directory.
+	Failure             string                 `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`                    // Empty if the store is open, or waits for the node to join the cluster.
+	Replicas            []*Survivor            `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	RestoredRowCount    uint64                 `protobuf:"varint,6,opt,name=restored_row_count,json=restoredRowCount,proto3" json:"restored_row_count,omitempty"` // Of the running restoration.
+	MapVersion          uint64                 `protobuf:"varint,7,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	AwaitsCommittedMap  bool                   `protobuf:"varint,50,opt,name=awaits_committed_map,json=awaitsCommittedMap,proto3" json:"awaits_committed_map,omitempty"`  // The node opens no drive before a control leader with a quorum has answered it.
+	ClusterVersion      uint32                 `protobuf:"varint,51,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                // Of the cached map, or of the local control replica.
+	ReservedIncarnation uint64                 `protobuf:"varint,52,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"` // The highest of any Reservation.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -173,6 +174,13 @@ func (x *Survey) GetAwaitsCommittedMap() bool {
 func (x *Survey) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Survey) GetReservedIncarnation() uint64 {
+	if x != nil {
+		return x.ReservedIncarnation
 	}
 	return 0
 }
@@ -306,6 +314,51 @@ func (x *AbandonRequest) GetSpans() []*backuppb.KeySpan {
 	return nil
 }
 
+// Reservation records an incarnation of control on a voter, before any store uses it.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reservation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // AdmitRequest lets a node open its stores without a map.
 type AdmitRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -317,7 +370,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +382,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[4]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +395,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdmitRequest) GetClusterId() uint64 {
@@ -376,7 +429,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +441,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[5]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +454,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Base) GetSpan() *backuppb.KeySpan {
@@ -470,7 +523,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +535,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[6]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +548,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArchiveRequest) GetGroupIds() []uint64 {
@@ -520,7 +573,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +585,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[7]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +598,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreRequest) GetStore() string {
@@ -604,7 +657,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +669,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[8]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +682,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreResponse) GetGroupCount() uint64 {
@@ -688,7 +741,7 @@ type SurvivorRequest struct {
 
 func (x *SurvivorRequest) Reset() {
 	*x = SurvivorRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +753,7 @@ func (x *SurvivorRequest) String() string {
 func (*SurvivorRequest) ProtoMessage() {}
 
 func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[9]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +766,7 @@ func (x *SurvivorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorRequest.ProtoReflect.Descriptor instead.
 func (*SurvivorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SurvivorRequest) GetStore() string {
@@ -761,7 +814,7 @@ type SurvivorPage struct {
 
 func (x *SurvivorPage) Reset() {
 	*x = SurvivorPage{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +826,7 @@ func (x *SurvivorPage) String() string {
 func (*SurvivorPage) ProtoMessage() {}
 
 func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[10]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +839,7 @@ func (x *SurvivorPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivorPage.ProtoReflect.Descriptor instead.
 func (*SurvivorPage) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{10}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SurvivorPage) GetRows() []byte {
@@ -817,7 +870,7 @@ type UndeleteRequest struct {
 
 func (x *UndeleteRequest) Reset() {
 	*x = UndeleteRequest{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +882,7 @@ func (x *UndeleteRequest) String() string {
 func (*UndeleteRequest) ProtoMessage() {}
 
 func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[11]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +895,7 @@ func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{11}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndeleteRequest) GetBucketId() uint64 {
@@ -899,7 +952,7 @@ type UndeleteResponse struct {
 
 func (x *UndeleteResponse) Reset() {
 	*x = UndeleteResponse{}
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +964,7 @@ func (x *UndeleteResponse) String() string {
 func (*UndeleteResponse) ProtoMessage() {}
 
 func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[12]
+	mi := &file_internal_recovery_recoverypb_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +977,7 @@ func (x *UndeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{12}
+	return file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndeleteResponse) GetIsSkipped() bool {
@@ -954,7 +1007,7 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"+internal/recovery/recoverypb/recovery.proto\x12\x11tristore.recovery\x1a(internal/cluster/clusterpb/cluster.proto\x1a1internal/maintenance/backup/backuppb/backup.proto\x1a3internal/replication/replicationpb/descriptor.proto\"%\n" +
 	"\rSurveyRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\tR\x05store\"\xdc\x02\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\"\x8f\x03\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -966,7 +1019,8 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\vmap_version\x18\a \x01(\x04R\n" +
 	"mapVersion\x120\n" +
 	"\x14awaits_committed_map\x182 \x01(\bR\x12awaitsCommittedMap\x12'\n" +
-	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\"\xfe\x01\n" +
+	"\x0fcluster_version\x183 \x01(\rR\x0eclusterVersion\x121\n" +
+	"\x14reserved_incarnation\x184 \x01(\x04R\x13reservedIncarnation\"\xfe\x01\n" +
 	"\bSurvivor\x12K\n" +
 	"\x10group_descriptor\x18\x01 \x01(\v2 .tristore.replication.DescriptorR\x0fgroupDescriptor\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tristore.backup.PositionR\bposition\x12\x1b\n" +
@@ -976,7 +1030,9 @@ const file_internal_recovery_recoverypb_recovery_proto_rawDesc = "" +
 	"\fis_abandoned\x182 \x01(\bR\visAbandoned\"V\n" +
 	"\x0eAbandonRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12.\n" +
-	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"Y\n" +
+	"\x05spans\x18\x02 \x03(\v2\x18.tristore.backup.KeySpanR\x05spans\"/\n" +
+	"\vReservation\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"Y\n" +
 	"\fAdmitRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12*\n" +
@@ -1049,44 +1105,45 @@ func file_internal_recovery_recoverypb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_recovery_recoverypb_recovery_proto_rawDescData
 }
 
-var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_recovery_recoverypb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_recovery_recoverypb_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),            // 0: tristore.recovery.SurveyRequest
 	(*Survey)(nil),                   // 1: tristore.recovery.Survey
 	(*Survivor)(nil),                 // 2: tristore.recovery.Survivor
 	(*AbandonRequest)(nil),           // 3: tristore.recovery.AbandonRequest
-	(*AdmitRequest)(nil),             // 4: tristore.recovery.AdmitRequest
-	(*Base)(nil),                     // 5: tristore.recovery.Base
-	(*ArchiveRequest)(nil),           // 6: tristore.recovery.ArchiveRequest
-	(*RestoreRequest)(nil),           // 7: tristore.recovery.RestoreRequest
-	(*RestoreResponse)(nil),          // 8: tristore.recovery.RestoreResponse
-	(*SurvivorRequest)(nil),          // 9: tristore.recovery.SurvivorRequest
-	(*SurvivorPage)(nil),             // 10: tristore.recovery.SurvivorPage
-	(*UndeleteRequest)(nil),          // 11: tristore.recovery.UndeleteRequest
-	(*UndeleteResponse)(nil),         // 12: tristore.recovery.UndeleteResponse
-	(*replicationpb.Descriptor)(nil), // 13: tristore.replication.Descriptor
-	(*backuppb.Position)(nil),        // 14: tristore.backup.Position
-	(*backuppb.KeySpan)(nil),         // 15: tristore.backup.KeySpan
-	(*backuppb.Manifest)(nil),        // 16: tristore.backup.Manifest
-	(*clusterpb.Node)(nil),           // 17: tristore.cluster.Node
-	(*clusterpb.Group)(nil),          // 18: tristore.cluster.Group
-	(*backuppb.Gap)(nil),             // 19: tristore.backup.Gap
+	(*Reservation)(nil),              // 4: tristore.recovery.Reservation
+	(*AdmitRequest)(nil),             // 5: tristore.recovery.AdmitRequest
+	(*Base)(nil),                     // 6: tristore.recovery.Base
+	(*ArchiveRequest)(nil),           // 7: tristore.recovery.ArchiveRequest
+	(*RestoreRequest)(nil),           // 8: tristore.recovery.RestoreRequest
+	(*RestoreResponse)(nil),          // 9: tristore.recovery.RestoreResponse
+	(*SurvivorRequest)(nil),          // 10: tristore.recovery.SurvivorRequest
+	(*SurvivorPage)(nil),             // 11: tristore.recovery.SurvivorPage
+	(*UndeleteRequest)(nil),          // 12: tristore.recovery.UndeleteRequest
+	(*UndeleteResponse)(nil),         // 13: tristore.recovery.UndeleteResponse
+	(*replicationpb.Descriptor)(nil), // 14: tristore.replication.Descriptor
+	(*backuppb.Position)(nil),        // 15: tristore.backup.Position
+	(*backuppb.KeySpan)(nil),         // 16: tristore.backup.KeySpan
+	(*backuppb.Manifest)(nil),        // 17: tristore.backup.Manifest
+	(*clusterpb.Node)(nil),           // 18: tristore.cluster.Node
+	(*clusterpb.Group)(nil),          // 19: tristore.cluster.Group
+	(*backuppb.Gap)(nil),             // 20: tristore.backup.Gap
 }
 var file_internal_recovery_recoverypb_recovery_proto_depIdxs = []int32{
 	2,  // 0: tristore.recovery.Survey.replicas:type_name -> tristore.recovery.Survivor
-	13, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
-	14, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
-	15, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
-	15, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
-	14, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
-	16, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
-	13, // 7: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
-	5,  // 8: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
-	17, // 9: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
-	18, // 10: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
-	15, // 11: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
-	19, // 12: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
-	14, // 13: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
+	14, // 1: tristore.recovery.Survivor.group_descriptor:type_name -> tristore.replication.Descriptor
+	15, // 2: tristore.recovery.Survivor.position:type_name -> tristore.backup.Position
+	16, // 3: tristore.recovery.AbandonRequest.spans:type_name -> tristore.backup.KeySpan
+	16, // 4: tristore.recovery.Base.span:type_name -> tristore.backup.KeySpan
+	15, // 5: tristore.recovery.Base.position:type_name -> tristore.backup.Position
+	17, // 6: tristore.recovery.Base.checkpoint:type_name -> tristore.backup.Manifest
+	14, // 7: tristore.recovery.RestoreRequest.template:type_name -> tristore.replication.Descriptor
+	6,  // 8: tristore.recovery.RestoreRequest.bases:type_name -> tristore.recovery.Base
+	18, // 9: tristore.recovery.RestoreRequest.storage_nodes:type_name -> tristore.cluster.Node
+	19, // 10: tristore.recovery.RestoreRequest.placement_groups:type_name -> tristore.cluster.Group
+	16, // 11: tristore.recovery.RestoreResponse.gaps:type_name -> tristore.backup.KeySpan
+	20, // 12: tristore.recovery.RestoreResponse.gap_intervals:type_name -> tristore.backup.Gap
+	15, // 13: tristore.recovery.SurvivorRequest.position:type_name -> tristore.backup.Position
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1105,7 +1162,7 @@ func file_internal_recovery_recoverypb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_recovery_recoverypb_recovery_proto_rawDesc), len(file_internal_recovery_recoverypb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
