@@ -37,7 +37,7 @@ func (c *Client) undoQuarantines(ctx context.Context) error {
 }
 
 // areFilesDeleted reports whether a recovery of control has lost the deletion of the extent of row: some drives
-// lack its first block, and either none has it or the others cannot decode it. A drive that was offline during
+// lack its first block, and the others, silent ones included, cannot decode it. A drive that was offline during
 // the deletion keeps its file. The drives may still be opening, so it waits for an answer.
 func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) bool {
 	clusterMap := c.control.Map()
@@ -63,8 +63,9 @@ func (c *Client) areFilesDeleted(ctx context.Context, row *clusterpb.Extent) boo
 		if !present.IsEmpty() {
 			return !geometry.IsDecodable(geometry.Slots().Subtract(absent))
 		}
-		if !absent.IsEmpty() || !timing.Sleep(ctx, pollInterval) {
-			return !absent.IsEmpty()
+		isDeleted := !absent.IsEmpty() && !geometry.IsDecodable(geometry.Slots().Subtract(absent).Subtract(row.MissingSlots()))
+		if isDeleted || !timing.Sleep(ctx, pollInterval) {
+			return isDeleted
 		}
 	}
 }

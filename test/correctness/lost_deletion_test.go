@@ -2,6 +2,7 @@ package correctness
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/drive"
+	"github.com/tristore/tristore/internal/drive/drivefs"
 	"github.com/tristore/tristore/internal/erasure"
 	"github.com/tristore/tristore/internal/testcluster"
 )
@@ -16,25 +18,7 @@ import (
 // The collector skips offline drives, so a deleted extent can keep a shard file until the next sweep.
 func TestRecoveryDoesNotRestoreDeletedExtentWithOneRemainingFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const quarantinePeriod = 30 * time.Second
-		f := newFixture(t, testcluster.Options{Seed: 8, Settings: map[string]string{
-			"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": quarantinePeriod.String(),
-		}})
-		f.deleteKeys(f.putObjects(0, "deleted", 1))
-		var quarantined []*clusterpb.Extent
-		f.WaitUntil(func() error {
-			quarantined = f.listExtents(func(row *clusterpb.Extent) bool {
-				return row.State == clusterpb.Extent_QUARANTINED && row.BlockCount > 0 && !cluster.IsRecoveryExtent(row.Id)
-			})
-			if len(quarantined) == 0 {
-				return errors.New("no object extent is quarantined")
-			}
-			return nil
-		})
-		deleted := quarantined[0]
-		time.Sleep(maxLostWrites)
-		f.WipeIndexDisks(f.ListNodes()...)
-		time.Sleep(quarantinePeriod)
+		f, deleted := loseMetadataUntilQuarantineEnds(t)
 		f.removeShardFiles(deleted.Id, erasure.Geometry(deleted.Geometry).Slots().Without(0))
 
 		f.Start(f.ListNodes()...)
@@ -60,4 +44,52 @@ func (f *fixture) removeShardFiles(extentID uint64, slots erasure.SlotSet) {
 	if removedCount != slots.Count() {
 		f.t.Fatalf("removed %d shard files of extent %#x, expected %d", removedCount, extentID, slots.Count())
 	}
+}
+
+// loseMetadataUntilQuarantineEnds returns a stopped cluster without index disks, and a quarantined object extent.
+func loseMetadataUntilQuarantineEnds(t *testing.T) (*fixture, *clusterpb.Extent) {
+	const quarantinePeriod = 30 * time.Second
+	f := newFixture(t, testcluster.Options{Seed: 8, Settings: map[string]string{
+		"extent_max_age": "4s", "epoch_interval": "2s", "collection_interval": "2s", "quarantine_period": quarantinePeriod.String(),
+	}})
+	f.deleteKeys(f.putObjects(0, "deleted", 1))
+	var quarantined []*clusterpb.Extent
+	f.WaitUntil(func() error {
+		quarantined = f.listExtents(func(row *clusterpb.Extent) bool {
+			return row.State == clusterpb.Extent_QUARANTINED && row.BlockCount > 0 && !cluster.IsRecoveryExtent(row.Id)
+		})
+		if len(quarantined) == 0 {
+			return errors.New("no object extent is quarantined")
+		}
+		return nil
+	})
+	time.Sleep(maxLostWrites)
+	f.WipeIndexDisks(f.ListNodes()...)
+	time.Sleep(quarantinePeriod)
+	return f, quarantined[0]
+}
+
+func TestRecoveryDoesNotTakeOneMissingFileForADeletion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, quarantined := loseMetadataUntilQuarantineEnds(t)
+		slots := erasure.Geometry(quarantined.Geometry).Slots()
+		f.removeShardFiles(quarantined.Id, slots.Subtract(slots.Without(0)))
+		f.Start(f.ListNodes()...)
+		for _, filesystem := range f.listDrives() {
+			filesystem.InjectErrors(func(_ drivefs.Operation, name string) error {
+				for slot := range slots.Without(0).All() {
+					if name == drive.ShardFilePath(quarantined.Id, slot) {
+						return syscall.EMFILE
+					}
+				}
+				return nil
+			})
+		}
+		_, err := f.recoverMetadata()
+		requireNoError(t, err)
+		if row, err := f.Node(0).Control.GetExtent(t.Context(), quarantined.Id); row.GetState() != clusterpb.Extent_SEALED {
+			t.Errorf("the extent is {%v} with error %v, expected that it needs a new proof", row, err)
+		}
+	})
 }
