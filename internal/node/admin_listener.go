@@ -24,7 +24,7 @@ import (
 const (
 	MetricsPath       = "/metrics"
 	ScrapeTargetsPath = "/metrics/targets"
-	LivenessPath      = "/healthz"
+	LivenessPath      = adminapi.LivenessPath
 	ReadinessPath     = "/readyz"
 	// SessionPath signs in with POST, signs out with DELETE, and names the node with GET.
 	SessionPath = adminapi.PathPrefix + "session"

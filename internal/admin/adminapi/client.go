@@ -10,9 +10,15 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 )
 
-const maxErrorBytes = 64 << 10
+const (
+	maxErrorBytes = 64 << 10
+	// LivenessPath is served by every running node.
+	LivenessPath = "/healthz"
+	probeTimeout = 3 * time.Second
+)
 
 // Client calls the admin API of a cluster.
 type Client struct {
@@ -22,7 +28,7 @@ type Client struct {
 	AccessKey, SecretKey string
 }
 
-// Call sends request to the first node that accepts a connection and has joined the cluster.
+// Call sends request to the first node that responds and has joined the cluster.
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
 	var body []byte
 	if e.Method != http.MethodGet {
@@ -31,8 +37,16 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 		}
 	}
 	var firstErr error
-	for _, url := range client.URLs {
-		mayTryNext, err := client.send(ctx, e.Method, strings.TrimSuffix(url, "/")+PathPrefix+e.Path, body, &response)
+	for position, url := range client.URLs {
+		url = strings.TrimSuffix(url, "/")
+		var err error
+		if position < len(client.URLs)-1 {
+			err = client.probeListener(ctx, url)
+		}
+		mayTryNext := true
+		if err == nil {
+			mayTryNext, err = client.send(ctx, e.Method, url+PathPrefix+e.Path, body, &response)
+		}
 		if !mayTryNext || ctx.Err() != nil {
 			return response, err
 		}
@@ -43,15 +57,33 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 	return response, fmt.Errorf("none of %d admin listeners answered; the first: %w", len(client.URLs), firstErr)
 }
 
-// send reports mayTryNext if the request failed and certainly changed nothing.
-func (c *Client) send(ctx context.Context, method, url string, body []byte, result any) (mayTryNext bool, err error) {
+// probeListener fails unless the node at url responds. A paused node accepts connections, and a change that
+// was sent to it cannot be repeated on another node.
+func (c *Client) probeListener(ctx context.Context, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := c.executeRequest(ctx, http.MethodGet, url+LivenessPath, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}
+
+func (c *Client) executeRequest(ctx context.Context, method, url string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return false, fmt.Errorf("build the request for %s: %w", url, err)
+		return nil, fmt.Errorf("build the request for %s: %w", url, err)
 	}
 	request.SetBasicAuth(c.AccessKey, c.SecretKey)
 	request.Header.Set("Content-Type", "application/json")
-	response, err := c.HTTP.Do(request)
+	return c.HTTP.Do(request)
+}
+
+// send reports mayTryNext if the request failed and certainly changed nothing.
+func (c *Client) send(ctx context.Context, method, url string, body []byte, result any) (mayTryNext bool, err error) {
+	response, err := c.executeRequest(ctx, method, url, body)
 	if err != nil {
 		networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
 		return method == http.MethodGet || isNetworkErr && networkErr.Op == "dial", err
