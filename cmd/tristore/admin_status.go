@@ -37,11 +37,19 @@ func newStatusCommand(flags *adminFlags) *cobra.Command {
 				return err
 			})
 			err = calls.Wait()
-			return report, err
+			return report, convertQuorumError(err)
 		},
 		print:       printStatus,
 		checkResult: func(report statusReport) error { return checkHealth(report.Health) },
 	}.attach(flags, &cobra.Command{Use: "status", Short: "Show health, redundancy, sites, quorums, capacity and throughput"})
+}
+
+// convertQuorumError makes the lack of a quorum a critical result instead of a failed request.
+func convertQuorumError(err error) error {
+	if errors.Is(err, adminapi.ErrNoQuorum) {
+		return resultError{"health is critical: " + err.Error(), exitCritical}
+	}
+	return err
 }
 
 func checkHealth(health adminapi.Severity) error {
@@ -134,7 +142,7 @@ func newHealthCommand(flags *adminFlags) *cobra.Command {
 	return adminAction[healthReport]{
 		fetch: func(ctx context.Context, client *adminapi.Client, _ []string) (healthReport, error) {
 			status, err := adminapi.GetStatus.Call(ctx, client, adminapi.Empty{})
-			return healthReport{status.Health, status.Findings}, err
+			return healthReport{status.Health, status.Findings}, convertQuorumError(err)
 		},
 		print: func(output io.Writer, report healthReport) {
 			fmt.Fprintln(output, report.Health)

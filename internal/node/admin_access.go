@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tristore/tristore/internal/admin"
+	"github.com/tristore/tristore/internal/admin/adminapi"
 	"github.com/tristore/tristore/internal/cluster"
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 )
@@ -32,6 +33,15 @@ func requireEncryption(logger *slog.Logger, next http.Handler) http.Handler {
 	})
 }
 
+func (n *Node) refuseWithoutMap(w http.ResponseWriter) {
+	voterName := ""
+	if server := n.ControlServer(); server != nil && len(server.Host().ListReplicas()) > 0 {
+		voterName = n.self.Name
+	}
+	w.Header().Set(adminapi.WaitingVoterHeader, voterName)
+	http.Error(w, "the node has no cluster map yet; 'tristore admin health' names the remedy", http.StatusServiceUnavailable)
+}
+
 // requireAdministrator admits requests whose basic authentication is an administrator's access key, or
 // whose bearer token is a session of one. A session has the rights of a read-only administrator.
 func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) http.Handler {
@@ -41,7 +51,7 @@ func (n *Node) requireAdministrator(sessions *sessionTable, next http.Handler) h
 			return
 		}
 		if n.Control.Map().Version == 0 {
-			http.Error(w, "the node has no cluster map yet; if the index directories of control are lost, see 'tristore admin recover --help'", http.StatusServiceUnavailable)
+			n.refuseWithoutMap(w)
 			return
 		}
 		if token, hasToken := parseBearerToken(r); hasToken {

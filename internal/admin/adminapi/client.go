@@ -36,7 +36,7 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 			return response, fmt.Errorf("encode the %s request: %w", e.Path, err)
 		}
 	}
-	var firstErr error
+	var failures []error
 	for position, url := range client.URLs {
 		url = strings.TrimSuffix(url, "/")
 		var err error
@@ -50,11 +50,9 @@ func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, r
 		if !mayTryNext || ctx.Err() != nil {
 			return response, err
 		}
-		if firstErr == nil {
-			firstErr = err
-		}
+		failures = append(failures, err)
 	}
-	return response, fmt.Errorf("none of %d admin listeners answered; the first: %w", len(client.URLs), firstErr)
+	return response, summarizeFailures(failures)
 }
 
 // probeListener fails unless the node at url responds. A paused node accepts connections, and a change that
@@ -100,6 +98,10 @@ func (c *Client) send(ctx context.Context, method, url string, body []byte, resu
 	if json.Unmarshal(text, &failure) == nil && failure.Error != "" {
 		return false, errors.New(failure.Error)
 	}
+	err = fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+	if voterNames, hasNoMap := response.Header[WaitingVoterHeader]; hasNoMap {
+		err = &noMapError{error: err, voterName: voterNames[0]}
+	}
 	// The listener itself answers 503 while its node has no cluster map.
-	return response.StatusCode == http.StatusServiceUnavailable, fmt.Errorf("%s: %s: %s", url, response.Status, bytes.TrimSpace(text))
+	return response.StatusCode == http.StatusServiceUnavailable, err
 }

@@ -1,0 +1,32 @@
+package correctness
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tristore/tristore/internal/admin/adminapi"
+	"github.com/tristore/tristore/internal/testcluster"
+)
+
+func TestStatusRecommendsAttestationForFiveRestartedVoters(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Options{Seed: 1, NodesPerSite: 3, DrivesPerNode: 2})
+		f.Kill(f.ListSite(0)...)
+		time.Sleep(maxLostWrites)
+		f.putObjects(1, "photo", 1)
+		f.Kill(f.ListNodes()...)
+		for wipedCount, remedy := range []string{"attest", "recover"} {
+			f.WipeIndexDisks(f.ListSite(1)[wipedCount])
+			f.Start(slices.Concat(f.ListSite(1), f.ListSite(2))...)
+			time.Sleep(maxLostWrites)
+			_, err := adminapi.GetStatus.Call(t.Context(), f.NewAdminClient(f.ListNodes()...), adminapi.Empty{})
+			if err == nil || !strings.Contains(err.Error(), "tristore admin "+remedy) {
+				t.Fatalf("with %d replicas, the status gave error %v, expected the remedy %q", 5-wipedCount, err, remedy)
+			}
+		}
+	})
+}
