@@ -3243,7 +3243,9 @@ type ErasureReport struct {
 	// The erasure is overdue if the report has not changed by this time.
 	DeadlineMs int64 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// What the location still holds, or why it is not erased, for the operator.
-	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Of a sweep for files: the map that assigned the slots to drives. Zero before release.Release040.
+	MapVersion    uint64 `protobuf:"varint,57,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3311,6 +3313,13 @@ func (x *ErasureReport) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *ErasureReport) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
@@ -3630,14 +3639,16 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\a \x01(\aR\fchecksumSeed\"@\n" +
 	"\vExtentBytes\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xbb\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xdc\x02\n" +
 	"\rErasureReport\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.tristore.cluster.ErasureReport.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12(\n" +
 	"\x10erased_before_ms\x18\x03 \x01(\x03R\x0eerasedBeforeMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x03R\n" +
 	"deadlineMs\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"r\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vmap_version\x189 \x01(\x04R\n" +
+	"mapVersion\"r\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXTENTS\x10\x00\x12\x14\n" +
 	"\x10RECOVERY_EXTENTS\x10\x01\x12\x0f\n" +

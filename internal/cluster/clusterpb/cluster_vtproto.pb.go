@@ -839,6 +839,7 @@ func (m *ErasureReport) CloneVT() *ErasureReport {
 	r.ErasedBeforeMs = m.ErasedBeforeMs
 	r.DeadlineMs = m.DeadlineMs
 	r.Detail = m.Detail
+	r.MapVersion = m.MapVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2244,6 +2245,9 @@ func (this *ErasureReport) EqualVT(that *ErasureReport) bool {
 		return false
 	}
 	if this.Detail != that.Detail {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4789,6 +4793,13 @@ func (m *ErasureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Detail) > 0 {
 		i -= len(m.Detail)
 		copy(dAtA[i:], m.Detail)
@@ -5875,6 +5886,9 @@ func (m *ErasureReport) SizeVT() (n int) {
 	l = len(m.Detail)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MapVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12718,6 +12732,25 @@ func (m *ErasureReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Detail = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,17 +23,18 @@ const (
 
 // ShardRequest is the request of every method on one shard file. Blocks travel as the payload.
 type ShardRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	DriveId        uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
-	ExtentId       uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
-	Slot           uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
-	Class          uint32                 `protobuf:"varint,4,opt,name=class,proto3" json:"class,omitempty"` // A drive.Class.
-	FirstBlock     uint32                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	BlockCount     uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`             // Of a read, or of the file after a trim. A write has the syncedEnd of Client.Append here.
-	Generation     uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                               // The extent's group generation, for an append or a fence; optional for a trim.
-	PrefersLatency bool                   `protobuf:"varint,8,opt,name=prefers_latency,json=prefersLatency,proto3" json:"prefers_latency,omitempty"` // Of an append: the node may spend processor time to answer sooner.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DriveId         uint64                 `protobuf:"fixed64,1,opt,name=drive_id,json=driveId,proto3" json:"drive_id,omitempty"`
+	ExtentId        uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
+	Slot            uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	Class           uint32                 `protobuf:"varint,4,opt,name=class,proto3" json:"class,omitempty"` // A drive.Class.
+	FirstBlock      uint32                 `protobuf:"varint,5,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	BlockCount      uint32                 `protobuf:"varint,6,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`                  // Of a read, or of the file after a trim. A write has the syncedEnd of Client.Append here.
+	Generation      uint64                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`                                    // The extent's group generation, for an append or a fence; optional for a trim.
+	PrefersLatency  bool                   `protobuf:"varint,8,opt,name=prefers_latency,json=prefersLatency,proto3" json:"prefers_latency,omitempty"`      // Of an append: the node may spend processor time to answer sooner.
+	IsExtentDeleted bool                   `protobuf:"varint,9,opt,name=is_extent_deleted,json=isExtentDeleted,proto3" json:"is_extent_deleted,omitempty"` // Of a trim: later writes to the extent are refused. It needs release.Release040.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -118,6 +119,13 @@ func (x *ShardRequest) GetGeneration() uint64 {
 func (x *ShardRequest) GetPrefersLatency() bool {
 	if x != nil {
 		return x.PrefersLatency
+	}
+	return false
+}
+
+func (x *ShardRequest) GetIsExtentDeleted() bool {
+	if x != nil {
+		return x.IsExtentDeleted
 	}
 	return false
 }
@@ -431,7 +439,7 @@ var File_internal_drive_drivepb_drive_proto protoreflect.FileDescriptor
 
 const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xfb\x01\n" +
+	"\"internal/drive/drivepb/drive.proto\x12\x0etristore.drive\"\xa7\x02\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bdrive_id\x18\x01 \x01(\x06R\adriveId\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x12\n" +
@@ -444,7 +452,8 @@ const file_internal_drive_drivepb_drive_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12'\n" +
-	"\x0fprefers_latency\x18\b \x01(\bR\x0eprefersLatency\"I\n" +
+	"\x0fprefers_latency\x18\b \x01(\bR\x0eprefersLatency\x12*\n" +
+	"\x11is_extent_deleted\x18\t \x01(\bR\x0fisExtentDeleted\"I\n" +
 	"\vBlockStates\x12\x16\n" +
 	"\x06states\x18\x01 \x01(\fR\x06states\x12\"\n" +
 	"\rdrive_time_us\x18\x02 \x01(\x04R\vdriveTimeUs\"-\n" +

@@ -33,6 +33,7 @@ func (m *ShardRequest) CloneVT() *ShardRequest {
 	r.BlockCount = m.BlockCount
 	r.Generation = m.Generation
 	r.PrefersLatency = m.PrefersLatency
+	r.IsExtentDeleted = m.IsExtentDeleted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -193,6 +194,9 @@ func (this *ShardRequest) EqualVT(that *ShardRequest) bool {
 		return false
 	}
 	if this.PrefersLatency != that.PrefersLatency {
+		return false
+	}
+	if this.IsExtentDeleted != that.IsExtentDeleted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -383,6 +387,16 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExtentDeleted {
+		i--
+		if m.IsExtentDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.PrefersLatency {
 		i--
@@ -743,6 +757,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.PrefersLatency {
 		n += 2
 	}
+	if m.IsExtentDeleted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1012,6 +1029,26 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrefersLatency = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExtentDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExtentDeleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
