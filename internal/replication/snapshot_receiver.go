@@ -288,8 +288,9 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		plan := installPlan{replica: r, hardState: r.hardState, previousEndKey: r.descriptor.EndKey}
 		plan.keepsLogSuffix = r.log.contains(applied) && r.log.getHistoryDigest(applied.index) == session.offer.Applied.HistoryDigest
 		plan.hardState.commit = max(plan.hardState.commit, applied.index)
-		if plan.hardState.term < applied.term {
-			plan.hardState.term, plan.hardState.vote = applied.term, election.NoCandidateID
+		// The snapshot of a new group precedes firstLeaderTerm, whose leader has already counted this replica's vote.
+		if term := max(applied.term, firstLeaderTerm); plan.hardState.term < term {
+			plan.hardState.term, plan.hardState.vote = term, election.NoCandidateID
 		}
 		plans <- plan
 	})
