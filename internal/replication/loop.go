@@ -25,7 +25,8 @@ type loopState struct {
 	tickCount uint64
 	peers     map[uint32]*peer
 	// tombstones holds, for each group whose local replica was deleted, the descriptor that removed it.
-	tombstones map[uint64]*Descriptor
+	tombstones     map[uint64]*Descriptor
+	confirmedSpans confirmedSpans
 	// dirtyReplicas have input that processReplicas has not handled yet.
 	dirtyReplicas []*replica
 	// awakeReplicas are ticked. The others are quiescent.
@@ -64,6 +65,7 @@ func newLoopState() loopState {
 	return loopState{
 		peers:            map[uint32]*peer{},
 		tombstones:       map[uint64]*Descriptor{},
+		confirmedSpans:   confirmedSpans{},
 		snapshotSessions: map[uint64]*snapshotSession{},
 		// A proposal ID must not match an entry that an earlier run proposed.
 		lastRequestID: newRandomID() >> 1,

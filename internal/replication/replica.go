@@ -154,6 +154,9 @@ func (r *replica) startNode() {
 // freeze stops the replica, and calls onIdle once nothing else reads or writes its keys.
 func (r *replica) freeze(onIdle func()) {
 	r.published.Store(nil)
+	if r.election.IsConfirmed() {
+		r.host.confirmedSpans.recordSpan(r.descriptor) // A snapshot or a removal can skip splits.
+	}
 	if r.leader != nil {
 		r.broadcastStepDown()
 	}

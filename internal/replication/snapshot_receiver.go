@@ -276,6 +276,7 @@ func (h *Host) planInstall(session *snapshotSession, plans chan<- installPlan) {
 		var err error
 		r, err = h.newReplica(descriptor, hardState{}, session.offer.Applied, newRaftLog(h.store, descriptor.GroupId, session.offer.Applied))
 		failStoreOnError(err)
+		r.confirmSkippedChild()
 		h.replicaTable.add(r)
 	}
 	r.drainReady()
