@@ -104,6 +104,7 @@ func Open(config Config) (*Host, error) {
 		h.goroutines.Go(func() { h.runApplyWorker(queue) })
 	}
 	h.goroutines.Go(h.runLogWriter)
+	h.goroutines.Go(h.monitorSyncs)
 	h.goroutines.Go(h.checkDriveCounters)
 	h.goroutines.Go(func() { h.config.Observer.Run(h.ctx, h) })
 	h.goroutines.Go(func() { h.store.MonitorDrive(h.ctx) })

@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tristore/tristore/internal/timing"
+)
+
+const (
+	// hungStoreTimeout is long because a failure restarts the store, after which its replicas are unconfirmed.
+	hungStoreTimeout  = 2 * time.Minute
+	syncCheckInterval = 5 * time.Second
+)
+
+// monitorSyncs fails the store when its sync counter stops, which even an idle store advances every second.
+// It runs outside the event loop, because a hung drive can block that. It counts its own intervals, so that a
+// pause of the process is no hang.
+func (h *Host) monitorSyncs() {
+	var lastSyncCount uint64
+	var stallDuration time.Duration
+	for timing.Sleep(h.ctx, syncCheckInterval) {
+		stallDuration += syncCheckInterval
+		if syncCount := h.evidence.syncCount.Load(); syncCount != lastSyncCount {
+			lastSyncCount, stallDuration = syncCount, 0
+		}
+		if stallDuration >= hungStoreTimeout {
+			h.store.Fail(fmt.Errorf("no sync has completed for %v; the drive may be hung", hungStoreTimeout))
+			return
+		}
+	}
+}
