@@ -49,6 +49,13 @@ type localChecksum struct {
 // isRunning may be called on a nil checksum.
 func (c *localChecksum) isRunning() bool { return c != nil && c.digest == nil }
 
+// hasVerdict may be called on a nil checksum.
+func (c *localChecksum) hasVerdict() bool { return c != nil && c.majorityDigest != nil }
+
+func makeVerdict(checkID uint64, majorityDigest []byte) *pb.Message {
+	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_VERDICT, Nonce: checkID, Context: majorityDigest}
+}
+
 func (c *localChecksum) makeResult() *pb.Message {
 	return &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_RESULT, Nonce: c.checkID, Index: c.index, Context: c.digest}
 }
@@ -168,7 +175,7 @@ func (r *replica) announceVerdict(descriptor *Descriptor, digests map[uint64]str
 		default:
 			report.DivergedNodeIDs = append(report.DivergedNodeIDs, member.NodeId)
 		}
-		verdict := &pb.Message{Kind: pb.MessageKind_KIND_CHECKSUM_VERDICT, Nonce: checkID, Context: []byte(expectedDigest)}
+		verdict := makeVerdict(checkID, []byte(expectedDigest))
 		r.host.inbox.postTask(func() { r.deliver(member.ReplicaId, verdict) })
 	}
 	return report
@@ -259,7 +266,18 @@ func (h *Host) computeDigest(view *View, changeDigest uint64) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
+// requestVerdict repeats a result that has no verdict to one member, which depends on attemptNumber.
+func (r *replica) requestVerdict(attemptNumber uint64) {
+	if c := r.checksum; c != nil && !c.isRunning() && !c.hasVerdict() && !r.isFrozen {
+		members := r.descriptor.Replicas
+		r.send(members[attemptNumber%uint64(len(members))].ReplicaId, c.makeResult())
+	}
+}
+
 func (r *replica) handleChecksumResult(message *pb.Message) {
+	if c := r.checksum; c.hasVerdict() && c.checkID == message.Nonce {
+		r.send(message.FromReplicaId, makeVerdict(c.checkID, c.majorityDigest))
+	}
 	select {
 	case r.checksumResults[message.Nonce] <- checksumResult{message.FromReplicaId, message.Index, string(message.Context)}:
 	default: // the check has ended
