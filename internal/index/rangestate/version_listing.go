@@ -114,12 +114,13 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 	if err != nil {
 		return err
 	}
-	byteCount := 0
+	scannedBytes, listedBytes := 0, 0
 	for key, source := v.peekRow(); key != nil; key, source = v.peekRow() {
 		if !bytes.Equal(key, previousKey) {
 			successor = nil
 		}
-		if len(details.Versions) == getLimit(read) || byteCount >= maxScannedBytes {
+		// Rows that are read and not returned end a result only between keys, so that a page shows each key at one instant.
+		if len(details.Versions) == getLimit(read) || listedBytes >= maxScannedBytes || successor == nil && scannedBytes >= maxScannedBytes {
 			details.NextKey = key
 			if successor != nil {
 				details.NextBelowVersionNumber = new(successor.VersionNumber)
@@ -135,8 +136,9 @@ func (v *versionIterator) fillPage(read *indexpb.Read, details *indexpb.Details)
 		if err := decodeIteratorRow(source, version); err != nil {
 			return err
 		}
-		byteCount += version.SizeVT()
+		scannedBytes += version.SizeVT()
 		removeUnlistedFields(version, read)
+		listedBytes += version.SizeVT()
 		details.Versions = append(details.Versions, &indexpb.ListedVersion{
 			Key: string(indexkey.Name(key)), Object: version, IsLatest: successor == nil, NoncurrentSinceMs: successor.GetModifiedMs(),
 		})

@@ -1,0 +1,40 @@
+package rangestate
+
+import (
+	"testing"
+
+	"github.com/tristore/tristore/internal/cluster/clusterpb"
+	"github.com/tristore/tristore/internal/index/indexkey"
+	"github.com/tristore/tristore/internal/index/indexpb"
+)
+
+var historyKey = indexkey.Encode(testBucketID, "key")
+
+// changeHistory applies mutation to historyKey, with a new identity.
+func (r *testReplica) changeHistory(expected indexpb.Status, mutation *indexpb.Mutation) {
+	r.t.Helper()
+	mutation.Key, mutation.Sequence = historyKey, r.logIndex
+	r.requireStatus(expected, mutation)
+}
+
+func (r *testReplica) setVersioning(versioning clusterpb.Versioning) {
+	configuration := &indexpb.BucketConfiguration{Version: r.logIndex + 1, Versioning: versioning}
+	r.changeHistory(indexpb.Status_OK, &indexpb.Mutation{Kind: indexpb.Mutation_CONFIGURE_BUCKET, Arguments: &indexpb.Arguments{Configuration: configuration}})
+}
+
+func (r *testReplica) listHistory() []*indexpb.ListedVersion {
+	return r.executeRead(&indexpb.Read{Kind: indexpb.Read_LIST_VERSIONS, Key: historyKey, Prefix: historyKey, Limit: 1000}).Details.Versions
+}
+
+func TestOneReadListsAllLargeVersionsOfAKey(t *testing.T) {
+	const versionCount = 6
+	r := newTestStore(t, true).replicas[0]
+	r.setVersioning(clusterpb.Versioning_VERSIONING_ENABLED)
+	for id := range uint64(versionCount) {
+		row := indexpb.EncodeRow(&indexpb.Object{VersionId: id, Checksum: make([]byte, maxScannedBytes/4)})
+		r.changeHistory(indexpb.Status_CREATED_VERSION, &indexpb.Mutation{Kind: indexpb.Mutation_PUT, Row: row})
+	}
+	if actual := len(r.listHistory()); actual != versionCount {
+		t.Errorf("one read listed %d versions, expected %d", actual, versionCount)
+	}
+}
