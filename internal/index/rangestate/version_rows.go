@@ -8,6 +8,7 @@ import (
 	"github.com/tristore/tristore/internal/cluster/clusterpb"
 	"github.com/tristore/tristore/internal/index/indexkey"
 	"github.com/tristore/tristore/internal/index/indexpb"
+	"github.com/tristore/tristore/internal/replication"
 )
 
 // The history of a key is its noncurrent versions and its delete markers, newest first. The object
@@ -64,6 +65,10 @@ func listLookupKeys(key []byte, version *indexpb.Object) [][]byte {
 }
 
 func (c *change) setHistoryRow(version *indexpb.Object) {
+	bounds := c.machine.versions.historyBounds
+	if bound, found := bounds[string(c.mutation.Key)]; found {
+		bounds[string(c.mutation.Key)] = max(bound, version.VersionNumber)
+	}
 	c.batch.Set(makeHistoryKey(c.mutation.Key, version.VersionNumber), indexpb.EncodeRow(version))
 	target := indexpb.EncodeRow(&indexpb.VersionNumber{Number: version.VersionNumber})
 	for _, rowKey := range listLookupKeys(c.mutation.Key, version) {
@@ -115,9 +120,30 @@ func loadVersion(reader rowReader, key []byte, selector *indexpb.VersionSelector
 	return version, true, err
 }
 
+// loadFirstHistoryRow is loadNewestHistory for one version of the mutation's key. It uses and updates historyBounds.
+func (c *change) loadFirstHistoryRow() ([]*indexpb.Object, error) {
+	state, key := &c.machine.versions, c.mutation.Key
+	span := makePrefixSpan(makeHistoryPrefix(key))
+	if bound, found := state.historyBounds[string(key)]; found {
+		span.Start = makeHistoryKey(key, bound)
+	}
+	newest, err := loadHistorySpan(c.batch, span, 1)
+	if len(newest) > 0 {
+		if state.historyBounds == nil {
+			state.historyBounds = make(map[string]uint64)
+		}
+		state.historyBounds[string(key)] = newest[0].VersionNumber
+	}
+	return newest, err
+}
+
 // loadNewestHistory returns at most limit versions from the start of the history of key.
 func loadNewestHistory(reader rowReader, key []byte, limit int) ([]*indexpb.Object, error) {
-	iterator, err := reader.NewIterator(makePrefixSpan(makeHistoryPrefix(key)))
+	return loadHistorySpan(reader, makePrefixSpan(makeHistoryPrefix(key)), limit)
+}
+
+func loadHistorySpan(reader rowReader, span replication.Span, limit int) ([]*indexpb.Object, error) {
+	iterator, err := reader.NewIterator(span)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,9 @@ type versionState struct {
 	isNumberChanged        bool
 	isConfigurationChanged bool
 	writtenKeyHashes       map[uint64]struct{} // Of the keys whose object row setObjectRow wrote.
+	// historyBounds holds, by key, a version number that none of its history rows exceeds. Without it, each
+	// deletion would step over the tombstones of all newer versions.
+	historyBounds map[string]uint64
 }
 
 var keyHashSeed = maphash.MakeSeed()
@@ -40,6 +43,7 @@ func (s *versionState) finishBatch(batch Batch) {
 	s.isNumberChanged = false
 	s.isConfigurationChanged = false
 	s.writtenKeyHashes = nil
+	s.historyBounds = nil
 }
 
 // getConfiguration returns the configuration of the mutation's bucket, or nil if it has none.
@@ -170,7 +174,7 @@ func (c *change) promoteNewestVersion() error {
 	if _, found, err := c.batch.Get(c.makeObjectKey()); found || err != nil {
 		return err
 	}
-	newest, err := loadNewestHistory(c.batch, c.mutation.Key, 1)
+	newest, err := c.loadFirstHistoryRow()
 	if len(newest) == 0 || newest[0].IsDeleteMarker {
 		return err
 	}
