@@ -1,4 +1,4 @@
-# An unsigned header cancelled a signed length or range
+# An unsigned header cancelled a signed length, range or condition
 
 ## Found
 
@@ -8,6 +8,7 @@ A model that tested presigned URLs.
 
 A URL that was signed for 10 bytes stored 50,000 with `Transfer-Encoding: chunked`. An unsigned `If-Range` turned a signed `Range`
 into the whole object.
+An unsigned `If-Match: *` cancelled a signed `If-Unmodified-Since`, or the `If-Match` field of a form.
 
 ## Cause
 
@@ -17,6 +18,7 @@ The signature verified a header that another header then overrode.
 
 Chunked coding removes `Content-Length` from the request, so a signature of the length fails. A failed, unsigned `If-Range` on a
 signed `Range` gets 403.
+So does an unsigned `If-Match` beside a signed date. A form with a condition in a field accepts no other in a header.
 
 ## Test
 

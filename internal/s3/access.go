@@ -70,10 +70,23 @@ func (r *request) checkRequest(header http.Header) error {
 		return err
 	}
 	r.conditions = parseConditions(header)
+	if r.conditions.ifMatch != "" {
+		if err := r.checkOverride("if-match", "if-unmodified-since"); err != nil {
+			return err
+		}
+	}
 	if r.conditions.revealsObject() && !isReadMethod(r.http.Method) && !allowsPrefix(r.accessKey, r.bucketName, r.key, permissionRead) {
 		return errConditionOutOfScope
 	}
 	return r.checkExpectedOwner(header.Get("X-Amz-Expected-Bucket-Owner"))
+}
+
+// checkOverride refuses a request in which the header name cancels the header overriddenName, and only the latter is signed.
+func (r *request) checkOverride(name, overriddenName string) error {
+	if r.authorization.SignsHeader(overriddenName) && !r.authorization.SignsHeader(name) {
+		return errAccessDenied.withMessage("The unsigned header %s cannot cancel the signed header %s.", name, overriddenName)
+	}
+	return nil
 }
 
 // checkExpectedOwner compares owner, unless it is empty, with the owner of every bucket that the request can reach.

@@ -9,6 +9,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/tristore/tristore/internal/checksum"
@@ -71,9 +72,12 @@ func (r *request) buildFormHeader(fields map[string]string) (http.Header, error)
 		}
 		header.Add(name, value)
 	}
+	hasSignedCondition := parseConditions(header) != preconditions{}
 	r.moveQueryToHeaders()
 	for name, values := range r.http.Header {
 		switch {
+		case strings.HasPrefix(name, "If-") && hasSignedCondition && !slices.Equal(header[name], values):
+			return nil, errInvalidArgument.withMessage("The form has a condition, so %.64s must be a field too.", strings.ToLower(name))
 		case strings.HasPrefix(name, "If-") || name == "Content-Range":
 			header[name] = append(header[name], values...)
 		case !isNeutralHeader(name):

@@ -106,8 +106,8 @@ func (o *objectResponse) selectBytes() (err error) {
 		return o.selectPart()
 	}
 	if !matchesIfRange(r.getHeader("If-Range"), o.info) {
-		if r.authorization.SignsHeader("range") && !r.authorization.SignsHeader("if-range") {
-			return errAccessDenied.withMessage("An unsigned If-Range cannot cancel the signed Range.")
+		if err := r.checkOverride("if-range", "range"); err != nil {
+			return err
 		}
 		rangeHeader = ""
 	}

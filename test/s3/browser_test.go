@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"mime/multipart"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,6 +89,10 @@ func TestCase26CORSPreflightAndUpload(t *testing.T) {
 
 // postForm sends a form whose policy has conditions and those of the signature. fields alternates names and values.
 func (c client) postForm(lifetime time.Duration, conditions, content string, fields ...string) response {
+	return c.execute(c.newFormRequest(lifetime, conditions, content, fields...))
+}
+
+func (c client) newFormRequest(lifetime time.Duration, conditions, content string, fields ...string) *http.Request {
 	now := time.Now().UTC()
 	timestamp, scope := now.Format(sigv4.TimeFormat), now.Format("20060102/")+c.cluster.Region+"/s3/aws4_request"
 	policy := base64.StdEncoding.EncodeToString(fmt.Appendf(nil,
@@ -109,7 +114,7 @@ func (c client) postForm(lifetime time.Duration, conditions, content string, fie
 	_, _ = io.WriteString(file, content)
 	_ = form.WriteField("submit", "Upload")
 	form.Close()
-	return c.execute(c.newRequest("POST", "", "", body.Bytes(), "Content-Type", form.FormDataContentType()))
+	return c.newRequest("POST", "", "", body.Bytes(), "Content-Type", form.FormDataContentType())
 }
 
 func TestCase27PostFormEnforcesPolicy(t *testing.T) {

@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 	"time"
 )
@@ -26,4 +28,20 @@ func TestUnsignedIfRangeDoesNotCancelASignedRange(t *testing.T) {
 		request.Header.Set("If-Range", etag)
 		c.execute(request).expectStatus(expected)
 	}
+}
+
+func TestUnsignedIfMatchDoesNotCancelASignedCondition(t *testing.T) {
+	t.Parallel()
+	c := newBucket(t)
+	c.put("key", "content")
+	conditions := fmt.Sprintf(`{"bucket": %q}, {"key": "key"}, {"If-Match": "other"}`, c.bucket)
+	for request, expected := range map[*http.Request]int{
+		c.presign(c.newRequest("PUT", "key", "", nil, "If-Unmodified-Since", pastDate), time.Now()):    403,
+		c.presign(c.newRequest("DELETE", "key", "", nil, "If-Unmodified-Since", pastDate), time.Now()): 403,
+		c.newFormRequest(time.Hour, conditions, "new", "key", "key", "If-Match", "other"):              400,
+	} {
+		request.Header.Set("If-Match", "*")
+		c.execute(request).expectStatus(expected)
+	}
+	c.expectContent("key", "content")
 }
